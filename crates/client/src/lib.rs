@@ -1,0 +1,1 @@
+//! The Rust client, which speaks to leaders and witnesses itself.

@@ -1,0 +1,29 @@
+//! The ordered map of bytes that a shard's state is made of.
+
+use bytes::Bytes;
+
+/// The name of one stored value. Names that start with a zero byte belong to the protocol.
+pub type Cell = Vec<u8>;
+
+/// Blind writes, applied in order. `None` deletes.
+pub type Effects = Vec<(Cell, Option<Bytes>)>;
+
+/// A read-only view of one shard.
+///
+/// A view that must not wait for the disk reports uncached cells as absent, and its owner then throws
+/// the outcome away. So readers must survive cells that contradict each other.
+pub trait Cells {
+    fn get(&self, cell: &[u8]) -> Option<Bytes>;
+
+    /// Visits the cells in `from..until` in order, for as long as `visit` returns true.
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+}
+
+/// The cell in which the protocol keeps a tag's home region. It sorts beside the tag's keys, so one
+/// disk read fetches both.
+pub fn tag_cell(tag: &[u8]) -> Cell {
+    let mut cell = vec![0x10];
+    cell.extend_from_slice(&(tag.len() as u16).to_be_bytes());
+    cell.extend_from_slice(tag);
+    cell
+}

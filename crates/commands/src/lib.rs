@@ -1,0 +1,16 @@
+//! Redis commands as pure functions of their keys.
+//!
+//! A shard's state is an ordered map of *cells*. A [`Command`] reads cells and yields a reply and
+//! [`Effects`]; it changes nothing itself. The leader logs those effects, so only recovery ever runs
+//! a command twice, and then it must give the same reply: nothing here reads a clock, a random
+//! source, or anything that an earlier command left in the interpreter.
+
+mod cells;
+mod command;
+mod executor;
+mod key;
+
+pub use cells::{Cell, Cells, Effects, tag_cell};
+pub use command::Command;
+pub use executor::{Executor, Outcome, Sweep, Version};
+pub use key::{Key, shard_of_tag};

@@ -1,0 +1,1 @@
+//! The Redis protocol, served through the client.

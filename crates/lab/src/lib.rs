@@ -1,0 +1,1 @@
+//! Local clusters, link delays, faults, load and checkers.

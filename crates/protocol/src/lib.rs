@@ -1,0 +1,18 @@
+//! CURP over Raft as state machines with no IO.
+//!
+//! Messages, ticks and disk completions go in; things to send and to save come out. The server and
+//! the simulator drive this same code.
+//!
+//! - [`replica`]: one copy of one shard: Raft member, witness and, at times, leader.
+//! - [`client`]: one client's dealings with one shard.
+
+pub mod client;
+pub mod codec;
+pub mod entry;
+pub mod geography;
+pub mod ids;
+pub mod message;
+pub mod replica;
+pub mod sabotage;
+pub mod settings;
+pub mod state;

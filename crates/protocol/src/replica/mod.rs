@@ -1,0 +1,4 @@
+//! One copy of one shard.
+
+mod io;
+pub use io::*;

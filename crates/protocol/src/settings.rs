@@ -1,0 +1,105 @@
+//! The knobs of the state machines. All but `regions` may differ between nodes without harm to safety.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Regions;
+
+/// How writes complete, so that designs can be compared on one build.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WritePath {
+    /// The leader's commit alone.
+    Raft,
+    /// A superquorum of witnesses, else the leader's commit.
+    Textbook,
+    /// Direct acknowledgements alone.
+    Direct,
+    /// Named witnesses, raced against direct acknowledgements.
+    #[default]
+    Best,
+}
+
+/// The host calls `tick` on replicas and clients this often.
+pub const TICK_US: u64 = 50_000;
+
+#[derive(Clone, Debug)]
+pub struct ReplicaSettings {
+    pub regions: usize,
+    pub write_path: WritePath,
+    /// Where leaders should be. Empty means wherever clients are served best.
+    pub leader_regions: Regions,
+    pub election_timeout_us: u64,
+    /// How long an entry stays open for more writes while none in it needs the ordered path.
+    pub batch_delay_us: u64,
+    /// An entry is closed at this size, and messages of entries or records are cut to about it.
+    pub batch_bytes: usize,
+    /// Committed entries go to the store when this old or this many bytes.
+    pub checkpoint_delay_us: u64,
+    pub checkpoint_bytes: usize,
+    /// Bound on the entries that are logged but not yet in the store.
+    pub tail_bytes: usize,
+    /// Bound on the witness's records, overhead included.
+    pub witness_bytes: usize,
+    /// Log kept behind the store's durable point, so that a follower can catch up without a snapshot.
+    pub retained_log_bytes: u64,
+    /// A record this old is offered to the leader.
+    pub orphan_after_us: u64,
+    /// A write that waits this long for one that it follows has its session closed.
+    pub hold_timeout_us: u64,
+    /// A session idle for this long is forgotten.
+    pub session_ttl_ms: u64,
+    /// The least time that a leader waits before moving to a better region.
+    pub placement_delay_us: u64,
+}
+
+impl ReplicaSettings {
+    pub fn new(regions: usize) -> ReplicaSettings {
+        ReplicaSettings {
+            regions,
+            write_path: WritePath::Best,
+            leader_regions: Regions::NONE,
+            election_timeout_us: 600_000,
+            batch_delay_us: 5_000,
+            batch_bytes: 256 << 10,
+            checkpoint_delay_us: 250_000,
+            checkpoint_bytes: 1 << 20,
+            tail_bytes: 32 << 20,
+            witness_bytes: 32 << 20,
+            retained_log_bytes: 32 << 20,
+            orphan_after_us: 2_000_000,
+            hold_timeout_us: 5_000_000,
+            session_ttl_ms: 600_000,
+            placement_delay_us: 1_000_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientSettings {
+    pub write_path: WritePath,
+    /// A request with no answer from the leader is sent again after this, then ever more slowly.
+    pub retry_after_us: u64,
+    /// The caller is told of failure after this. A write is still seen through.
+    pub give_up_after_us: u64,
+    /// Bounds on one shard's incomplete requests. Beyond them, requests are refused unsent.
+    pub max_pending: usize,
+    pub max_pending_bytes: usize,
+    /// A session idle for this long is replaced. Well below the replicas' `session_ttl_ms`.
+    pub rotate_idle_us: u64,
+    /// Slots in one shard's table of which tags are at home here, or hot. Two bytes each.
+    pub hint_slots: usize,
+}
+
+impl Default for ClientSettings {
+    fn default() -> ClientSettings {
+        ClientSettings {
+            write_path: WritePath::Best,
+            retry_after_us: 700_000,
+            give_up_after_us: 10_000_000,
+            max_pending: 32_768,
+            max_pending_bytes: 16 << 20,
+            rotate_idle_us: 60_000_000,
+            hint_slots: 1 << 18,
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Checksummed, batched links between nodes and clients.
