@@ -1,1 +1,12 @@
-//! Local clusters, link delays, faults, load and checkers.
+//! The lab drives Onetrip from outside: it starts real processes, delays and breaks the links
+//! between them, and speaks to them as any Redis client would. The server has no hooks for it.
+
+pub mod cluster;
+pub mod local;
+pub mod process;
+pub mod resp;
+pub mod topology;
+
+pub use cluster::{Cluster, Node, NodeState};
+pub use local::{Fault, Lab, UpOptions};
+pub use topology::Topology;

@@ -1,0 +1,92 @@
+//! The cluster file: where a running cluster's nodes are.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::topology::Topology;
+
+/// The name of the cluster file in a lab's folder.
+pub const FILE_NAME: &str = "cluster.json";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    #[serde(default = "Topology::reference")]
+    pub topology: Topology,
+    /// The folder of the lab that runs this cluster. Real machines have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lab: Option<PathBuf>,
+}
+
+/// Only `name`, `region` and `resp` are needed to describe a real machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub region: String,
+    pub resp: String,
+    #[serde(default)]
+    pub http: String,
+    /// The advertised peer address, which in a lab is that of the node's delay proxy.
+    #[serde(default)]
+    pub peer: String,
+    /// None while no process runs.
+    #[serde(default)]
+    pub pid: Option<u32>,
+    #[serde(default)]
+    pub state: NodeState,
+    #[serde(default)]
+    pub data: PathBuf,
+    #[serde(default)]
+    pub config: PathBuf,
+    #[serde(default)]
+    pub log: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    #[default]
+    Running,
+    Paused,
+    /// Killed or terminated by a fault.
+    Stopped,
+    /// Ended without being asked to. Its log says why.
+    Exited,
+}
+
+impl Cluster {
+    pub fn load(path: impl AsRef<Path>) -> Result<Cluster> {
+        let path = path.as_ref();
+        let read = || {
+            let cluster: Cluster = serde_json::from_slice(&std::fs::read(path)?)?;
+            ensure!(!cluster.nodes.is_empty(), "it lists no nodes");
+            cluster.topology.validate()?;
+            for node in &cluster.nodes {
+                cluster.topology.region(&node.region)?;
+            }
+            Ok(cluster)
+        };
+        read().with_context(|| format!("cannot use the cluster file {}", path.display()))
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| {
+            let names: Vec<&str> = self.nodes.iter().map(|node| node.name.as_str()).collect();
+            format!("there is no node {name}; the nodes are {}", names.join(", "))
+        })
+    }
+
+    pub fn nodes_in<'a>(&'a self, region: &'a str) -> impl Iterator<Item = &'a Node> {
+        self.nodes.iter().filter(move |node| node.region == region)
+    }
+}
+
+/// Writes `value` so that a reader sees either the old file or the new one, whole.
+pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let staged = path.with_extension("tmp");
+    std::fs::write(&staged, serde_json::to_string_pretty(value)? + "\n")
+        .and_then(|()| std::fs::rename(&staged, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,86 @@
+//! What can be done to a running lab.
+
+use serde::{Deserialize, Serialize};
+
+/// Each fault is in force by the time that it has been applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Subcommand)]
+pub enum Fault {
+    /// SIGKILL these nodes, all at once
+    Kill {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGTERM these nodes, and wait until they have handed over and exited
+    Term {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Restart these nodes, and wait until they accept connections
+    Start {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGSTOP these nodes
+    Pause {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// SIGCONT these nodes
+    Resume {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Kill these nodes and empty their data folders
+    Wipe {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Start one more node in this region, ready for `onetrip node add` or `replace`
+    Add { region: String },
+    /// Cut these regions off from the others. Cuts add up until `heal`
+    Cut {
+        #[arg(required = true, value_delimiter = ',')]
+        regions: Vec<String>,
+        /// Lose only what these regions send; they still hear the others
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// Hold back log entries and snapshots; all else flows
+    StallLog,
+    /// End cuts and stalls
+    Heal,
+}
+
+fn owned(names: impl IntoIterator<Item = impl ToString>) -> Vec<String> {
+    names.into_iter().map(|name| name.to_string()).collect()
+}
+
+impl Fault {
+    pub fn kill(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Kill { nodes: owned(nodes) }
+    }
+
+    pub fn term(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Term { nodes: owned(nodes) }
+    }
+
+    pub fn start(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Start { nodes: owned(nodes) }
+    }
+
+    pub fn pause(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Pause { nodes: owned(nodes) }
+    }
+
+    pub fn resume(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Resume { nodes: owned(nodes) }
+    }
+
+    pub fn wipe(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::Wipe { nodes: owned(nodes) }
+    }
+
+    pub fn cut(regions: impl IntoIterator<Item = impl ToString>, one_way: bool) -> Fault {
+        Fault::Cut { regions: owned(regions), one_way }
+    }
+}

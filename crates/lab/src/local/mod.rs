@@ -1,0 +1,14 @@
+//! A cluster on this machine.
+//!
+//! `onetrip-lab up` runs a supervisor, which owns one server process and one delay proxy for each
+//! node, and takes faults on a Unix socket in the lab's folder. [`Lab`] drives all that from Rust.
+
+mod control;
+mod fault;
+mod handle;
+mod layout;
+
+pub use control::apply;
+pub use fault::Fault;
+pub use handle::Lab;
+pub use layout::UpOptions;
