@@ -5,6 +5,7 @@
 //!
 //! - [`replica`]: one copy of one shard: Raft member, witness and, at times, leader.
 //! - [`client`]: one client's dealings with one shard.
+//! - [`node`]: one node's dealings with the others: the cluster map, founding, old disks.
 
 pub mod client;
 pub mod codec;
@@ -12,6 +13,7 @@ pub mod entry;
 pub mod geography;
 pub mod ids;
 pub mod message;
+pub mod node;
 pub mod replica;
 pub mod sabotage;
 pub mod settings;

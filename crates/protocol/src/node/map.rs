@@ -1,0 +1,235 @@
+//! Which nodes there are, and which of them should hold each shard.
+//!
+//! The map is a wish, not a promise: a shard's own log decides who its voters are. An old map
+//! therefore costs time and never a right answer, and gossip is enough to spread it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, Region, ShardId};
+
+/// Drawn at random when a cluster is founded.
+pub type ClusterId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub cluster: ClusterId,
+    /// Rises by one with each change, which is a compare-and-set in the store itself.
+    pub version: u64,
+    /// Names, by [`Region`].
+    pub regions: Vec<String>,
+    /// By [`NodeId`]. Removed nodes stay, so that an id always means the same name.
+    pub nodes: Vec<Member>,
+    /// By shard, then by region. Invariant: each is an active node of that region.
+    owners: Vec<Vec<NodeId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub name: String,
+    pub region: Region,
+    /// The advertised peer address, as `host:port`.
+    pub address: String,
+    pub state: MemberState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberState {
+    Active,
+    /// Owns no shard, but may still be a voter of some.
+    Draining,
+    /// Nobody dials it any more.
+    Removed,
+}
+
+/// What an operator can ask for. Asking again for what is already so changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapChange {
+    Add {
+        name: String,
+        region: String,
+        address: String,
+    },
+    /// Gives the node's shards to the others of its region.
+    Drain {
+        name: String,
+    },
+    /// Gives all the shards of `old` to a new node in its region, and drains `old`.
+    Replace {
+        old: String,
+        name: String,
+        address: String,
+    },
+    /// Follows a drain, once the node is a voter of nothing.
+    Remove {
+        name: String,
+    },
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapError {
+    #[error("there is no node named {0}; `onetrip status` lists them")]
+    UnknownNode(String),
+    #[error("there is no region named {0}; this cluster has {1}")]
+    UnknownRegion(String, String),
+    #[error("the name {0} belongs to another node, present or past; choose a new one")]
+    NameTaken(String),
+    #[error("{0} is already the address of {1}")]
+    AddressTaken(String, String),
+    #[error("{0} is the last node of its region; add another first, or use `onetrip node replace`")]
+    LastOfRegion(String),
+    #[error("{0} still owns shards; drain it first")]
+    NotDrained(String),
+    #[error("a node cannot replace itself; to renew its disk, start it with an empty data folder")]
+    ReplacesItself,
+    #[error("this cluster has used up its node ids")]
+    OutOfIds,
+}
+
+impl ClusterMap {
+    /// Version 1. Each node gets a run of neighbouring shards, so that whatever is dealt out by shard
+    /// number (leader regions, worker threads) is also even within each node.
+    pub fn founding(cluster: ClusterId, regions: Vec<String>, shards: u16, nodes: Vec<Member>) -> ClusterMap {
+        assert!(nodes.iter().enumerate().all(|(position, node)| usize::from(node.id) == position));
+        let mut map = ClusterMap { cluster, version: 1, regions, nodes, owners: Vec::new() };
+        let by_region: Vec<_> =
+            (0..map.regions.len()).map(|region| map.active_in(region as Region)).collect();
+        let owner = |shard: usize, nodes: &Vec<NodeId>| nodes[shard * nodes.len() / usize::from(shards)];
+        map.owners = (0..usize::from(shards))
+            .map(|shard| by_region.iter().map(|nodes| owner(shard, nodes)).collect())
+            .collect();
+        map
+    }
+
+    pub fn shards(&self) -> u16 {
+        self.owners.len() as u16
+    }
+
+    /// By region.
+    pub fn owners(&self, shard: ShardId) -> &[NodeId] {
+        &self.owners[usize::from(shard)]
+    }
+
+    pub fn shards_of(&self, node: NodeId) -> impl Iterator<Item = ShardId> + '_ {
+        (0..self.shards()).filter(move |&shard| self.owners(shard).contains(&node))
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&Member> {
+        self.nodes.get(usize::from(id))
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<&Member> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The nodes that are worth dialling.
+    pub fn present(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.iter().filter(|node| node.state != MemberState::Removed)
+    }
+
+    pub fn region_named(&self, name: &str) -> Option<Region> {
+        self.regions.iter().position(|region| region == name).map(|position| position as Region)
+    }
+
+    /// The next version, or an equal map if the change has been made before.
+    pub fn changed(&self, change: &MapChange) -> Result<ClusterMap, MapError> {
+        let mut next = self.clone();
+        match change {
+            MapChange::Add { name, region, address } => {
+                let unknown = || MapError::UnknownRegion(region.clone(), self.regions.join(", "));
+                let region = self.region_named(region).ok_or_else(unknown)?;
+                next.admit(name, region, address)?;
+                next.even_out(region);
+            }
+            MapChange::Drain { name } => {
+                let node = self.known(name)?;
+                if self.active_in(node.region) == [node.id] {
+                    return Err(MapError::LastOfRegion(name.clone()));
+                }
+                next.drain(node.id);
+                next.even_out(node.region);
+            }
+            MapChange::Replace { old, name, address } => {
+                if old == name {
+                    return Err(MapError::ReplacesItself);
+                }
+                let old = self.known(old)?;
+                let new = next.admit(name, old.region, address)?;
+                next.drain(old.id);
+                next.owners
+                    .iter_mut()
+                    .flatten()
+                    .filter(|owner| **owner == old.id)
+                    .for_each(|owner| *owner = new);
+                next.even_out(old.region);
+            }
+            MapChange::Remove { name } => match self.known(name)? {
+                Member { state: MemberState::Active, .. } => return Err(MapError::NotDrained(name.clone())),
+                node => next.nodes[usize::from(node.id)].state = MemberState::Removed,
+            },
+        }
+        next.version += u64::from(next != *self);
+        Ok(next)
+    }
+
+    fn known(&self, name: &str) -> Result<&Member, MapError> {
+        self.node_named(name).ok_or_else(|| MapError::UnknownNode(name.into()))
+    }
+
+    fn active_in(&self, region: Region) -> Vec<NodeId> {
+        let active =
+            self.nodes.iter().filter(|node| node.region == region && node.state == MemberState::Active);
+        active.map(|node| node.id).collect()
+    }
+
+    /// A node that was drained or removed may come back, as it was.
+    fn admit(&mut self, name: &str, region: Region, address: &str) -> Result<NodeId, MapError> {
+        if let Some(other) = self.present().find(|node| node.address == address && node.name != name) {
+            return Err(MapError::AddressTaken(address.into(), other.name.clone()));
+        }
+        if let Some(node) = self.nodes.iter_mut().find(|node| node.name == name) {
+            if node.region != region || node.address != address {
+                return Err(MapError::NameTaken(name.into()));
+            }
+            node.state = MemberState::Active;
+            return Ok(node.id);
+        }
+        let id = NodeId::try_from(self.nodes.len()).map_err(|_| MapError::OutOfIds)?;
+        self.nodes.push(Member {
+            id,
+            name: name.into(),
+            region,
+            address: address.into(),
+            state: MemberState::Active,
+        });
+        Ok(id)
+    }
+
+    fn drain(&mut self, node: NodeId) {
+        let state = &mut self.nodes[usize::from(node)].state;
+        if *state == MemberState::Active {
+            *state = MemberState::Draining;
+        }
+    }
+
+    /// Moves the fewest shards that leave the region's active nodes within one of each other.
+    fn even_out(&mut self, region: Region) {
+        let mut holdings: Vec<(NodeId, Vec<ShardId>)> =
+            self.active_in(region).into_iter().map(|node| (node, self.shards_of(node).collect())).collect();
+        // The shards that don't divide evenly stay with the nodes that have the most.
+        holdings.sort_by_key(|(_, shards)| std::cmp::Reverse(shards.len()));
+        let (total, count) = (self.owners.len(), holdings.len());
+        let share = |rank: usize| total / count + usize::from(rank < total % count);
+        let mut kept = vec![false; total];
+        for (rank, (_, shards)) in holdings.iter().enumerate() {
+            shards.iter().take(share(rank)).for_each(|&shard| kept[usize::from(shard)] = true);
+        }
+        let mut loose = (0..total).filter(|&shard| !kept[shard]);
+        for (rank, (node, shards)) in holdings.iter().enumerate() {
+            for shard in loose.by_ref().take(share(rank).saturating_sub(shards.len())) {
+                self.owners[shard][usize::from(region)] = *node;
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Choosing which replicas to create, so that the node comes to hold what the map gives it.
+//!
+//! Nothing about a move is saved here. A joining replica is on the disk and knocks at its shard by
+//! itself, so an interrupted move resumes, and the replica that it replaces retires by itself.
+
+use std::collections::BTreeMap;
+
+use super::io::NodeSettings;
+use super::map::ClusterMap;
+use crate::ids::ShardId;
+
+/// The shards to join now. `held` says of each local replica whether it is a voter.
+///
+/// A move pauses its shard's fast path for a moment, so shards that a live neighbour still serves go
+/// few at a time. The others are short of a copy, and go many at a time.
+pub(super) fn shards_to_join(
+    settings: &NodeSettings,
+    map: &ClusterMap,
+    held: &BTreeMap<ShardId, bool>,
+    neighbour_serves: impl Fn(ShardId) -> bool,
+) -> Vec<ShardId> {
+    let unfinished = map.shards_of(settings.id).filter(|shard| held.get(shard) != Some(&true));
+    let (moves, repairs): (Vec<_>, Vec<_>) = unfinished.partition(|&shard| neighbour_serves(shard));
+    let start = |shards: Vec<ShardId>, at_once: usize| {
+        let (begun, waiting): (Vec<_>, Vec<_>) =
+            shards.into_iter().partition(|shard| held.contains_key(shard));
+        waiting.into_iter().take(at_once.saturating_sub(begun.len()))
+    };
+    start(repairs, settings.repairs_at_once).chain(start(moves, settings.moves_at_once)).collect()
+}
