@@ -1,0 +1,205 @@
+//! One node's end of all its connections.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use onetrip_protocol::ids::{ClientId, NodeId, Region};
+use onetrip_protocol::message::Lane;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::dial::{Route, queue_bound_bytes};
+use crate::{
+    Access, Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, Security, Stream, TrafficReport, listen,
+    pump,
+};
+
+pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+const PEER_LANES: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Recovery];
+
+/// Who a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub cluster: u64,
+    pub node: NodeId,
+    pub region: Region,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub node: NodeId,
+    pub region: Region,
+    pub address: String,
+    /// If so, its lanes are connected in advance, so that a new leader need not wait for a handshake.
+    /// Otherwise each is connected when first used.
+    pub shares_shards: bool,
+}
+
+/// Who made an admin call.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub node: Option<NodeId>,
+    pub access: Access,
+}
+
+/// What a node does with all that arrives. Called on IO threads, so nothing here may block.
+pub trait Handler: Send + Sync + 'static {
+    fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame);
+    /// The sender has been checked to be `from`, and to be allowed everything in the frame.
+    fn client_frame(&self, from: ClientId, frame: Frame);
+    /// From now on [`Endpoint::send_to_client`] reaches it.
+    fn client_connected(&self, client: ClientId);
+    /// The other end of an [`Endpoint::open_stream`].
+    fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()>;
+    /// Answers a call on the admin lane. Only nodes and admin users get this far.
+    fn call(&self, from: Caller, request: Bytes) -> BoxFuture<Bytes>;
+}
+
+/// Cheap to clone. Sending works from any thread, never blocks, and may lose messages.
+#[derive(Clone)]
+pub struct Endpoint(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub membership: Membership,
+    pub security: Security,
+    pub dialer: Dialer,
+    pub pool: IoPool,
+    pub handler: OnceLock<Arc<dyn Handler>>,
+    peers: RwLock<HashMap<NodeId, (Peer, [Link; PEER_LANES.len()])>>,
+    clients: RwLock<HashMap<ClientId, Link>>,
+}
+
+impl Endpoint {
+    pub fn new(membership: Membership, security: Security, pool: IoPool) -> Endpoint {
+        let Membership { cluster, node, region } = membership;
+        Endpoint(Arc::new(Shared {
+            membership,
+            dialer: Dialer::member(Some(cluster), Some(node), region, &security),
+            security,
+            pool,
+            handler: OnceLock::new(),
+            peers: RwLock::default(),
+            clients: RwLock::default(),
+        }))
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.0.membership
+    }
+
+    pub fn pool(&self) -> &IoPool {
+        &self.0.pool
+    }
+
+    /// Dials as this node, and counts towards its traffic.
+    pub fn dialer(&self) -> &Dialer {
+        &self.0.dialer
+    }
+
+    /// Starts accepting connections. Call it once.
+    pub fn serve(&self, listener: std::net::TcpListener, handler: Arc<dyn Handler>) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        assert!(self.0.handler.set(handler.clone()).is_ok(), "an endpoint serves once");
+        let early: Vec<ClientId> = self.0.clients.read().keys().copied().collect();
+        early.into_iter().for_each(|client| handler.client_connected(client));
+        self.0.pool.spawn(listen::accept_all(self.clone(), listener));
+        Ok(())
+    }
+
+    /// Replaces the list of nodes. Links to unchanged ones stay up. This node may be in the list.
+    pub fn set_peers(&self, wanted: &[Peer]) {
+        let mut peers = self.0.peers.write();
+        peers.retain(|_, (peer, links)| {
+            let stays = wanted.iter().any(|new| {
+                (new.node, &new.address) == (peer.node, &peer.address)
+                    && (peer.shares_shards || !new.shares_shards)
+            });
+            if !stays {
+                links.iter().for_each(Link::close);
+            }
+            stays
+        });
+        for peer in wanted {
+            let eager = peer.shares_shards && peer.node != self.0.membership.node;
+            let route = |lane| Route { node: peer.node, address: peer.address.clone(), lane, eager };
+            let links = || PEER_LANES.map(|lane| self.0.dialer.link(route(lane), &self.0.pool, None));
+            peers.entry(peer.node).or_insert_with(|| (peer.clone(), links()));
+        }
+    }
+
+    /// Queues `batch` on the control, log or recovery lane. False if it was dropped.
+    pub fn send(&self, to: NodeId, lane: Lane, batch: &Batch) -> bool {
+        let lane = PEER_LANES.iter().position(|&known| known == lane).expect("not a lane between nodes");
+        self.0.peers.read().get(&to).is_some_and(|(_, links)| links[lane].send(batch))
+    }
+
+    /// False if it was dropped.
+    pub fn send_to_client(&self, to: ClientId, batch: &Batch) -> bool {
+        self.0.clients.read().get(&to).is_some_and(|link| link.send(batch))
+    }
+
+    /// Sends to every connected client.
+    pub fn broadcast(&self, batch: &Batch) {
+        for link in self.0.clients.read().values() {
+            link.send(batch);
+        }
+    }
+
+    pub fn client_count(&self) -> usize {
+        self.0.clients.read().len()
+    }
+
+    /// A new connection on the snapshot lane.
+    pub async fn open_stream(&self, to: NodeId) -> Result<Stream, Error> {
+        Ok(self.0.dialer.open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
+    }
+
+    /// Sends one request on the admin lane and waits for its answer, for a minute at most.
+    pub async fn call(&self, to: NodeId, request: &[u8]) -> Result<Bytes, Error> {
+        self.0.dialer.call_node(&self.address(to)?, Some(to), request).await
+    }
+
+    pub fn traffic(&self) -> TrafficReport {
+        self.0.dialer.traffic.report(self.0.membership.region)
+    }
+
+    /// Connects a client in this process without a socket, and returns its link to this node.
+    pub fn local_link(&self, client: ClientId, events: Arc<dyn LinkEvents>) -> Link {
+        let thread = self.0.pool.pick();
+        let [requests, answers] =
+            [(); 2].map(|()| Link::new(thread.clone(), queue_bound_bytes(Lane::Client)));
+        let (node, shared) = (self.0.membership.node, self.0.clone());
+        thread.spawn(pump::run_local(answers.clone(), move |frame| events.frame(node, frame)));
+        thread.spawn(pump::run_local(requests.clone(), move |frame| {
+            if let Some(handler) = shared.handler.get() {
+                handler.client_frame(client, frame);
+            }
+        }));
+        self.add_client(client, answers);
+        requests
+    }
+
+    fn address(&self, node: NodeId) -> Result<String, Error> {
+        self.0.peers.read().get(&node).map(|(peer, _)| peer.address.clone()).ok_or(Error::UnknownNode(node))
+    }
+
+    /// A client that dials again has given up on its old connection, so the new one takes its place.
+    pub(crate) fn add_client(&self, client: ClientId, link: Link) {
+        let old = self.0.clients.write().insert(client, link);
+        old.iter().for_each(Link::close);
+        if let Some(handler) = self.0.handler.get() {
+            handler.client_connected(client);
+        }
+    }
+
+    pub(crate) fn remove_client(&self, client: ClientId, link: &Link) {
+        let mut clients = self.0.clients.write();
+        if clients.get(&client).is_some_and(|current| current.is_same(link)) {
+            clients.remove(&client);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The queue between any number of senders and the one task that writes to a connection.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::ShardId;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::frame::{self, HEADER_BYTES};
+use crate::{Batch, IoThread};
+
+/// A frame is closed at this size, so that the receiver can start on it while the next arrives.
+const FRAME_TARGET_BYTES: usize = 128 << 10;
+/// A buffer that grew beyond this in a burst is given back.
+const KEPT_BUFFER_BYTES: usize = 2 << 20;
+
+/// Sends messages one way. Never blocks: when the queue is at its bound, messages are dropped.
+#[derive(Clone)]
+pub struct Link(Arc<Shared>);
+
+struct Shared {
+    queue: Mutex<Queue>,
+    bound_bytes: usize,
+    thread: IoThread,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Frames,
+    writer: Option<Waker>,
+    connected: bool,
+    closed: bool,
+}
+
+/// Frames back to back, with their headers still blank: checksums are computed outside the lock.
+#[derive(Default)]
+pub(crate) struct Frames {
+    pub bytes: Vec<u8>,
+    starts: Vec<usize>,
+}
+
+impl Frames {
+    pub fn begin_frame(&mut self) {
+        self.starts.push(self.bytes.len());
+        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+    }
+
+    fn ranges(starts: &[usize], end: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
+        starts.iter().zip(starts.iter().skip(1).copied().chain([end])).map(|(&start, end)| start..end)
+    }
+
+    pub fn seal(&mut self) {
+        for range in Frames::ranges(&self.starts, self.bytes.len()) {
+            frame::seal(&mut self.bytes[range]);
+        }
+    }
+
+    pub fn payloads(&self) -> impl Iterator<Item = &[u8]> {
+        Frames::ranges(&self.starts, self.bytes.len()).map(|range| &self.bytes[range][HEADER_BYTES..])
+    }
+
+    pub fn clear(&mut self) {
+        self.starts.clear();
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}
+
+impl Link {
+    pub(crate) fn new(thread: IoThread, bound_bytes: usize) -> Link {
+        Link(Arc::new(Shared { queue: Mutex::default(), bound_bytes, thread }))
+    }
+
+    /// Queues all of `batch`, or none of it and returns false.
+    pub fn send(&self, batch: &Batch) -> bool {
+        batch.is_empty() || self.append(|buffer| buffer.extend_from_slice(batch.as_bytes()))
+    }
+
+    /// Encodes one message straight into the queue.
+    pub fn send_one<T: Serialize>(&self, shard: ShardId, message: &T) -> bool {
+        self.append(|buffer| frame::push_item(buffer, shard, |buffer| codec::encode_into(message, buffer)))
+    }
+
+    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let mut queue = self.0.queue.lock();
+        let queued = queue.frames.bytes.len();
+        if queue.closed || queued >= self.0.bound_bytes {
+            return false;
+        }
+        if queue.frames.starts.last().is_none_or(|start| queued - start >= FRAME_TARGET_BYTES) {
+            queue.frames.begin_frame();
+        }
+        write(&mut queue.frames.bytes);
+        let writer = queue.writer.take();
+        drop(queue);
+        if let Some(writer) = writer {
+            self.0.thread.wake(writer);
+        }
+        true
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.0.queue.lock().connected
+    }
+
+    /// Ends the link's connection and its task, and drops what is queued.
+    pub fn close(&self) {
+        let mut queue = self.0.queue.lock();
+        (queue.closed, queue.connected, queue.frames) = (true, false, Frames::default());
+        if let Some(writer) = queue.writer.take() {
+            writer.wake();
+        }
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.queue.lock().closed
+    }
+
+    pub(crate) fn is_same(&self, other: &Link) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub(crate) fn thread(&self) -> &IoThread {
+        &self.0.thread
+    }
+
+    pub(crate) fn mark_connected(&self) {
+        self.0.queue.lock().connected = true;
+    }
+
+    /// Drops what is queued, since it would be stale by the time a connection is up.
+    pub(crate) fn mark_disconnected(&self) {
+        let mut queue = self.0.queue.lock();
+        (queue.connected, queue.frames) = (false, Frames::default());
+    }
+
+    /// Waits for something to be queued. False once the link is closed.
+    pub(crate) fn poll_queued(&self, cx: &Context) -> Poll<bool> {
+        let mut queue = self.0.queue.lock();
+        if queue.closed || !queue.frames.bytes.is_empty() {
+            return Poll::Ready(!queue.closed);
+        }
+        queue.writer = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// Swaps everything queued for `empty`, and asks to be woken for more. False once the link is closed.
+    pub(crate) fn take(&self, cx: &Context, empty: &mut Frames) -> bool {
+        let mut queue = self.0.queue.lock();
+        std::mem::swap(&mut queue.frames, empty);
+        if queue.writer.is_none() {
+            queue.writer = Some(cx.waker().clone());
+        }
+        !queue.closed
+    }
+}

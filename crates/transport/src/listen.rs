@@ -1,0 +1,165 @@
+//! Accepting connections, and deciding what each dialer may do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{ClientId, NodeId};
+use onetrip_protocol::message::Lane;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::dial::queue_bound_bytes;
+use crate::frame::MAX_FRAME_BYTES;
+use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
+use crate::traffic::Meter;
+use crate::{
+    Access, Caller, Endpoint, Error, IoThread, Link, Preamble, Refusal, Socket, Stream, WIRE_VERSION,
+    accept_next, pump,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Connections that have yet to say who they are. Beyond this, new ones wait in the kernel's backlog.
+const MAX_HANDSHAKES: usize = 1024;
+/// Clients other than the cluster's own gateways.
+const MAX_CLIENTS: usize = 4096;
+const MAX_USER_FRAME_BYTES: usize = 32 << 20;
+
+/// What an accepted dialer came for.
+enum Purpose {
+    Peer(NodeId, Lane),
+    Snapshot(NodeId),
+    Client(ClientId, Access),
+    Call(Caller),
+}
+
+pub(crate) async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
+    let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    loop {
+        let permit = handshakes.clone().acquire_owned().await;
+        let (tcp, address) = accept_next(&listener).await;
+        let (endpoint, thread) = (endpoint.clone(), endpoint.0.pool.pick().clone());
+        thread.clone().spawn(async move {
+            let outcome = async {
+                let (stream, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake(&endpoint, tcp)).await??;
+                drop(permit);
+                serve(&endpoint, thread, stream, purpose).await
+            };
+            match outcome.await {
+                Ok(()) | Err(Error::Closed) => {}
+                Err(error @ (Error::Io(_) | Error::TimedOut)) => {
+                    tracing::debug!(%address, %error, "lost a dialer")
+                }
+                Err(error) => tracing::warn!(%address, %error, "turned a dialer away"),
+            }
+        });
+    }
+}
+
+async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Stream, Purpose), Error> {
+    let mut tcp = TcpStream::from_std(tcp)?;
+    let mut preamble = [0; Preamble::BYTES];
+    tcp.read_exact(&mut preamble).await?;
+    let preamble = Preamble::decode(preamble)?;
+    let (socket, certified) = match &endpoint.0.security.tls {
+        Some(tls) => tls.accept_peer(tcp).await?,
+        None => (Socket::Plain(tcp), false),
+    };
+    let traffic = endpoint.0.dialer.traffic.clone();
+    let mut stream = Stream::new(socket, Meter { traffic, lane: preamble.lane, region: preamble.region });
+    let hello = stream.recv().await?;
+    let purpose = match preamble.version {
+        WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?, certified).await,
+        offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
+    };
+    let answer: Answer = purpose.as_ref().map(|_| endpoint.membership()).map_err(Refusal::clone);
+    stream.send(&codec::encode(&answer)).await?;
+    Ok((stream, purpose?))
+}
+
+async fn admit(
+    endpoint: &Endpoint,
+    preamble: Preamble,
+    hello: Hello,
+    certified: bool,
+) -> Result<Purpose, Refusal> {
+    let (own, security) = (endpoint.membership(), &endpoint.0.security);
+    if let Some(expected) = hello.cluster.filter(|&cluster| cluster != own.cluster) {
+        return Err(Refusal::OtherCluster { expected, found: own.cluster });
+    }
+    if let Some(expected) = hello.target.filter(|&node| node != own.node) {
+        return Err(Refusal::OtherNode { expected, found: own.node });
+    }
+    let (node, access) = match hello.credentials {
+        Credentials::Member { node, secret } if security.is_member(certified, secret.as_ref()) => {
+            // An id means nothing without the cluster that gave it out.
+            (node.filter(|_| hello.cluster.is_some()), Access::Member)
+        }
+        Credentials::Member { .. } => return Err(Refusal::NotMember),
+        Credentials::User { name, password } => (
+            None,
+            security.users.login(name.as_bytes(), password.expose()).await.ok_or(Refusal::BadPassword)?,
+        ),
+        Credentials::Anonymous => (None, security.users.anonymous().ok_or(Refusal::PasswordRequired)?),
+    };
+    match (preamble.message_lane(), node, hello.client) {
+        (Some(Lane::Client), _, Some(_))
+            if access < Access::Member && endpoint.client_count() >= MAX_CLIENTS =>
+        {
+            Err(Refusal::TooManyClients)
+        }
+        (Some(Lane::Client), _, Some(key)) => Ok(Purpose::Client(key.id(), access)),
+        (Some(Lane::Client), _, None) => Err(Refusal::WrongLane),
+        (Some(Lane::Snapshot), Some(node), _) => Ok(Purpose::Snapshot(node)),
+        (Some(lane), Some(node), _) => Ok(Purpose::Peer(node, lane)),
+        _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => {
+            Ok(Purpose::Call(Caller { node, access }))
+        }
+        _ => Err(Refusal::WrongLane),
+    }
+}
+
+async fn serve(
+    endpoint: &Endpoint,
+    thread: IoThread,
+    mut stream: Stream,
+    purpose: Purpose,
+) -> Result<(), Error> {
+    let handler = endpoint.0.handler.get().expect("set before accepting");
+    stream.limit = MAX_FRAME_BYTES;
+    match purpose {
+        Purpose::Peer(node, lane) => {
+            let nothing_to_say = Link::new(thread, 0);
+            pump::run(stream, lane, &nothing_to_say, |frame| {
+                handler.peer_frame(node, lane, frame);
+                Ok(())
+            })
+            .await
+        }
+        Purpose::Snapshot(node) => {
+            handler.stream(node, stream).await;
+            Ok(())
+        }
+        Purpose::Client(client, access) => {
+            if access < Access::Member {
+                stream.limit = MAX_USER_FRAME_BYTES;
+            }
+            let link = Link::new(thread, queue_bound_bytes(Lane::Client));
+            endpoint.add_client(client, link.clone());
+            let outcome = pump::run(stream, Lane::Client, &link, |frame| {
+                handler.client_frame(client, frame);
+                Ok(())
+            })
+            .await;
+            endpoint.remove_client(client, &link);
+            outcome
+        }
+        Purpose::Call(caller) => {
+            let request = stream.recv().await?;
+            stream.send(&handler.call(caller, request).await).await
+        }
+    }
+}

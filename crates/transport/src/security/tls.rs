@@ -1,0 +1,121 @@
+//! TLS. A cluster has its own certificate authority, and whoever holds a certificate from it is a node.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::SecurityError;
+use crate::Socket;
+
+/// How to dial a cluster's peer ports.
+#[derive(Clone)]
+pub struct ClientTls(TlsConnector);
+
+impl ClientTls {
+    /// Trusts the authority in the PEM file `ca`, and no other.
+    pub fn load(ca: &Path) -> Result<ClientTls, SecurityError> {
+        let config = client_config().with_root_certificates(roots(ca)?).with_no_client_auth();
+        Ok(ClientTls(Arc::new(config).into()))
+    }
+
+    pub(crate) async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
+        let name = ServerName::try_from(NodeTls::NODE_NAME).expect("a valid DNS name");
+        Ok(Socket::Tls(Box::new(self.0.connect(name, tcp).await?.into())))
+    }
+}
+
+#[derive(Clone)]
+pub struct NodeTls {
+    pub(crate) dialing: ClientTls,
+    peer_port: TlsAcceptor,
+    redis_port: TlsAcceptor,
+}
+
+impl NodeTls {
+    /// Every node's certificate must carry this DNS name. Dialers check it instead of the address, so
+    /// that a node can move, or sit behind a proxy, without a new certificate.
+    pub const NODE_NAME: &str = "node.onetrip.internal";
+
+    /// Reads three PEM files: the cluster's authority, and this node's certificate and key.
+    pub fn load(ca: &Path, certificate: &Path, key: &Path) -> Result<NodeTls, SecurityError> {
+        fn mismatch(error: impl ToString) -> SecurityError {
+            SecurityError::BadCertificates(error.to_string())
+        }
+        let (roots, chain) = (roots(ca)?, certificates(certificate)?);
+        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| bad_file(key, error))?;
+        // Native clients share the port and have no certificate; they are let in as users only.
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+            .allow_unauthenticated()
+            .build();
+        let verifier = verifier.map_err(mismatch)?;
+        verifier
+            .verify_client_cert(&chain[0], &chain[1..], rustls::pki_types::UnixTime::now())
+            .map_err(mismatch)?;
+        let peer_port = server_config().with_client_cert_verifier(verifier);
+        let peer_port = peer_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
+        let redis_port = server_config().with_no_client_auth();
+        let redis_port = redis_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
+        let dialing = client_config().with_root_certificates(roots);
+        let dialing = dialing.with_client_auth_cert(chain, key).map_err(mismatch)?;
+        Ok(NodeTls {
+            dialing: ClientTls(Arc::new(dialing).into()),
+            peer_port: Arc::new(peer_port).into(),
+            redis_port: Arc::new(redis_port).into(),
+        })
+    }
+
+    /// Also says whether the dialer showed a node's certificate.
+    pub(crate) async fn accept_peer(&self, tcp: TcpStream) -> io::Result<(Socket, bool)> {
+        let tls = self.peer_port.accept(tcp).await?;
+        let certified = tls.get_ref().1.peer_certificates().is_some();
+        Ok((Socket::Tls(Box::new(tls.into())), certified))
+    }
+
+    pub async fn accept_redis_client(&self, tcp: TcpStream) -> io::Result<Socket> {
+        Ok(Socket::Tls(Box::new(self.redis_port.accept(tcp).await?.into())))
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn client_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring has them")
+}
+
+fn server_config() -> ConfigBuilder<ServerConfig, WantsVerifier> {
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring has them")
+}
+
+fn roots(ca: &Path) -> Result<Arc<RootCertStore>, SecurityError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(ca)? {
+        roots.add(certificate).map_err(|error| bad_file(ca, error))?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityError> {
+    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Ok(certificates) if certificates.is_empty() => Err(bad_file(path, "it holds no PEM certificate")),
+        Ok(certificates) => Ok(certificates),
+        Err(error) => Err(bad_file(path, error)),
+    }
+}
+
+fn bad_file(path: &Path, reason: impl ToString) -> SecurityError {
+    SecurityError::BadFile { path: path.to_owned(), reason: reason.to_string() }
+}

@@ -1,0 +1,132 @@
+//! Users and their passwords.
+
+use std::num::NonZeroU32;
+use std::sync::{Arc, OnceLock};
+
+use ring::{digest, pbkdf2};
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use tokio::sync::Semaphore;
+
+use super::{SecurityError, hex};
+
+const SCHEME: &str = "pbkdf2-sha256";
+const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
+
+/// Each level may do all that the ones before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+    /// May also look after the cluster: add nodes, take backups.
+    Admin,
+    /// One of the cluster's nodes. No user can be given this.
+    #[serde(skip)]
+    Member,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct User {
+    pub name: String,
+    pub access: Access,
+    pub password_hash: PasswordHash,
+}
+
+/// A salted, slow hash, written as `pbkdf2-sha256:ROUNDS:SALT:HASH`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PasswordHash {
+    rounds: NonZeroU32,
+    salt: String,
+    hash: String,
+}
+
+impl PasswordHash {
+    pub fn of(password: &[u8]) -> PasswordHash {
+        let salt = hex(&rand::random::<[u8; 16]>());
+        PasswordHash { rounds: ROUNDS, hash: derive(ROUNDS, &salt, password), salt }
+    }
+
+    fn matches(&self, password: &[u8]) -> bool {
+        derive(self.rounds, &self.salt, password).as_bytes().ct_eq(self.hash.as_bytes()).into()
+    }
+}
+
+fn derive(rounds: NonZeroU32, salt: &str, password: &[u8]) -> String {
+    let mut hash = [0; digest::SHA256_OUTPUT_LEN];
+    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt.as_bytes(), password, &mut hash);
+    hex(&hash)
+}
+
+impl TryFrom<String> for PasswordHash {
+    type Error = SecurityError;
+
+    fn try_from(text: String) -> Result<PasswordHash, SecurityError> {
+        match text.split(':').collect::<Vec<_>>()[..] {
+            [SCHEME, rounds, salt, hash] if hash.len() == 2 * digest::SHA256_OUTPUT_LEN => Ok(PasswordHash {
+                rounds: rounds.parse().map_err(|_| SecurityError::BadPasswordHash)?,
+                salt: salt.to_owned(),
+                hash: hash.to_ascii_lowercase(),
+            }),
+            _ => Err(SecurityError::BadPasswordHash),
+        }
+    }
+}
+
+impl From<PasswordHash> for String {
+    fn from(PasswordHash { rounds, salt, hash }: PasswordHash) -> String {
+        format!("{SCHEME}:{rounds}:{salt}:{hash}")
+    }
+}
+
+impl std::fmt::Debug for PasswordHash {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("<password hash>")
+    }
+}
+
+/// All of a cluster's users. With none, everybody is an admin.
+#[derive(Clone, Default)]
+pub struct Users(Arc<[Account]>);
+
+struct Account {
+    user: User,
+    /// A fast hash of the password, once it has been seen. Thousands of connections log in at once
+    /// after a restart, and the slow hash is only there to protect the file.
+    known: OnceLock<digest::Digest>,
+}
+
+/// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at most.
+static SLOW_HASHING: Semaphore = Semaphore::const_new(1);
+
+impl Users {
+    pub fn new(users: Vec<User>) -> Users {
+        Users(users.into_iter().map(|user| Account { user, known: OnceLock::new() }).collect())
+    }
+
+    /// What may be done without logging in.
+    pub fn anonymous(&self) -> Option<Access> {
+        self.0.is_empty().then_some(Access::Admin)
+    }
+
+    pub async fn login(&self, name: &[u8], password: &[u8]) -> Option<Access> {
+        if self.0.is_empty() {
+            return self.anonymous();
+        }
+        let account = self.0.iter().find(|account| account.user.name.as_bytes() == name)?;
+        let hash = &account.user.password_hash;
+        let fast = digest::digest(&digest::SHA256, &[hash.salt.as_bytes(), password].concat());
+        if account.known.get().is_none() {
+            let _turn = SLOW_HASHING.acquire().await;
+            let (hash, password) = (hash.clone(), password.to_vec());
+            if account.known.get().is_none()
+                && tokio::task::spawn_blocking(move || hash.matches(&password)).await.ok()?
+            {
+                account.known.get_or_init(|| fast);
+            }
+        }
+        bool::from(account.known.get()?.as_ref().ct_eq(fast.as_ref())).then_some(account.user.access)
+    }
+}

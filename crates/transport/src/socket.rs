@@ -1,0 +1,130 @@
+//! TCP sockets, with or without TLS, and their settings.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsStream;
+
+/// About a gigabit a second over the longest round trip that we plan for.
+const WANTED_BUFFER_BYTES: u64 = 32 << 20;
+
+pub enum Socket {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+macro_rules! on_either {
+    ($socket:expr, $inner:ident => $call:expr) => {
+        match $socket.get_mut() {
+            Socket::Plain($inner) => $call,
+            Socket::Tls($inner) => $call,
+        }
+    };
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        on_either!(self, inner => Pin::new(inner).poll_read(cx, buffer))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        on_either!(self, inner => Pin::new(inner).poll_write(cx, bytes))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        on_either!(self, inner => Pin::new(inner).poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        on_either!(self, inner => Pin::new(inner).poll_shutdown(cx))
+    }
+}
+
+/// The next connection, tuned, and free to move to another thread's runtime. Failures such as running
+/// out of file descriptors are logged and waited out.
+pub async fn accept_next(listener: &TcpListener) -> (std::net::TcpStream, SocketAddr) {
+    loop {
+        let accepted = listener.accept().await.and_then(|(tcp, address)| {
+            tune(&tcp);
+            Ok((tcp.into_std()?, address))
+        });
+        match accepted {
+            Ok(connection) => return connection,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+    }
+}
+
+/// Sets what can be set per socket. None of it is needed for correctness, so refusals are ignored.
+///
+/// Buffer sizes are left alone: setting one is capped by `wmem_max`, usually far below what the kernel
+/// would grow it to by itself, and stops that growth.
+pub(crate) fn tune(tcp: &TcpStream) {
+    let socket = SockRef::from(tcp);
+    let _ = socket.set_tcp_nodelay(true);
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
+    let _ = socket.set_tcp_keepalive(&probes);
+    // BBR paces a burst at the rate it last saw, which adds whole round trips to a light load's tail.
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_congestion(b"cubic");
+}
+
+/// Settings of this host that will hurt latency across an ocean, each with its cure.
+pub fn host_warnings() -> Vec<String> {
+    warnings(|name| std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok())
+}
+
+fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
+    let last_number = |name| read(name)?.split_whitespace().last()?.parse::<u64>().ok();
+    let mut warnings = Vec::new();
+    if last_number("net.ipv4.tcp_slow_start_after_idle") == Some(1) {
+        warnings.push(
+            "after a quiet moment, a burst will take several round trips; \
+             run: sysctl -w net.ipv4.tcp_slow_start_after_idle=0"
+                .to_owned(),
+        );
+    }
+    for name in ["net.ipv4.tcp_rmem", "net.ipv4.tcp_wmem"] {
+        if let Some(bytes) = last_number(name).filter(|&bytes| bytes < WANTED_BUFFER_BYTES) {
+            warnings.push(format!(
+                "TCP buffers stop growing at {bytes} bytes, which limits the rate between regions; \
+                 run: sysctl -w {name}='4096 1048576 {WANTED_BUFFER_BYTES}'"
+            ));
+        }
+    }
+    if read("net.ipv4.tcp_allowed_congestion_control").is_some_and(|allowed| !allowed.contains("cubic")) {
+        warnings.push(
+            "only root may choose cubic congestion control, and others lengthen the latency tail; \
+             run: sysctl -w net.ipv4.tcp_congestion_control=cubic"
+                .to_owned(),
+        );
+    }
+    warnings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::warnings;
+
+    #[test]
+    fn only_harmful_settings_are_reported() {
+        let found = warnings(|name| match name {
+            "net.ipv4.tcp_slow_start_after_idle" => Some("0\n".into()),
+            "net.ipv4.tcp_rmem" => Some("4096\t131072\t33554432\n".into()),
+            "net.ipv4.tcp_wmem" => Some("4096\t16384\t4194304\n".into()),
+            _ => None,
+        });
+        assert!(matches!(&found[..], [only] if only.contains("tcp_wmem")), "{found:?}");
+    }
+}

@@ -1,0 +1,58 @@
+//! A connection that carries whole, checksummed chunks both ways and loses none.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
+use crate::hello::MAX_HELLO_BYTES;
+use crate::traffic::Meter;
+use crate::{Error, Socket};
+
+/// A stream that makes no progress for this long has failed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Flow control is TCP's: `send` waits while the receiver is not calling `recv`.
+pub struct Stream {
+    pub(crate) socket: Socket,
+    pub(crate) input: BytesMut,
+    /// The largest frame that the other side may send.
+    pub(crate) limit: usize,
+    pub(crate) meter: Meter,
+}
+
+impl Stream {
+    pub(crate) fn new(socket: Socket, meter: Meter) -> Stream {
+        Stream { socket, input: BytesMut::new(), limit: MAX_HELLO_BYTES, meter }
+    }
+
+    pub async fn send(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        if chunk.len() > MAX_FRAME_BYTES {
+            return Err(Error::FrameTooLarge { bytes: chunk.len(), limit: MAX_FRAME_BYTES });
+        }
+        let mut frame = [&[0; HEADER_BYTES], chunk].concat();
+        frame::seal(&mut frame);
+        for piece in frame.chunks(1 << 20) {
+            timeout(STALL_TIMEOUT, self.socket.write_all(piece)).await??;
+        }
+        timeout(STALL_TIMEOUT, self.socket.flush()).await??;
+        self.meter.count_sent(frame.len());
+        Ok(())
+    }
+
+    /// The next chunk. A closed connection is an error, so mark the end of a transfer in its chunks.
+    pub async fn recv(&mut self) -> Result<Bytes, Error> {
+        loop {
+            if let Some(chunk) = frame::take_payload(&mut self.input, self.limit)? {
+                return Ok(chunk);
+            }
+            self.input.reserve(self.input.len().max(1 << 10));
+            match timeout(STALL_TIMEOUT, self.socket.read_buf(&mut self.input)).await?? {
+                0 => return Err(Error::Closed),
+                read => self.meter.count_received(read),
+            }
+        }
+    }
+}
