@@ -16,8 +16,8 @@ use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::traffic::{Meter, Traffic};
 use crate::{
-    ClientKey, ClientTls, Error, Frame, IoPool, Link, Membership, Preamble, Secret, Security, Socket, Stream,
-    WIRE_VERSION, pump, socket,
+    ClientKey, ClientTls, Error, Frame, IoPool, Link, Membership, Preamble, Refusal, Secret, Security,
+    Socket, Stream, WIRE_VERSION, pump, socket,
 };
 
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
@@ -35,16 +35,27 @@ pub struct Dialer {
     pub(crate) traffic: Arc<Traffic>,
 }
 
-/// What a client hears from its links. Called on IO threads, so it must not block.
+/// What the dialing end hears from a link. Called on IO threads, so it must not block.
 pub trait LinkEvents: Send + Sync + 'static {
     /// The link is up, for the first time or again. What was sent before may have been lost.
     fn connected(&self, node: NodeId);
     fn frame(&self, node: NodeId, frame: Frame);
+    /// The link keeps dialing all the same.
+    fn refused(&self, _node: NodeId, _why: &Refusal) {}
 }
 
 impl Dialer {
     /// One of the cluster's nodes. Until it has joined it lacks an id, and can only make calls.
     pub fn member(cluster: Option<u64>, node: Option<NodeId>, region: Region, security: &Security) -> Dialer {
+        Dialer::for_node(cluster, node.map(|node| (node, 0)), region, security)
+    }
+
+    pub(crate) fn for_node(
+        cluster: Option<u64>,
+        node: Option<(NodeId, u64)>,
+        region: Region,
+        security: &Security,
+    ) -> Dialer {
         let credentials = Credentials::Member { node, secret: security.cluster_secret.clone() };
         Dialer {
             hello: Hello { cluster, target: None, credentials, client: None },
@@ -159,6 +170,9 @@ impl Dialer {
             };
             let Err(error) = outcome.await else { return };
             link.mark_disconnected();
+            if let (Some(events), Error::Refused(why)) = (&events, &error) {
+                events.refused(node, why);
+            }
             if reported != error.to_string() {
                 reported = error.to_string();
                 match (lane, &error) {

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::{ClusterMap, Member};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::dial::{Route, queue_bound_bytes};
 use crate::{
-    Access, Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, Security, Stream, TrafficReport, listen,
-    pump,
+    Access, Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL, Refusal, Security, Stream,
+    TrafficReport, listen, pump,
 };
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -24,9 +25,12 @@ const PEER_LANES: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Recovery];
 /// Who a node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    pub cluster: u64,
+    /// `None` until it has founded or joined one.
+    pub cluster: Option<u64>,
     pub node: NodeId,
     pub region: Region,
+    /// Differs each time the node starts.
+    pub boot: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +53,11 @@ pub struct Caller {
 /// What a node does with all that arrives. Called on IO threads, so nothing here may block.
 pub trait Handler: Send + Sync + 'static {
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame);
+    /// An item that another node sent on [`NODE_CHANNEL`]. Frames arrive without these.
+    fn node_message(&self, _from: NodeId, _message: Bytes) {}
+    /// The control link to `node` is up, for the first time or again.
+    fn peer_connected(&self, _node: NodeId) {}
+    fn peer_refused(&self, _node: NodeId, _why: Refusal) {}
     /// The sender has been checked to be `from`, and to be allowed everything in the frame.
     fn client_frame(&self, from: ClientId, frame: Frame);
     /// From now on [`Endpoint::send_to_client`] reaches it.
@@ -64,21 +73,42 @@ pub trait Handler: Send + Sync + 'static {
 pub struct Endpoint(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub membership: Membership,
+    membership: Membership,
+    cluster: OnceLock<u64>,
+    /// What a client is sent first.
+    map: RwLock<Batch>,
+    refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
-    pub dialer: Dialer,
+    dialer: Dialer,
     pub pool: IoPool,
     pub handler: OnceLock<Arc<dyn Handler>>,
     peers: RwLock<HashMap<NodeId, (Peer, [Link; PEER_LANES.len()])>>,
     clients: RwLock<HashMap<ClientId, Link>>,
 }
 
+struct ControlEvents(Endpoint);
+
+impl LinkEvents for ControlEvents {
+    fn connected(&self, node: NodeId) {
+        self.0.0.handler.get().inspect(|handler| handler.peer_connected(node));
+    }
+
+    fn frame(&self, _node: NodeId, _frame: Frame) {}
+
+    fn refused(&self, node: NodeId, why: &Refusal) {
+        self.0.0.handler.get().inspect(|handler| handler.peer_refused(node, why.clone()));
+    }
+}
+
 impl Endpoint {
     pub fn new(membership: Membership, security: Security, pool: IoPool) -> Endpoint {
-        let Membership { cluster, node, region } = membership;
+        let Membership { cluster, node, region, boot } = membership;
         Endpoint(Arc::new(Shared {
             membership,
-            dialer: Dialer::member(Some(cluster), Some(node), region, &security),
+            cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
+            map: RwLock::default(),
+            refused: RwLock::default(),
+            dialer: Dialer::for_node(cluster, Some((node, boot)), region, &security),
             security,
             pool,
             handler: OnceLock::new(),
@@ -88,7 +118,7 @@ impl Endpoint {
     }
 
     pub fn membership(&self) -> Membership {
-        self.0.membership
+        Membership { cluster: self.0.cluster.get().copied(), ..self.0.membership }
     }
 
     pub fn pool(&self) -> &IoPool {
@@ -96,8 +126,11 @@ impl Endpoint {
     }
 
     /// Dials as this node, and counts towards its traffic.
-    pub fn dialer(&self) -> &Dialer {
-        &self.0.dialer
+    pub fn dialer(&self) -> Dialer {
+        match self.0.cluster.get() {
+            Some(&cluster) => self.0.dialer.clone().settled(cluster, self.0.membership.region),
+            None => self.0.dialer.clone(),
+        }
     }
 
     /// Starts accepting connections. Call it once.
@@ -108,6 +141,35 @@ impl Endpoint {
         early.into_iter().for_each(|client| handler.client_connected(client));
         self.0.pool.spawn(listen::accept_all(self.clone(), listener));
         Ok(())
+    }
+
+    /// Takes the cluster's id and its nodes from `map`, and tells every client of it.
+    pub fn set_map(&self, map: &ClusterMap) {
+        if self.0.cluster.set(map.cluster).is_ok() {
+            // Links made without a cluster id may lead to another cluster. Dial again, and find out.
+            self.set_peers(&[]);
+        }
+        let partners: Vec<NodeId> =
+            map.shards_of(self.0.membership.node).flat_map(|shard| map.owners(shard)).copied().collect();
+        let peer = |member: &Member| Peer {
+            node: member.id,
+            region: member.region,
+            address: member.address.clone(),
+            shares_shards: partners.contains(&member.id),
+        };
+        self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+        let announcement = Batch::of(NODE_CHANNEL, map);
+        *self.0.map.write() = announcement.clone();
+        self.broadcast(&announcement);
+    }
+
+    /// Replaces the list of (node, boot) pairs from which only node messages are accepted.
+    pub fn set_refused(&self, boots: Vec<(NodeId, u64)>) {
+        *self.0.refused.write() = boots;
+    }
+
+    pub(crate) fn is_refused(&self, boot: (NodeId, u64)) -> bool {
+        self.0.refused.read().contains(&boot)
     }
 
     /// Replaces the list of nodes. Links to unchanged ones stay up. This node may be in the list.
@@ -126,7 +188,8 @@ impl Endpoint {
         for peer in wanted {
             let eager = peer.shares_shards && peer.node != self.0.membership.node;
             let route = |lane| Route { node: peer.node, address: peer.address.clone(), lane, eager };
-            let links = || PEER_LANES.map(|lane| self.0.dialer.link(route(lane), &self.0.pool, None));
+            let events = |lane| (lane == Lane::Control).then(|| Arc::new(ControlEvents(self.clone())) as _);
+            let links = || PEER_LANES.map(|lane| self.dialer().link(route(lane), &self.0.pool, events(lane)));
             peers.entry(peer.node).or_insert_with(|| (peer.clone(), links()));
         }
     }
@@ -155,12 +218,12 @@ impl Endpoint {
 
     /// A new connection on the snapshot lane.
     pub async fn open_stream(&self, to: NodeId) -> Result<Stream, Error> {
-        Ok(self.0.dialer.open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
+        Ok(self.dialer().open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
     }
 
     /// Sends one request on the admin lane and waits for its answer, for a minute at most.
     pub async fn call(&self, to: NodeId, request: &[u8]) -> Result<Bytes, Error> {
-        self.0.dialer.call_node(&self.address(to)?, Some(to), request).await
+        self.dialer().call_node(&self.address(to)?, Some(to), request).await
     }
 
     pub fn traffic(&self) -> TrafficReport {
@@ -189,7 +252,8 @@ impl Endpoint {
 
     /// A client that dials again has given up on its old connection, so the new one takes its place.
     pub(crate) fn add_client(&self, client: ClientId, link: Link) {
-        let old = self.0.clients.write().insert(client, link);
+        let old = self.0.clients.write().insert(client, link.clone());
+        link.send(&self.0.map.read());
         old.iter().for_each(Link::close);
         if let Some(handler) = self.0.handler.get() {
             handler.client_connected(client);

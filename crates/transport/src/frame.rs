@@ -91,6 +91,20 @@ impl Frame {
         })
     }
 
+    /// The items that `keep` returns true for. It is asked once about each, in order.
+    pub(crate) fn filtered(self, mut keep: impl FnMut(ShardId, &[u8]) -> bool) -> Frame {
+        let mut items = self.slices();
+        let Some(dropped) = items.position(|(shard, message)| !keep(shard, message)) else {
+            drop(items);
+            return self;
+        };
+        let mut kept = Batch::default();
+        for (shard, message) in self.slices().take(dropped).chain(items.filter(|&(s, m)| keep(s, m))) {
+            kept.push_encoded(shard, message);
+        }
+        kept.into()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.0.len()
     }

@@ -72,7 +72,8 @@ pub(crate) struct Hello {
 pub(crate) enum Credentials {
     /// A node, which has no id until it has joined. With TLS its certificate must vouch for it too.
     Member {
-        node: Option<NodeId>,
+        /// Its id and boot id.
+        node: Option<(NodeId, u64)>,
         secret: Option<Secret>,
     },
     User {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
@@ -16,8 +17,8 @@ use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::traffic::Meter;
 use crate::{
-    Access, Caller, Endpoint, Error, IoThread, Link, Preamble, Refusal, Socket, Stream, WIRE_VERSION,
-    accept_next, pump,
+    Access, Caller, Endpoint, Error, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Socket, Stream,
+    WIRE_VERSION, accept_next, pump,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,8 +30,8 @@ const MAX_USER_FRAME_BYTES: usize = 32 << 20;
 
 /// What an accepted dialer came for.
 enum Purpose {
-    Peer(NodeId, Lane),
-    Snapshot(NodeId),
+    Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
+    Snapshot { node: NodeId, boot: u64 },
     Client(ClientId, Access),
     Call(Caller),
 }
@@ -68,7 +69,7 @@ async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Str
         Some(tls) => tls.accept_peer(tcp).await?,
         None => (Socket::Plain(tcp), false),
     };
-    let traffic = endpoint.0.dialer.traffic.clone();
+    let traffic = endpoint.dialer().traffic;
     let mut stream = Stream::new(socket, Meter { traffic, lane: preamble.lane, region: preamble.region });
     let hello = stream.recv().await?;
     let purpose = match preamble.version {
@@ -87,16 +88,13 @@ async fn admit(
     certified: bool,
 ) -> Result<Purpose, Refusal> {
     let (own, security) = (endpoint.membership(), &endpoint.0.security);
-    if let Some(expected) = hello.cluster.filter(|&cluster| cluster != own.cluster) {
-        return Err(Refusal::OtherCluster { expected, found: own.cluster });
-    }
+    check_cluster(endpoint, hello.cluster)?;
     if let Some(expected) = hello.target.filter(|&node| node != own.node) {
         return Err(Refusal::OtherNode { expected, found: own.node });
     }
     let (node, access) = match hello.credentials {
         Credentials::Member { node, secret } if security.is_member(certified, secret.as_ref()) => {
-            // An id means nothing without the cluster that gave it out.
-            (node.filter(|_| hello.cluster.is_some()), Access::Member)
+            (node, Access::Member)
         }
         Credentials::Member { .. } => return Err(Refusal::NotMember),
         Credentials::User { name, password } => (
@@ -113,12 +111,20 @@ async fn admit(
         }
         (Some(Lane::Client), _, Some(key)) => Ok(Purpose::Client(key.id(), access)),
         (Some(Lane::Client), _, None) => Err(Refusal::WrongLane),
-        (Some(Lane::Snapshot), Some(node), _) => Ok(Purpose::Snapshot(node)),
-        (Some(lane), Some(node), _) => Ok(Purpose::Peer(node, lane)),
+        (Some(Lane::Snapshot), Some((node, boot)), _) => Ok(Purpose::Snapshot { node, boot }),
+        (Some(lane), Some((node, boot)), _) => Ok(Purpose::Peer { node, boot, cluster: hello.cluster, lane }),
         _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => {
-            Ok(Purpose::Call(Caller { node, access }))
+            Ok(Purpose::Call(Caller { node: node.map(|(node, _)| node), access }))
         }
         _ => Err(Refusal::WrongLane),
+    }
+}
+
+/// Passes if either side has yet to learn its cluster.
+fn check_cluster(endpoint: &Endpoint, dialers: Option<u64>) -> Result<(), Refusal> {
+    match (dialers, endpoint.membership().cluster) {
+        (Some(expected), Some(found)) if expected != found => Err(Refusal::OtherCluster { expected, found }),
+        _ => Ok(()),
     }
 }
 
@@ -131,16 +137,28 @@ async fn serve(
     let handler = endpoint.0.handler.get().expect("set before accepting");
     stream.limit = MAX_FRAME_BYTES;
     match purpose {
-        Purpose::Peer(node, lane) => {
+        Purpose::Peer { node, boot, cluster, lane } => {
             let nothing_to_say = Link::new(thread, 0);
             pump::run(stream, lane, &nothing_to_say, |frame| {
-                handler.peer_frame(node, lane, frame);
+                // We may have learned our cluster since the hello.
+                check_cluster(endpoint, cluster)?;
+                let frame = frame.filtered(|shard, message| {
+                    if shard == NODE_CHANNEL {
+                        handler.node_message(node, Bytes::copy_from_slice(message));
+                    }
+                    shard != NODE_CHANNEL
+                });
+                if frame.size_bytes() > 0 && !endpoint.is_refused((node, boot)) {
+                    handler.peer_frame(node, lane, frame);
+                }
                 Ok(())
             })
             .await
         }
-        Purpose::Snapshot(node) => {
-            handler.stream(node, stream).await;
+        Purpose::Snapshot { node, boot } => {
+            if !endpoint.is_refused((node, boot)) {
+                handler.stream(node, stream).await;
+            }
             Ok(())
         }
         Purpose::Client(client, access) => {

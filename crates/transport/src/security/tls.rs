@@ -84,6 +84,7 @@ impl NodeTls {
     }
 }
 
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no system package")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
