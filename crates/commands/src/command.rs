@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Key;
+use crate::key::Space;
+use crate::op::check_script_size;
+use crate::program::{self, kind};
+use crate::wire::Put;
+use crate::{Key, Op, Reply, limits, sha1_hex};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,4 +19,149 @@ pub struct Command {
     pub read_only: bool,
     /// What to run. Opaque to the protocol, so witnesses never pay to parse it.
     pub program: Bytes,
+}
+
+/// All that a command may know of time and chance. The client fixes it, so replay sees the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Moment {
+    /// Milliseconds since 1970.
+    pub now_ms: u64,
+    pub seed: u64,
+}
+
+/// Makes a command take effect at most once, and answers a repeat with the first reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Once {
+    pub token: Bytes,
+    pub ttl_ms: u64,
+}
+
+/// A key as WATCH found it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Watch {
+    pub key: Bytes,
+    /// The bulk string that [`Command::watch`] answered.
+    pub mark: Bytes,
+}
+
+/// Where a command's keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// It has none, so the caller chooses the shard. Such a command is read-only.
+    Anywhere,
+    Shard(u16),
+    /// It needs a transaction.
+    Several,
+}
+
+impl Command {
+    /// [`Op::parse`] and [`Command::single`] in one.
+    pub fn parse<W: AsRef<[u8]>>(argv: &[W], moment: Moment) -> Result<Command, Reply> {
+        let op = Op::parse(argv.iter().map(|word| Bytes::copy_from_slice(word.as_ref())).collect())?;
+        Command::single(&op, None, moment)
+    }
+
+    pub fn single(op: &Op, once: Option<&Once>, moment: Moment) -> Result<Command, Reply> {
+        Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, moment)
+    }
+
+    /// MULTI to EXEC. It answers an array, or [`Reply::NilArray`] if a watched key has changed.
+    pub fn block(
+        ops: &[Op],
+        watches: &[Watch],
+        once: Option<&Once>,
+        moment: Moment,
+    ) -> Result<Command, Reply> {
+        Command::of_ops(kind::BLOCK, ops, watches, once, moment)
+    }
+
+    /// WATCH of one key. It answers a bulk string, the [`Watch::mark`].
+    ///
+    /// It is a write: it leaves the mark on the key, present or absent, and any change wipes it off. So
+    /// keys that nobody watches carry no version.
+    pub fn watch(key: &[u8], moment: Moment) -> Result<Command, Reply> {
+        limits::check("the key's size in bytes", key.len(), limits::KEY_BYTES)?;
+        let mut program = vec![kind::WATCH];
+        program.put_number(moment.now_ms);
+        Ok(Command { keys: vec![Key::user(key)], read_only: false, program: program.into() })
+    }
+
+    /// SCRIPT LOAD. It answers the script's SHA-1, or why it does not compile.
+    pub fn store_script(source: &[u8]) -> Result<Command, Reply> {
+        check_script_size(source)?;
+        let program = [&[kind::STORE], source].concat().into();
+        Ok(Command { keys: vec![script_key(sha1_hex(source).as_bytes())], read_only: false, program })
+    }
+
+    /// Answers a stored script's source, or nil.
+    pub fn fetch_script(sha: &[u8]) -> Command {
+        Command::fetch(script_key(sha))
+    }
+
+    /// Answers the value of one of the cluster's own keys, or nil.
+    pub fn system_get(name: &str) -> Command {
+        Command::fetch(system_key(name))
+    }
+
+    /// Sets one of the cluster's own keys if its value is `expected`. It answers OK if it did, and else
+    /// the value that it found, or nil.
+    pub fn system_swap(name: &str, expected: Option<&[u8]>, value: &[u8]) -> Command {
+        let mut program = vec![kind::SWAP, expected.is_some().into()];
+        program.put_bytes(expected.unwrap_or_default());
+        program.extend_from_slice(value);
+        Command { keys: vec![system_key(name)], read_only: false, program: program.into() }
+    }
+
+    pub fn placement(&self, shards: u16) -> Placement {
+        let mut homes = self.keys.iter().map(|key| key.shard(shards));
+        match homes.next() {
+            None => Placement::Anywhere,
+            Some(first) if homes.all(|shard| shard == first) => Placement::Shard(first),
+            Some(_) => Placement::Several,
+        }
+    }
+
+    fn fetch(key: Key) -> Command {
+        Command { keys: vec![key], read_only: true, program: Bytes::from_static(&[kind::FETCH]) }
+    }
+
+    fn of_ops(
+        kind: u8,
+        ops: &[Op],
+        watches: &[Watch],
+        once: Option<&Once>,
+        moment: Moment,
+    ) -> Result<Command, Reply> {
+        let mut keys: Vec<Key> = ops.iter().flat_map(Op::keys).map(|name| Key::user(name)).collect();
+        let mut token = None;
+        if let Some(once) = once {
+            limits::check("the ONCE token's size in bytes", once.token.len(), limits::TOKEN_BYTES)?;
+            // Watched keys have no say in where the token lives: a repeat may watch others, or none.
+            let tag = keys.iter().map(Key::tag).min().unwrap_or_default();
+            token = Some(Key::hidden(Space::Token, tag, &once.token));
+        }
+        let program =
+            program::encode(kind, ops, watches, token.as_ref().map(Key::as_bytes).zip(once), moment);
+        limits::check("the request's size in bytes", program.len(), limits::REQUEST_BYTES)?;
+
+        let read_only = token.is_none() && (keys.is_empty() || !ops.iter().any(Op::writes));
+        keys.extend(watches.iter().map(|watch| Key::user(&watch.key)));
+        keys.sort_unstable();
+        keys.dedup();
+        limits::check("the number of keys", keys.len(), limits::REQUEST_KEYS)?;
+        keys.extend(token);
+        Ok(Command { keys, read_only, program: program.into() })
+    }
+}
+
+/// Scripts share 256 tags, which spreads them over the shards.
+fn script_key(sha: &[u8]) -> Key {
+    // Longer than a SHA-1 is enough to match none.
+    let sha = sha[..sha.len().min(41)].to_ascii_lowercase();
+    Key::hidden(Space::Script, &sha[..sha.len().min(2)], &sha)
+}
+
+/// The empty tag is in shard 0, however many shards there are.
+fn system_key(name: &str) -> Key {
+    Key::hidden(Space::System, b"", name.as_bytes())
 }

@@ -1,27 +1,133 @@
 //! Keys, their hash tags, and the shard that a tag lives in.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A user's key or a hidden one. The first byte says which, so the two can never collide.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+///
+/// A user's key goes on with its name; a hidden one with its tag's length, its tag and its name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(Box<[u8]>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Space {
+    User = 0,
+    /// ONCE tokens, under the tag of the request's first key.
+    Token = 1,
+    /// Scripts by SHA-1.
+    Script = 2,
+    /// The cluster's own settings.
+    System = 3,
+    /// The outcomes of transactions.
+    Decision = 4,
+}
 
 impl Key {
     pub fn user(name: &[u8]) -> Key {
-        Key([&[0], name].concat().into())
+        Key([&[Space::User as u8], name].concat().into())
+    }
+
+    pub(crate) fn hidden(space: Space, tag: &[u8], name: &[u8]) -> Key {
+        Key([&[space as u8][..], &(tag.len() as u16).to_be_bytes(), tag, name].concat().into())
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Key {
+        Key(bytes.into())
     }
 
     /// The Redis hash tag: the unit that has a shard and a home region.
     pub fn tag(&self) -> &[u8] {
-        todo!()
+        &self.0[self.tag_range()]
     }
 
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+
+    /// The name that a user knows it by, unless it is hidden.
+    pub fn user_name(&self) -> Option<&[u8]> {
+        self.0.strip_prefix(&[Space::User as u8])
+    }
+
+    pub fn shard(&self, shards: u16) -> u16 {
+        shard_of_tag(self.tag(), shards)
+    }
+
+    /// Defined for any bytes, since keys arrive from the network.
+    pub(crate) fn tag_range(&self) -> Range<usize> {
+        match &*self.0 {
+            [0, name @ ..] => {
+                let braced = name.iter().position(|&byte| byte == b'{').and_then(|open| {
+                    let length = name[open + 1..].iter().position(|&byte| byte == b'}')?;
+                    (length > 0).then_some(open + 2..open + 2 + length)
+                });
+                braced.unwrap_or(1..self.0.len())
+            }
+            [_, high, low, rest @ ..] => {
+                3..3 + usize::from(u16::from_be_bytes([*high, *low])).min(rest.len())
+            }
+            _ => 0..0,
+        }
+    }
 }
 
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\"", self.user_name().unwrap_or(&self.0).escape_ascii())
+    }
+}
+
+// As one run of bytes: the derived form would go through them one at a time.
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
+        Ok(Key(Vec::from(Bytes::deserialize(deserializer)?).into()))
+    }
+}
+
+const SLOTS: u16 = 16_384;
+
+/// CRC-16/XMODEM of each byte, which is what Redis Cluster hashes with.
+const CRC_TABLE: [u16; 256] = {
+    let mut table = [0; 256];
+    let mut byte = 0;
+    while byte < 256 {
+        let mut crc = (byte as u16) << 8;
+        let mut bit = 0;
+        while bit < 8 {
+            crc = crc << 1 ^ if crc & 0x8000 == 0 { 0 } else { 0x1021 };
+            bit += 1;
+        }
+        table[byte] = crc;
+        byte += 1;
+    }
+    table
+};
+
 /// Hashes a tag to one of Redis's 16,384 slots, and the slot to one of `shards`.
-pub fn shard_of_tag(_tag: &[u8], _shards: u16) -> u16 {
-    todo!()
+pub fn shard_of_tag(tag: &[u8], shards: u16) -> u16 {
+    let crc = tag.iter().fold(0u16, |crc, &byte| crc << 8 ^ CRC_TABLE[usize::from((crc >> 8) as u8 ^ byte)]);
+    crc % SLOTS % shards
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tags_and_slots_are_those_of_redis_cluster() {
+        for (name, tag) in [("a{b}c", "b"), ("a{}{b}", "a{}{b}"), ("{{a}}", "{a"), ("a{b", "a{b"), ("", "")] {
+            assert_eq!(Key::user(name.as_bytes()).tag(), tag.as_bytes());
+        }
+        assert_eq!(shard_of_tag(b"123456789", SLOTS), 0x31c3);
+        assert_eq!(Key::hidden(Space::Token, b"a}b", b"{c}").tag(), b"a}b");
+    }
 }

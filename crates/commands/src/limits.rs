@@ -1,0 +1,45 @@
+//! Every size limit that a user can meet. Going over one gives an error and changes nothing.
+//!
+//! Replies depend on these, so all the nodes of a cluster must agree on them.
+
+use crate::Reply;
+
+pub const KEY_BYTES: usize = 4 << 10;
+pub const FIELD_BYTES: usize = 4 << 10;
+/// A string, or the value of one hash field.
+pub const VALUE_BYTES: usize = 1 << 20;
+pub const TOKEN_BYTES: usize = 256;
+
+/// One command, MULTI block or script call, with all its arguments.
+pub const REQUEST_BYTES: usize = 4 << 20;
+pub const REQUEST_KEYS: usize = 16_384;
+pub const REPLY_BYTES: usize = 8 << 20;
+/// How deeply arrays may nest in a reply, and in a script's JSON.
+pub const NESTING: usize = 64;
+/// What one request may write, names included.
+pub const EFFECT_BYTES: usize = 8 << 20;
+
+/// Deleting a hash deletes each of its fields in one step. These two keep that step bounded.
+pub const HASH_FIELDS: usize = 100_000;
+/// The sum, over a hash's fields, of the field's name and the key.
+pub const HASH_NAME_BYTES: usize = 6 << 20;
+
+pub const SCRIPT_BYTES: usize = 256 << 10;
+/// What a script may allocate in total. Nothing is collected while it runs.
+pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;
+/// The work of one request. A Lua instruction is one step; calls and long strings cost more.
+pub const STEPS: u64 = 5_000_000;
+
+/// The values that a transaction may read from all its shards but one. It may write as much to them.
+pub const TRANSACTION_BYTES: usize = 2 << 20;
+
+/// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had changed.
+pub const WATCH_ABSENT_MS: u64 = 600_000;
+
+pub(crate) fn exceeded(what: &str, limit: usize) -> Reply {
+    Reply::error(format!("ERR {what} is over the limit of {limit}; nothing was changed"))
+}
+
+pub(crate) fn check(what: &str, size: usize, limit: usize) -> Result<(), Reply> {
+    if size > limit { Err(exceeded(what, limit)) } else { Ok(()) }
+}

@@ -1,0 +1,108 @@
+//! One Redis command, checked as far as Redis checks it before queueing it in a MULTI.
+
+use bytes::Bytes;
+
+use crate::table::{Spec, Verb};
+use crate::{Reply, limits};
+
+/// A known command with a right number of arguments. Any other mistake in it shows when it runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Op(pub(crate) Form);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Form {
+    /// `argv` starts with the name.
+    Call {
+        spec: &'static Spec,
+        argv: Vec<Bytes>,
+    },
+    Constant(Reply),
+}
+
+impl Op {
+    /// `argv` starts with the command's name. The error is the reply to send.
+    pub fn parse(argv: Vec<Bytes>) -> Result<Op, Reply> {
+        let Some(spec) = argv.first().and_then(|name| Spec::named(name)) else {
+            return Err(unknown_command(&argv));
+        };
+        if !spec.accepts(argv.len() - 1) {
+            return Err(spec.wrong_arity());
+        }
+        Ok(match spec.key_indexes(&argv[1..]) {
+            Ok(_) => Op(Form::Call { spec, argv }),
+            Err(error) => Op::constant(error),
+        })
+    }
+
+    /// Answers `reply` and does nothing. It holds the place, in a block, of what the caller ran itself.
+    pub fn constant(reply: Reply) -> Op {
+        Op(Form::Constant(reply))
+    }
+
+    pub fn writes(&self) -> bool {
+        matches!(self.0, Form::Call { spec, .. } if spec.writes)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        let keys = match &self.0 {
+            Form::Call { spec, argv } => {
+                spec.key_indexes(&argv[1..]).ok().map(|indexes| indexes.map(|index| &argv[index + 1]))
+            }
+            Form::Constant(_) => None,
+        };
+        keys.into_iter().flatten()
+    }
+
+    /// The source, if this is an EVAL.
+    pub fn script_source(&self) -> Option<&Bytes> {
+        self.first_argument_of([Verb::Eval, Verb::EvalRo])
+    }
+
+    /// The SHA-1 as the user wrote it, if this is an EVALSHA. Unless [`Op::supply_script`] is called, it
+    /// answers NOSCRIPT: a command carries its script, so that replay never meets an unknown one.
+    pub fn script_sha(&self) -> Option<&Bytes> {
+        self.first_argument_of([Verb::EvalSha, Verb::EvalShaRo])
+    }
+
+    /// Turns an EVALSHA into the EVAL of `source`.
+    pub fn supply_script(&mut self, source: Bytes) {
+        if let (Some(_), Form::Call { spec, argv }) = (self.script_sha().map(drop), &mut self.0) {
+            *spec = if spec.writes { Verb::Eval } else { Verb::EvalRo }.spec();
+            argv[1] = source;
+        }
+    }
+
+    /// About what it adds to a request, to be held against [`limits::REQUEST_BYTES`].
+    pub fn size(&self) -> usize {
+        match &self.0 {
+            Form::Call { argv, .. } => argv.iter().map(|word| word.len() + 4).sum(),
+            Form::Constant(reply) => reply.size() + 4,
+        }
+    }
+
+    fn first_argument_of(&self, verbs: [Verb; 2]) -> Option<&Bytes> {
+        match &self.0 {
+            Form::Call { spec, argv } if verbs.contains(&spec.verb) => Some(&argv[1]),
+            _ => None,
+        }
+    }
+}
+
+fn unknown_command(argv: &[Bytes]) -> Reply {
+    const QUOTED_BYTES: usize = 128;
+    let quote =
+        |word: &[u8], room: usize| String::from_utf8_lossy(&word[..word.len().min(room)]).into_owned();
+    let name = argv.first().map_or(String::new(), |name| quote(name, QUOTED_BYTES));
+    let mut args = String::new();
+    for word in argv.iter().skip(1) {
+        if args.len() >= QUOTED_BYTES {
+            break;
+        }
+        args += &format!("'{}' ", quote(word, QUOTED_BYTES - args.len()));
+    }
+    Reply::error(format!("ERR unknown command '{name}', with args beginning with: {args}"))
+}
+
+pub(crate) fn check_script_size(source: &[u8]) -> Result<(), Reply> {
+    limits::check("the script's size in bytes", source.len(), limits::SCRIPT_BYTES)
+}

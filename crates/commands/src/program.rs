@@ -1,0 +1,113 @@
+//! The format of [`crate::Command::program`]: a [`kind`], then what that kind needs.
+
+use smallvec::SmallVec;
+
+use crate::op::{Form, Op};
+use crate::table::{COMMANDS, Spec};
+use crate::wire::{Put, Reader};
+use crate::{Moment, Once, Watch};
+
+pub mod kind {
+    /// A [`super::Program`] of one op.
+    pub const SINGLE: u8 = 0;
+    /// A [`super::Program`] that answers with an array.
+    pub const BLOCK: u8 = 1;
+    /// The time. It marks the command's one key.
+    pub const WATCH: u8 = 2;
+    /// Nothing. It reads the command's one key.
+    pub const FETCH: u8 = 3;
+    /// The value for the command's one key.
+    pub const STORE: u8 = 4;
+    /// The value that the command's one key must have, if any, and its new value.
+    pub const SWAP: u8 = 5;
+    /// A [`crate::Scan`].
+    pub const SCAN: u8 = 6;
+}
+
+/// Takes the place of a verb's number.
+const CONSTANT: u8 = 0xff;
+
+pub type Args<'a> = SmallVec<[&'a [u8]; 8]>;
+
+/// A user's request, borrowed from its bytes.
+pub struct Program<'a> {
+    pub is_block: bool,
+    pub moment: Moment,
+    /// The token's key, and how long to keep it.
+    pub once: Option<(&'a [u8], u64)>,
+    /// Key names, each with the mark that it must still have.
+    pub watches: Vec<(&'a [u8], &'a [u8])>,
+    /// The bytes of `calls`. They hold no clock or seed, so ONCE compares these.
+    pub text: &'a [u8],
+    pub calls: SmallVec<[Call<'a>; 1]>,
+}
+
+pub enum Call<'a> {
+    /// The arguments are of a number that the command accepts.
+    Run(&'static Spec, Args<'a>),
+    /// An encoded reply.
+    Constant(&'a [u8]),
+}
+
+pub fn encode(
+    kind: u8,
+    ops: &[Op],
+    watches: &[Watch],
+    once: Option<(&[u8], &Once)>,
+    moment: Moment,
+) -> Vec<u8> {
+    let mut out = Vec::with_capacity(24 + ops.iter().map(Op::size).sum::<usize>() + once.map_or(0, |_| 80));
+    out.push(kind);
+    out.put_number(moment.now_ms);
+    // Only scripts draw random numbers.
+    out.put_number(if ops.iter().any(|op| op.script_source().is_some()) { moment.seed } else { 0 });
+    out.put_bytes(once.map_or(&[], |(key, _)| key));
+    if let Some((_, once)) = once {
+        out.put_number(once.ttl_ms);
+    }
+    out.put_number(watches.len() as u64);
+    for watch in watches {
+        out.put_bytes(&watch.key);
+        out.put_bytes(&watch.mark);
+    }
+    out.put_number(ops.len() as u64);
+    for op in ops {
+        match &op.0 {
+            Form::Call { spec, argv } => {
+                out.push(spec.verb as u8);
+                out.put_number(argv.len() as u64 - 1);
+                argv[1..].iter().for_each(|arg| out.put_bytes(arg));
+            }
+            Form::Constant(reply) => {
+                out.push(CONSTANT);
+                out.put_bytes(&reply.encode());
+            }
+        }
+    }
+    out
+}
+
+impl<'a> Program<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Option<Program<'a>> {
+        let reader = &mut Reader(bytes);
+        let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
+        let now_ms = reader.number().filter(|&now_ms| i64::try_from(now_ms).is_ok())?;
+        let moment = Moment { now_ms, seed: reader.number()? };
+        let once = match reader.bytes()? {
+            [] => None,
+            key => Some((key, reader.number()?)),
+        };
+        let watches = reader.list(|reader| Some((reader.bytes()?, reader.bytes()?)))?;
+        let text = reader.0;
+        let calls: SmallVec<_> = reader.list(|reader| match reader.byte()? {
+            CONSTANT => Some(Call::Constant(reader.bytes()?)),
+            verb => {
+                let spec = COMMANDS.get(usize::from(verb))?;
+                let args: Args = reader.list(Reader::bytes)?;
+                spec.accepts(args.len()).then_some(Call::Run(spec, args))
+            }
+        })?;
+        let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
+        whole.then_some(Program { is_block, moment, once, watches, text, calls })
+    }
+}

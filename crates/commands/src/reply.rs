@@ -1,0 +1,130 @@
+//! What a command answers, and the compact form in which that is logged and sent.
+
+use bytes::Bytes;
+
+use crate::limits;
+use crate::wire::{Put, Reader};
+
+/// A RESP3 value. A RESP2 connection gets maps and sets as flat arrays, and doubles as bulk strings.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reply {
+    /// One line.
+    Status(Bytes),
+    /// One line that starts with a code such as `ERR`.
+    Error(String),
+    Int(i64),
+    Bulk(Bytes),
+    Nil,
+    /// What EXEC answers when a watched key has changed.
+    NilArray,
+    Array(Vec<Reply>),
+    Map(Vec<(Reply, Reply)>),
+    Set(Vec<Reply>),
+    /// As Redis prints it.
+    Double(String),
+}
+
+impl Reply {
+    pub const OK: Reply = Reply::Status(Bytes::from_static(b"OK"));
+
+    /// Line breaks become spaces, since the text may quote a user's input.
+    pub fn error(text: impl Into<String>) -> Reply {
+        let text: String = text.into();
+        Reply::Error(if text.contains(['\r', '\n']) { text.replace(['\r', '\n'], " ") } else { text })
+    }
+
+    pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
+        Reply::Bulk(Bytes::copy_from_slice(bytes.as_ref()))
+    }
+
+    pub fn is_error(&self) -> bool {
+        matches!(self, Reply::Error(_))
+    }
+
+    pub fn encode(&self) -> Bytes {
+        if *self == Reply::OK {
+            return Bytes::from_static(&[0]);
+        }
+        let mut out = Vec::with_capacity(self.size());
+        self.write(&mut out);
+        out.into()
+    }
+
+    /// Bytes that are no reply decode to an error reply. Bulk strings share `encoded`'s memory.
+    pub fn decode(encoded: &Bytes) -> Reply {
+        let mut reader = Reader(encoded);
+        Reply::read(&mut reader, encoded, 0)
+            .filter(|_| reader.0.is_empty())
+            .unwrap_or_else(|| Reply::error("ERR malformed reply; do all nodes run the same version?"))
+    }
+
+    /// No less than the encoded size.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Reply::Status(bytes) | Reply::Bulk(bytes) => 6 + bytes.len(),
+            Reply::Error(text) | Reply::Double(text) => 6 + text.len(),
+            Reply::Int(_) | Reply::Nil | Reply::NilArray => 11,
+            Reply::Array(items) | Reply::Set(items) => 6 + items.iter().map(Reply::size).sum::<usize>(),
+            Reply::Map(pairs) => {
+                6 + pairs.iter().map(|(key, value)| key.size() + value.size()).sum::<usize>()
+            }
+        }
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let mut text = |kind, bytes: &[u8]| {
+            out.push(kind);
+            out.put_bytes(bytes);
+        };
+        match self {
+            Reply::Status(line) => text(1, line),
+            Reply::Error(line) => text(2, line.as_bytes()),
+            Reply::Bulk(bytes) => text(3, bytes),
+            Reply::Double(digits) => text(4, digits.as_bytes()),
+            Reply::Int(number) => {
+                out.push(5);
+                out.put_number((number << 1 ^ number >> 63) as u64);
+            }
+            Reply::Nil => out.push(6),
+            Reply::NilArray => out.push(7),
+            Reply::Array(items) | Reply::Set(items) => {
+                out.push(if matches!(self, Reply::Array(_)) { 8 } else { 9 });
+                out.put_number(items.len() as u64);
+                items.iter().for_each(|item| item.write(out));
+            }
+            Reply::Map(pairs) => {
+                out.push(10);
+                out.put_number(pairs.len() as u64);
+                pairs.iter().flat_map(|(key, value)| [key, value]).for_each(|item| item.write(out));
+            }
+        }
+    }
+
+    fn read(reader: &mut Reader, whole: &Bytes, depth: usize) -> Option<Reply> {
+        // Twice the limit, because blocks and transactions wrap what scripts return.
+        if depth > 2 * limits::NESTING {
+            return None;
+        }
+        let item = |reader: &mut Reader| Reply::read(reader, whole, depth + 1);
+        Some(match reader.byte()? {
+            0 => Reply::OK,
+            1 => Reply::Status(whole.slice_ref(reader.bytes()?)),
+            2 => Reply::Error(str::from_utf8(reader.bytes()?).ok()?.into()),
+            3 => Reply::Bulk(whole.slice_ref(reader.bytes()?)),
+            4 => Reply::Double(str::from_utf8(reader.bytes()?).ok()?.into()),
+            5 => reader.number().map(|zigzag| Reply::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
+            6 => Reply::Nil,
+            7 => Reply::NilArray,
+            8 => Reply::Array(reader.list(item)?),
+            9 => Reply::Set(reader.list(item)?),
+            10 => Reply::Map(reader.list(|reader| Some((item(reader)?, item(reader)?)))?),
+            _ => return None,
+        })
+    }
+}
+
+impl From<Option<Bytes>> for Reply {
+    fn from(value: Option<Bytes>) -> Reply {
+        value.map_or(Reply::Nil, Reply::Bulk)
+    }
+}
