@@ -235,13 +235,18 @@ impl Endpoint {
         let thread = self.0.pool.pick();
         let [requests, answers] =
             [(); 2].map(|()| Link::new(thread.clone(), queue_bound_bytes(Lane::Client)));
-        let (node, shared) = (self.0.membership.node, self.0.clone());
+        let node = self.0.membership.node;
         thread.spawn(pump::run_local(answers.clone(), move |frame| events.frame(node, frame)));
-        thread.spawn(pump::run_local(requests.clone(), move |frame| {
-            if let Some(handler) = shared.handler.get() {
-                handler.client_frame(client, frame);
-            }
-        }));
+        let (endpoint, link, back) = (self.clone(), requests.clone(), answers.clone());
+        thread.spawn(async move {
+            let handler = &endpoint.0.handler;
+            pump::run_local(link, |frame| {
+                _ = handler.get().map(|handler| handler.client_frame(client, frame))
+            })
+            .await;
+            endpoint.remove_client(client, &back);
+            back.close();
+        });
         self.add_client(client, answers);
         requests
     }

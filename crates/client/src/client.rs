@@ -1,0 +1,86 @@
+//! The handle that callers share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use onetrip_commands::{Command, shard_of_tag};
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::node::ClusterMap;
+use onetrip_transport::Endpoint;
+
+use crate::shards::{Network, Shards};
+use crate::{ClientSettings, Error, Pending, Recipient, Stats};
+
+/// A connection to a whole cluster. Make one for each process, and clone it freely.
+#[derive(Clone)]
+pub struct Client {
+    shards: Arc<Shards>,
+}
+
+/// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one stream
+/// on one key take effect in the order in which they were submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct StreamId(pub u64);
+
+impl StreamId {
+    /// One that this process has not used before.
+    pub fn fresh() -> StreamId {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        StreamId(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+impl Client {
+    pub(crate) fn start(network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Client {
+        Client { shards: Shards::start(network, map, settings) }
+    }
+
+    /// A client inside a node, which reaches that node without a socket. The node must pass on each
+    /// change of the map with [`Client::set_map`].
+    pub fn embedded(host: &Endpoint, map: Arc<ClusterMap>, settings: ClientSettings) -> Client {
+        let (dialer, pool, region) = (host.dialer(), host.pool().clone(), host.membership().region);
+        Client::start(Network { dialer, pool, region, host: Some(host.clone()) }, map, &settings)
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.shards.map()
+    }
+
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        self.shards.set_map(map);
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.shards.stats()
+    }
+
+    /// Sends a command now, in no order with any other.
+    pub fn submit(&self, command: Command) -> Pending {
+        self.submit_on(StreamId::fresh(), command)
+    }
+
+    /// Sends a command now, without waiting for the stream's earlier ones.
+    pub fn submit_on(&self, stream: StreamId, command: Command) -> Pending {
+        let (pending, recipient) = Pending::new();
+        self.submit_to(stream, command, recipient, 0);
+        pending
+    }
+
+    /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
+    /// passes through here.
+    pub fn submit_to(&self, stream: StreamId, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
+        match self.only_shard(&command) {
+            Some(shard) => self.shards.submit(shard, stream.0, command, recipient, ticket),
+            None => {
+                let why = "CROSSSLOT these keys live in different shards; give them the same {hash tag}";
+                recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
+            }
+        }
+    }
+
+    fn only_shard(&self, command: &Command) -> Option<ShardId> {
+        let mut shards = command.keys.iter().map(|key| shard_of_tag(key.tag(), self.shards.count()));
+        let first = shards.next().unwrap_or(0);
+        shards.all(|shard| shard == first).then_some(first)
+    }
+}

@@ -1,0 +1,80 @@
+//! Finding a cluster from outside.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::Region;
+use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::ClusterMap;
+use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, IoPool, NODE_CHANNEL, Secret};
+
+use crate::shards::Network;
+use crate::{Client, ClientSettings, ConnectError};
+
+/// How long a seed may take to send the map. One that is still looking for its cluster has none.
+const MAP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How to reach a cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Peer addresses (not Redis addresses) of some nodes, tried in order. The rest are learned.
+    pub seeds: Vec<String>,
+    /// Where this program runs, which decides which witnesses it uses. If unset, it is taken to be in
+    /// the region of the first seed that answers.
+    pub region: Option<String>,
+    /// A user's name and password.
+    pub login: Option<(String, Secret)>,
+    /// The PEM file of the cluster's certificate authority. Turns TLS on.
+    pub tls_ca: Option<PathBuf>,
+    pub settings: ClientSettings,
+}
+
+impl Options {
+    pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Options {
+        Options { seeds: seeds.into_iter().map(Into::into).collect(), ..Options::default() }
+    }
+}
+
+impl Client {
+    /// Learns the cluster's map from a seed, and from then on follows it. The client runs on the
+    /// caller's tokio runtime until its last clone is dropped.
+    pub async fn connect(options: Options) -> Result<Client, ConnectError> {
+        let tls = options.tls_ca.as_deref().map(ClientTls::load).transpose()?;
+        let dialer = Dialer::user(options.login, tls);
+        let mut failure = ConnectError::NoSeeds;
+        for address in options.seeds {
+            match fetch_map(&dialer, &address).await {
+                Ok((map, seed_region)) => {
+                    let region = options.region.map_or(Ok(seed_region), |name| region_named(&map, name))?;
+                    let network = Network { dialer, pool: IoPool::current(), region, host: None };
+                    return Ok(Client::start(network, map, &options.settings));
+                }
+                Err(source) => failure = ConnectError::Unreachable { address, source },
+            }
+        }
+        Err(failure)
+    }
+}
+
+fn region_named(map: &ClusterMap, name: String) -> Result<Region, ConnectError> {
+    map.region_named(&name).ok_or_else(|| ConnectError::UnknownRegion { name, known: map.regions.join(", ") })
+}
+
+async fn fetch_map(
+    dialer: &Dialer,
+    address: &str,
+) -> Result<(Arc<ClusterMap>, Region), onetrip_transport::Error> {
+    let dialer = dialer.clone().with_client_key(ClientKey::random());
+    let (mut stream, seed) = dialer.open(address, None, Lane::Client as u8).await?;
+    let first_map = async {
+        loop {
+            let frame = Frame::parse(stream.recv().await?)?;
+            if let Some((_, map)) = frame.slices().find(|&(shard, _)| shard == NODE_CHANNEL) {
+                return Ok((codec::decode(map)?, seed.region));
+            }
+        }
+    };
+    tokio::time::timeout(MAP_TIMEOUT, first_map).await?
+}

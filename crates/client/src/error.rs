@@ -1,0 +1,38 @@
+//! What can go wrong. Each message of [`Error`] is also the Redis error that a gateway sends.
+
+use crate::unlanded::Failure;
+
+/// Why a command has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// It was not applied, and never will be.
+    #[error("TRYAGAIN {0}")]
+    TryAgain(&'static str),
+    /// It may have been applied, or may be yet. Repeat it with the same ONCE token to find out.
+    #[error("UNKNOWN {0}")]
+    Unknown(&'static str),
+    /// It is wrong as it stands, and was not applied.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        match failure {
+            Failure::TryAgain(why) => Error::TryAgain(why),
+            Failure::Unknown(why) => Error::Unknown(why),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("no seed address was given; pass the peer address of at least one node")]
+    NoSeeds,
+    #[error("could not connect to any seed; the last, {address}, failed with: {source}")]
+    Unreachable { address: String, source: onetrip_transport::Error },
+    #[error("the cluster has no region named {name}; it has {known}")]
+    UnknownRegion { name: String, known: String },
+    #[error(transparent)]
+    Tls(#[from] onetrip_transport::SecurityError),
+}

@@ -1,0 +1,100 @@
+//! How commands have ended, and how long they took.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Outcome, Path};
+
+/// Totals since the client was made.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    pub fast_writes: Histogram,
+    pub ordered_writes: Histogram,
+    pub fast_reads: Histogram,
+    pub ordered_reads: Histogram,
+    pub try_again: u64,
+    pub unknown: u64,
+    /// Commands under way now.
+    pub pending: u64,
+}
+
+/// Time from submission to completion.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Histogram {
+    /// How many fell at or below each of [`Histogram::BOUNDS_MS`] and above the one before; and last,
+    /// how many fell beyond them all.
+    pub buckets: Vec<u64>,
+    pub sum_us: u64,
+}
+
+impl Histogram {
+    /// Closest together where round trips between regions lie.
+    pub const BOUNDS_MS: [u64; 40] = [
+        1, 2, 5, 10, 20, 30, 40, 50, 60, 70, 80, 90, 95, 100, 105, 110, 120, 130, 140, 145, 150, 155, 160,
+        170, 180, 190, 200, 210, 225, 250, 275, 300, 350, 400, 500, 750, 1000, 2000, 5000, 10_000,
+    ];
+
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+}
+
+struct LiveHistogram {
+    buckets: [AtomicU64; Histogram::BOUNDS_MS.len() + 1],
+    sum_us: AtomicU64,
+}
+
+impl Default for LiveHistogram {
+    fn default() -> LiveHistogram {
+        LiveHistogram { buckets: std::array::from_fn(|_| AtomicU64::new(0)), sum_us: AtomicU64::new(0) }
+    }
+}
+
+impl LiveHistogram {
+    fn record(&self, took_us: u64) {
+        self.buckets[Histogram::BOUNDS_MS.partition_point(|ms| ms * 1000 < took_us)].fetch_add(1, Relaxed);
+        self.sum_us.fetch_add(took_us, Relaxed);
+    }
+
+    fn read(&self) -> Histogram {
+        let buckets = self.buckets.iter().map(|count| count.load(Relaxed)).collect();
+        Histogram { buckets, sum_us: self.sum_us.load(Relaxed) }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LiveStats {
+    fast_writes: LiveHistogram,
+    ordered_writes: LiveHistogram,
+    fast_reads: LiveHistogram,
+    ordered_reads: LiveHistogram,
+    try_again: AtomicU64,
+    unknown: AtomicU64,
+}
+
+impl LiveStats {
+    pub fn record(&self, read_only: bool, took_us: u64, outcome: &Outcome) {
+        match (outcome.as_ref().map(|completion| completion.path), read_only) {
+            (Ok(Path::Fast), false) => self.fast_writes.record(took_us),
+            (Ok(Path::Ordered), false) => self.ordered_writes.record(took_us),
+            (Ok(Path::Fast), true) => self.fast_reads.record(took_us),
+            (Ok(Path::Ordered), true) => self.ordered_reads.record(took_us),
+            (Err(Error::TryAgain(_)), _) => _ = self.try_again.fetch_add(1, Relaxed),
+            (Err(Error::Unknown(_)), _) => _ = self.unknown.fetch_add(1, Relaxed),
+            (Err(Error::Invalid(_)), _) => {}
+        }
+    }
+
+    pub fn read(&self, pending: usize) -> Stats {
+        Stats {
+            fast_writes: self.fast_writes.read(),
+            ordered_writes: self.ordered_writes.read(),
+            fast_reads: self.fast_reads.read(),
+            ordered_reads: self.ordered_reads.read(),
+            try_again: self.try_again.load(Relaxed),
+            unknown: self.unknown.load(Relaxed),
+            pending: pending as u64,
+        }
+    }
+}
