@@ -1,6 +1,7 @@
 //! The lab drives Onetrip from outside: it starts real processes, delays and breaks the links
 //! between them, and speaks to them as any Redis client would. The server has no hooks for it.
 
+pub mod check;
 pub mod cluster;
 pub mod local;
 pub mod process;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use onetrip_lab::{Fault, local, process};
+use onetrip_lab::{Fault, check, local, process};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,10 +22,13 @@ enum Cli {
         #[command(subcommand)]
         fault: Fault,
     },
+    /// Starts a cluster, breaks it under load, and checks what clients saw against the promises
+    Check(check::Args),
 }
 
 fn run(cli: Cli) -> Result<()> {
     match cli {
+        Cli::Check(args) => check::run(args),
         Cli::Fault { dir, fault } => local::apply(&dir, fault).map(|done| println!("{done}")),
     }
 }

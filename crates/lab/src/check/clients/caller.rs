@@ -1,0 +1,236 @@
+//! One Redis client that writes down all it sends and gets back.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use super::{Table, World};
+use crate::check::history::{Answer, Attempt, Outcome, Request, Span, Time};
+use crate::check::op::{Op, Slot};
+use crate::cluster::Node;
+use crate::resp::{Client, Frame, Value};
+
+/// Longer than a gateway takes to say UNKNOWN.
+const PATIENT: Duration = Duration::from_secs(12);
+/// A client that leaves this soon repeats a write while the first send is still alive.
+const IMPATIENT: Duration = Duration::from_millis(1500);
+
+static NEXT_PIPELINE: AtomicU64 = AtomicU64::new(0);
+
+pub struct Caller<'a> {
+    world: &'a World,
+    pub rng: StdRng,
+    /// Where it connects, for as long as that works.
+    pub region: String,
+    line: Option<(Node, Client)>,
+}
+
+impl<'a> Caller<'a> {
+    pub fn new(world: &'a World, region: String, rng: StdRng) -> Caller<'a> {
+        Caller { world, rng, region, line: None }
+    }
+
+    pub fn move_to_any_region(&mut self) {
+        self.region = self.world.any_region(&mut self.rng);
+        self.line = None;
+    }
+
+    pub fn think(&mut self, up_to_ms: u64) {
+        sleep(Duration::from_millis(self.rng.random_range(0..=up_to_ms)));
+    }
+
+    /// Sends `ops` as one pipeline. Writes get a ONCE token by chance, or when the table has no room for
+    /// more doubt, and are then repeated until their fate is known.
+    pub fn pipeline(&mut self, table: &Table, ops: Vec<Op>) {
+        let mut requests = requests(ops);
+        for request in requests.iter_mut().filter(|request| !request.op.is_read()) {
+            if self.rng.random_bool(0.3) || !table.allow_doubt() {
+                request.token = Some(format!("{}:{}", table.keys.group, table.unique()));
+            }
+        }
+        // A token shields its write from the client's impatience; any other would be left in doubt.
+        let shielded = requests.iter().all(|request| request.token.is_some());
+        let patience = if shielded && self.rng.random_bool(0.5) { IMPATIENT } else { PATIENT };
+        self.send(table, &mut requests, patience);
+        for request in requests.iter_mut().filter(|request| request.token.is_some()) {
+            self.settle(table, request);
+        }
+        table.record(requests);
+    }
+
+    /// WATCH and a read in one pipeline, then a transaction that counts on what was read.
+    pub fn watch_then(&mut self, table: &Table, slot: Slot, body: Vec<Op>) {
+        let Some((node, client)) = self.connect() else { return };
+        client.send(&["WATCH", &table.keys.name(slot)]);
+        let mut read = requests(vec![Op::Get(slot)]);
+        let node = node.clone();
+        let watching = self.exchange(table, &node, &mut read, PATIENT, 1);
+        let seen = read[0].answer().map(|(answer, _)| match answer {
+            Answer::Text(text) => Some(text.clone()),
+            _ => None,
+        });
+        table.record(read);
+        match seen {
+            Some(seen) if watching && table.allow_doubt() => {
+                let mut transaction = requests(vec![Op::Watched { slot, seen, body }]);
+                self.exchange(table, &node, &mut transaction, PATIENT, 0);
+                table.record(transaction);
+            }
+            _ => self.line = None,
+        }
+    }
+
+    /// Reads until every one of `ops` is answered.
+    pub fn insist(&mut self, table: &Table, ops: Vec<Op>) {
+        let mut requests = requests(ops);
+        self.send(table, &mut requests, PATIENT);
+        for request in &mut requests {
+            while request.answer().is_none() && self.resend(table, request) {}
+        }
+        table.record(requests);
+    }
+
+    /// Sends a ONCE write again. Returns false once it is no use trying.
+    pub fn resend(&mut self, table: &Table, request: &mut Request) -> bool {
+        if self.world.is_abandoned()
+            || request.attempts.iter().any(|it| matches!(it.outcome, Outcome::Failed(_)))
+        {
+            return false;
+        }
+        self.send(table, std::slice::from_mut(request), PATIENT);
+        true
+    }
+
+    fn settle(&mut self, table: &Table, request: &mut Request) {
+        // Some refused writes are left at that, to see whether they take effect after all.
+        let insist = self.rng.random_bool(0.5);
+        let mut repeat = self.rng.random_bool(0.05);
+        let home = self.region.clone();
+        while request.is_in_doubt() || (insist && request.is_refused()) || std::mem::take(&mut repeat) {
+            self.move_to_any_region();
+            if !self.resend(table, request) {
+                break;
+            }
+        }
+        if self.region != home {
+            (self.region, self.line) = (home, None);
+        }
+    }
+
+    fn send(&mut self, table: &Table, requests: &mut [Request], patience: Duration) {
+        if let Some((node, _)) = self.connect() {
+            let node = node.clone();
+            self.exchange(table, &node, requests, patience, 0);
+        }
+    }
+
+    /// Adds one attempt to each request. `earlier` commands are already queued; says whether all got OK.
+    fn exchange(
+        &mut self,
+        table: &Table,
+        node: &Node,
+        requests: &mut [Request],
+        patience: Duration,
+        earlier: usize,
+    ) -> bool {
+        let (_, client) = self.line.as_mut().expect("the caller has just connected");
+        let mut lengths = Vec::new();
+        for request in requests.iter() {
+            let commands = request.op.commands(&table.keys, request.token.as_deref());
+            commands.iter().for_each(|command| client.send(command));
+            lengths.push(commands.len());
+        }
+        let from: Time = self.world.clock.now();
+        let mut lost = client.set_timeout(patience).err();
+        let mut receive = || match &lost {
+            Some(error) => Err(io::Error::from(error.kind())),
+            None => client.receive().inspect_err(|error| lost = Some(error.kind().into())),
+        };
+        let earlier: Vec<_> = (0..earlier).map(|_| receive()).collect();
+        let mut all_answered = true;
+        for (request, length) in requests.iter_mut().zip(lengths) {
+            let outcome = outcome(&request.op, (0..length).map(|_| receive()).collect());
+            all_answered &= matches!(outcome, Outcome::Answered(_));
+            let span = Span { from, until: self.world.clock.now() };
+            request.attempts.push(Attempt {
+                gateway: node.name.clone(),
+                region: node.region.clone(),
+                span,
+                outcome,
+            });
+        }
+        if lost.is_some() {
+            self.line = None;
+        }
+        if !all_answered {
+            self.think(200);
+        }
+        earlier.iter().all(|reply| reply.as_ref().is_ok_and(Value::is_ok))
+    }
+
+    /// Keeps trying, first at home and then anywhere. Gives up only when the round is abandoned.
+    fn connect(&mut self) -> Option<&mut (Node, Client)> {
+        let away = self.line.as_ref().is_some_and(|(node, _)| node.region != self.region);
+        if away && self.rng.random_bool(0.1) {
+            self.line = None;
+        }
+        let mut region = self.region.clone();
+        while self.line.is_none() && !self.world.is_abandoned() {
+            let node = self.world.any_gateway(&region, &mut self.rng);
+            self.line = Client::connect(&node.resp).ok().map(|client| (node, client));
+            if self.line.is_none() {
+                region = self.world.any_region(&mut self.rng);
+                self.think(200);
+            }
+        }
+        self.line.as_mut()
+    }
+}
+
+fn requests(ops: Vec<Op>) -> Vec<Request> {
+    let pipeline = NEXT_PIPELINE.fetch_add(1, Ordering::Relaxed);
+    let request =
+        |(place, op)| Request { op, token: None, pipeline: (pipeline, place), attempts: Vec::new() };
+    ops.into_iter().enumerate().map(request).collect()
+}
+
+/// An error while a transaction was being queued speaks for the whole of it.
+fn outcome(op: &Op, replies: io::Result<Vec<Value>>) -> Outcome {
+    let replies = match replies {
+        Ok(replies) => replies,
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            return Outcome::Failed(error.to_string());
+        }
+        Err(error) => return Outcome::Unknown(error.to_string()),
+    };
+    let reply =
+        replies.iter().find(|reply| reply.is_error("")).or(replies.last()).expect("a request has a command");
+    match answer(reply) {
+        Some(answer) if *op == Op::Inventory => Outcome::Answered(sorted_by_field(answer)),
+        Some(answer) => Outcome::Answered(answer),
+        None if reply.is_error("TRYAGAIN") => Outcome::Refused(reply.to_string()),
+        None if reply.is_error("UNKNOWN") => Outcome::Unknown(reply.to_string()),
+        None => Outcome::Failed(reply.to_string()),
+    }
+}
+
+fn answer(reply: &Value) -> Option<Answer> {
+    Some(match reply {
+        Frame::Nil => Answer::Nil,
+        Frame::Int(number) => Answer::Int(*number),
+        Frame::Simple(text) | Frame::Bulk(text) => Answer::Text(String::from_utf8_lossy(text).into()),
+        Frame::Array(items) => Answer::List(items.iter().map(answer).collect::<Option<_>>()?),
+        Frame::Error(_) => return None,
+    })
+}
+
+/// Redis promises no order for HGETALL.
+fn sorted_by_field(answer: Answer) -> Answer {
+    let Answer::List(items) = answer else { return answer };
+    let mut pairs: Vec<&[Answer]> = items.chunks(2).collect();
+    pairs.sort();
+    Answer::List(pairs.concat())
+}

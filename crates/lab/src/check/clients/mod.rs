@@ -1,0 +1,217 @@
+//! The clients: teams of threads that play on small groups of keys and record everything.
+//!
+//! Deciding linearizability takes time exponential in how many requests are open at once, and a write in
+//! doubt is open for ever. So a team is small, moves on to fresh keys after `GROUP_REQUESTS`, and leaves
+//! at most `GROUP_DOUBTS` writes in doubt in a group; beyond that it writes under ONCE.
+
+mod caller;
+mod crowd;
+mod roles;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use parking_lot::Mutex;
+use rand::prelude::*;
+
+use self::caller::Caller;
+use self::roles::Team;
+use super::history::{Clock, Group, Request};
+use super::op::Keys;
+use crate::cluster::Node;
+
+const GROUP_REQUESTS: usize = 150;
+const GROUP_DOUBTS: usize = 4;
+
+/// What the clients know of the cluster and of the round.
+pub struct World {
+    pub clock: Clock,
+    regions: Vec<String>,
+    gateways: Mutex<Vec<Node>>,
+    over: AtomicBool,
+    abandoned: AtomicBool,
+}
+
+impl World {
+    pub fn new(clock: Clock, regions: Vec<String>, gateways: Vec<Node>) -> World {
+        World { clock, regions, gateways: gateways.into(), over: false.into(), abandoned: false.into() }
+    }
+
+    pub fn set_gateways(&self, gateways: Vec<Node>) {
+        *self.gateways.lock() = gateways;
+    }
+
+    /// Clients finish what they began, and read everything one last time.
+    pub fn end(&self) {
+        self.over.store(true, Relaxed);
+    }
+
+    /// Clients stop waiting for answers.
+    pub fn abandon(&self) {
+        self.end();
+        self.abandoned.store(true, Relaxed);
+    }
+
+    fn is_over(&self) -> bool {
+        self.over.load(Relaxed)
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.abandoned.load(Relaxed)
+    }
+
+    fn any_region(&self, rng: &mut StdRng) -> String {
+        self.regions.choose(rng).expect("a cluster has a region").clone()
+    }
+
+    fn any_gateway(&self, region: &str, rng: &mut StdRng) -> Node {
+        let gateways = self.gateways.lock();
+        gateways.iter().filter(|node| node.region == region).choose(rng).expect("a region has a node").clone()
+    }
+}
+
+/// A group of keys while a team plays on it.
+struct Table {
+    keys: Keys,
+    number: usize,
+    requests: Mutex<Vec<Request>>,
+    /// Writes without a token that are in flight or in doubt.
+    doubts: AtomicUsize,
+    uniques: AtomicU64,
+}
+
+impl Table {
+    fn new(Group { keys, requests }: Group, number: usize) -> Table {
+        Table { keys, number, requests: requests.into(), doubts: 0.into(), uniques: 0.into() }
+    }
+
+    /// A string that no other write of this group holds, not even as a part.
+    fn unique(&self) -> String {
+        format!("[{}]", self.uniques.fetch_add(1, Relaxed))
+    }
+
+    /// Makes room for one write without a token, until it is recorded with a known fate.
+    fn allow_doubt(&self) -> bool {
+        self.doubts
+            .fetch_update(Relaxed, Relaxed, |doubts| (doubts < GROUP_DOUBTS).then_some(doubts + 1))
+            .is_ok()
+    }
+
+    fn record(&self, mut requests: Vec<Request>) {
+        let settled =
+            requests.iter().filter(|it| !it.op.is_read() && it.token.is_none() && !it.is_in_doubt());
+        self.doubts.fetch_sub(settled.count(), Relaxed);
+        requests.retain(|request| !request.attempts.is_empty());
+        self.requests.lock().extend(requests);
+    }
+
+    fn into_group(self) -> Group {
+        let mut requests = self.requests.into_inner();
+        requests.sort_by_key(|request| (request.sent(), request.pipeline));
+        Group { keys: self.keys, requests }
+    }
+}
+
+/// All the clients, between rounds.
+pub struct Cast {
+    troupes: Vec<Troupe>,
+    background_rate: u64,
+    rng: StdRng,
+}
+
+impl Cast {
+    pub fn new(teams: usize, across_shards: bool, background_rate: u64, mut rng: StdRng) -> Cast {
+        use Team::*;
+        let mix =
+            [Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo, Solo, Solo];
+        let mix = mix.into_iter().filter(|team| across_shards || !team.spans_shards()).cycle();
+        let troupe = |(number, team)| Troupe {
+            name: format!("{team:?}{number}"),
+            team,
+            groups: rng.random_range(0..100),
+            elder: None,
+            rng: StdRng::from_rng(&mut rng),
+        };
+        let troupes = mix.take(teams).enumerate().map(troupe).collect();
+        Cast { troupes, background_rate, rng }
+    }
+
+    /// Plays until the world ends.
+    pub fn play(&mut self, world: &World) -> Vec<Group> {
+        thread::scope(|scope| {
+            let rate = self.background_rate / world.regions.len() as u64;
+            for region in world.regions.iter().filter(|_| rate > 0) {
+                let rng = StdRng::from_rng(&mut self.rng);
+                scope.spawn(move || crowd::write(world, region, rate, rng));
+            }
+            let playing: Vec<_> =
+                self.troupes.iter_mut().map(|troupe| scope.spawn(|| troupe.play(world))).collect();
+            playing.into_iter().flat_map(|troupe| troupe.join().expect("a client panicked")).collect()
+        })
+    }
+}
+
+/// One team, over all rounds.
+struct Troupe {
+    name: String,
+    team: Team,
+    groups: usize,
+    /// A group from an earlier round, read again after each later one: old data must survive too.
+    elder: Option<Group>,
+    rng: StdRng,
+}
+
+impl Troupe {
+    fn play(&mut self, world: &World) -> Vec<Group> {
+        let first = self.rng.random_range(0..world.regions.len());
+        let caller = |member| {
+            let step = if self.team == Team::Neighbours { 0 } else { member };
+            let region = world.regions[(first + step) % world.regions.len()].clone();
+            Caller::new(world, region, StdRng::from_rng(&mut self.rng))
+        };
+        let mut callers: Vec<Caller> = (0..self.team.members()).map(caller).collect();
+
+        let mut tables = Vec::new();
+        while !world.is_over() {
+            tables.push(self.play_one_group(world, &mut callers));
+        }
+
+        let auditor = &mut callers[0];
+        for table in &tables {
+            repeat_first_once(auditor, table);
+        }
+        tables.extend(self.elder.take().map(|group| Table::new(group, 0)));
+        for table in tables.iter().rev() {
+            auditor.move_to_any_region();
+            auditor.insist(table, self.team.audit());
+        }
+        let groups: Vec<Group> = tables.into_iter().map(Table::into_group).collect();
+        self.elder = if self.rng.random_bool(0.7) { groups.last() } else { groups.first() }.cloned();
+        groups
+    }
+
+    fn play_one_group(&mut self, world: &World, callers: &mut [Caller]) -> Table {
+        self.groups += 1;
+        let keys = Keys { group: format!("{}-{}", self.name, self.groups), spread: self.team.spans_shards() };
+        let table = Table::new(Group { keys, requests: Vec::new() }, self.groups);
+        thread::scope(|scope| {
+            for (member, caller) in callers.iter_mut().enumerate() {
+                let (team, table) = (self.team, &table);
+                scope.spawn(move || {
+                    while !world.is_over() && table.requests.lock().len() < GROUP_REQUESTS {
+                        team.take_turn(member, caller, table);
+                    }
+                });
+            }
+        });
+        table
+    }
+}
+
+/// A token must be remembered through all the faults that came after it.
+fn repeat_first_once(auditor: &mut Caller, table: &Table) {
+    let mut requests = table.requests.lock();
+    if let Some(request) = requests.iter_mut().find(|it| it.token.is_some() && it.answer().is_some()) {
+        auditor.resend(table, request);
+    }
+}

@@ -1,0 +1,203 @@
+//! Who plays: the kinds of team, and what each member does on its turn.
+
+use rand::prelude::*;
+
+use super::Table;
+use super::caller::Caller;
+use crate::check::op::{Op, Slot};
+
+/// A team shares one group of keys at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Team {
+    /// One player, mostly in one region. This is what the fast path is for.
+    Solo,
+    /// A player, and someone elsewhere who reads the player's keys.
+    Spectated,
+    /// Clients all over the world on one key.
+    Rivals,
+    /// Clients in one region on one key. Those of one gateway share its session.
+    Neighbours,
+    /// Opposing trades and races for one item, across shards.
+    Traders,
+    /// Members in every region pay into one bank and draw on it, across shards.
+    Guild,
+}
+
+impl Team {
+    pub fn members(self) -> usize {
+        match self {
+            Team::Solo => 1,
+            Team::Spectated => 2,
+            Team::Neighbours => 3,
+            Team::Traders => 4,
+            Team::Rivals => 5,
+            Team::Guild => 6,
+        }
+    }
+
+    pub fn spans_shards(self) -> bool {
+        matches!(self, Team::Traders | Team::Guild)
+    }
+
+    fn wallets(self) -> Vec<Slot> {
+        let count = match self {
+            Team::Guild => 6,
+            Team::Traders => 3,
+            _ => 2,
+        };
+        (0..count).map(Slot::Wallet).collect()
+    }
+
+    /// Reads of every key that this team may write.
+    pub fn audit(self) -> Vec<Op> {
+        let singles = [Slot::Counter, Slot::Diary, Slot::Lease, Slot::Item].map(Op::Get);
+        let wholes = [Op::GetMany(self.wallets()), Op::GetMany(NOTES.into()), Op::Inventory];
+        singles.into_iter().chain(wholes).collect()
+    }
+
+    pub fn take_turn(self, member: usize, caller: &mut Caller, table: &Table) {
+        match (self, member) {
+            (Team::Solo | Team::Spectated, 0) => play(caller, table),
+            (Team::Solo | Team::Spectated, _) => {
+                let read = self.audit().choose(&mut caller.rng).cloned();
+                caller.pipeline(table, read.into_iter().collect());
+                caller.think(200);
+            }
+            (Team::Rivals | Team::Neighbours, _) => contend(caller, table),
+            (Team::Traders, _) => trade(member, caller, table),
+            (Team::Guild, 0) => caller.pipeline(table, vec![Op::GetMany(self.wallets())]),
+            (Team::Guild, _) => {
+                let (from, to) = if caller.rng.random() { (member as u8, 0) } else { (0, member as u8) };
+                let pay = pay(from, to, &mut caller.rng);
+                caller.pipeline(table, vec![pay]);
+            }
+        }
+    }
+}
+
+const NOTES: [Slot; 2] = [Slot::Note(0), Slot::Note(1)];
+
+/// Keys that are used together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Topic {
+    Counter,
+    Diary,
+    Note,
+    Bag,
+    Lease,
+    Wallets,
+    Notes,
+}
+
+const TOPICS: [Topic; 7] =
+    [Topic::Counter, Topic::Diary, Topic::Note, Topic::Bag, Topic::Lease, Topic::Wallets, Topic::Notes];
+
+fn any<T: Copy>(choices: &[T], rng: &mut StdRng) -> T {
+    choices[rng.random_range(0..choices.len())]
+}
+
+fn play(caller: &mut Caller, table: &Table) {
+    // A player who moves meets its own last writes, still pending under another session.
+    if caller.rng.random_bool(0.02) {
+        caller.move_to_any_region();
+    }
+    let topic = any(&TOPICS, &mut caller.rng);
+    let length = any(&[1, 1, 1, 2, 3, 4], &mut caller.rng);
+    let ops = (0..length).map(|_| {
+        let topic = if caller.rng.random_bool(0.7) { topic } else { any(&TOPICS, &mut caller.rng) };
+        about(topic, table, &mut caller.rng)
+    });
+    let ops = ops.collect();
+    if caller.rng.random_bool(0.03) {
+        update_note(caller, table)
+    } else {
+        caller.pipeline(table, ops)
+    }
+    if caller.rng.random() {
+        caller.think(150);
+    }
+}
+
+fn contend(caller: &mut Caller, table: &Table) {
+    let topic = TOPICS[table.number % TOPICS.len()];
+    if topic == Topic::Note && caller.rng.random_bool(0.3) {
+        return update_note(caller, table);
+    }
+    let ops = (0..caller.rng.random_range(1..=2)).map(|_| about(topic, table, &mut caller.rng)).collect();
+    caller.pipeline(table, ops);
+    // Without pauses the key would be hot all the time, and conflicts would never reach a witness.
+    caller.think(if table.number.is_multiple_of(2) { 1000 } else { 50 });
+}
+
+fn trade(member: usize, caller: &mut Caller, table: &Table) {
+    if caller.rng.random_bool(0.1) {
+        return update_note(caller, table);
+    }
+    let rng = &mut caller.rng;
+    let ops = (0..if rng.random_bool(0.2) { 2 } else { 1 }).map(|_| {
+        let from = rng.random_range(0..3);
+        let to = (from + rng.random_range(1..3)) % 3;
+        match rng.random_range(0..12) {
+            0..3 => pay(from, to, rng),
+            3 => barter(from, to, table, rng),
+            4 | 5 => Op::Claim { owner: format!("{member}:{}", table.unique()), buyer: from, seller: to },
+            6 => Op::Take(Slot::Item),
+            7 => Op::GetMany(Team::Traders.wallets()),
+            8 => Op::Get(Slot::Wallet(from)),
+            9 => about(Topic::Diary, table, rng),
+            _ => about(Topic::Notes, table, rng),
+        }
+    });
+    let ops = ops.collect();
+    caller.pipeline(table, ops);
+    caller.think(300);
+}
+
+/// A read or a write of one topic's keys.
+fn about(topic: Topic, table: &Table, rng: &mut StdRng) -> Op {
+    let field = format!("item{}", rng.random_range(0..3));
+    let count = rng.random_range(1..1000);
+    let from = rng.random_range(0..2);
+    match (topic, rng.random_range(0..10)) {
+        (Topic::Counter, 0..3) => Op::Get(Slot::Counter),
+        (Topic::Counter, _) => Op::Add(Slot::Counter, count),
+        (Topic::Diary, 0..3) => Op::Get(Slot::Diary),
+        (Topic::Diary, _) => Op::Append(table.unique()),
+        (Topic::Note, 0..3) => Op::Get(NOTES[0]),
+        (Topic::Note, 3) => Op::Take(NOTES[0]),
+        (Topic::Note, _) => Op::Swap(NOTES[0], table.unique()),
+        (Topic::Bag, 0..3) => Op::Inventory,
+        (Topic::Bag, 3) => Op::Discard { field },
+        (Topic::Bag, 4 | 5) => Op::Stow { field, count },
+        (Topic::Bag, _) => Op::Stack { field, count },
+        (Topic::Lease, 0..6) => Op::Get(Slot::Lease),
+        (Topic::Lease, _) => Op::Lease { holder: table.unique(), ttl_ms: 2 * count as u64 },
+        (Topic::Wallets, 0..3) => Op::GetMany(Team::Solo.wallets()),
+        (Topic::Wallets, 3 | 4) => barter(from, 1 - from, table, rng),
+        (Topic::Wallets, _) => pay(from, 1 - from, rng),
+        (Topic::Notes, 0..4) => Op::GetMany(NOTES.into()),
+        (Topic::Notes, 4) => Op::Delete(NOTES.into()),
+        (Topic::Notes, 5 | 6) => Op::Swap(NOTES[usize::from(from)], table.unique()),
+        (Topic::Notes, _) => Op::SetMany(NOTES.into(), table.unique()),
+    }
+}
+
+fn pay(from: u8, to: u8, rng: &mut StdRng) -> Op {
+    Op::Pay { from, to, amount: rng.random_range(1..80) }
+}
+
+fn barter(from: u8, to: u8, table: &Table, rng: &mut StdRng) -> Op {
+    let amount = rng.random_range(1..20);
+    Op::Multi(vec![
+        Op::Add(Slot::Wallet(from), -amount),
+        Op::Add(Slot::Wallet(to), amount),
+        Op::Append(table.unique()),
+    ])
+}
+
+fn update_note(caller: &mut Caller, table: &Table) {
+    let mut body = vec![Op::Append(table.unique())];
+    // Sometimes the watched key is not among those written.
+    body.extend(caller.rng.random_bool(0.7).then(|| Op::Swap(NOTES[0], table.unique())));
+    caller.watch_then(table, NOTES[0], body);
+}

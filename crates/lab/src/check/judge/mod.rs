@@ -1,0 +1,71 @@
+//! Judges a history against the promises in `PROMISES.md`. Nothing here touches a cluster.
+
+mod coverage;
+mod effects;
+mod order;
+mod service;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::time::Duration;
+
+pub use coverage::Coverage;
+
+use super::history::{Group, History};
+
+/// How long the search for one group's order may take. It usually takes a millisecond.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    Durable,
+    Linearizable,
+    ReplicasAgree,
+    AtMostOnce,
+    NeedsMajority,
+    PipelineOrder,
+    HonestErrors,
+    Atomic,
+    Progress,
+    StaysUp,
+    /// Not the store's promise but the check's: what it could not judge, it does not pass.
+    Conclusive,
+}
+
+#[derive(Debug)]
+pub struct Breach {
+    pub promise: Promise,
+    pub group: Option<String>,
+    pub what: String,
+}
+
+impl Breach {
+    pub fn new(promise: Promise, what: impl Into<String>) -> Breach {
+        Breach { promise, group: None, what: what.into() }
+    }
+
+    fn in_group(promise: Promise, group: &Group, what: impl Into<String>) -> Breach {
+        Breach { group: Some(group.keys.group.clone()), ..Breach::new(promise, what) }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.group {
+            Some(group) => write!(f, "{:?}, in group {group}: {}", self.promise, self.what),
+            None => write!(f, "{:?}: {}", self.promise, self.what),
+        }
+    }
+}
+
+pub fn judge(history: &History) -> Vec<Breach> {
+    let mut breaches = Vec::new();
+    for group in &history.groups {
+        breaches.extend(effects::check(group));
+        breaches.extend(service::check(group, &history.timeline));
+        breaches.extend(order::check(group, SEARCH_PATIENCE));
+    }
+    breaches
+}

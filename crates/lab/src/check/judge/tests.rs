@@ -1,0 +1,200 @@
+//! Each checker must reject a history that breaks its promise, and accept that history's innocent twin.
+
+use std::time::Duration;
+
+use super::Promise::{self, *};
+use super::{Coverage, judge, order};
+use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, Span, Timeline};
+use crate::check::op::{Keys, Op, Slot};
+
+fn ms(from: u64, until: u64) -> Span {
+    Span { from: from * 1000, until: until * 1000 }
+}
+
+fn attempt(span: Span, outcome: Outcome) -> Attempt {
+    Attempt { gateway: "eu-1".into(), region: "eu".into(), span, outcome }
+}
+
+/// Requests sent at the same moment are one pipeline, in the order given.
+fn history(requests: impl IntoIterator<Item = (Span, Op, Outcome)>) -> History {
+    let request = |(place, (span, op, outcome)): (usize, (Span, Op, Outcome))| Request {
+        op,
+        token: None,
+        pipeline: (span.from, place),
+        attempts: vec![attempt(span, outcome)],
+    };
+    let requests = requests.into_iter().enumerate().map(request).collect();
+    let group = Group { keys: Keys { group: "g".into(), spread: true }, requests };
+    History { groups: vec![group], timeline: Timeline::default() }
+}
+
+fn broken(history: &History) -> Vec<Promise> {
+    judge(history).into_iter().map(|breach| breach.promise).collect()
+}
+
+fn int(value: i64) -> Outcome {
+    Outcome::Answered(Answer::Int(value))
+}
+
+fn text(value: &str) -> Outcome {
+    Outcome::Answered(Answer::Text(value.into()))
+}
+
+fn list(values: &[Answer]) -> Outcome {
+    Outcome::Answered(Answer::List(values.into()))
+}
+
+const NIL: Outcome = Outcome::Answered(Answer::Nil);
+const UNKNOWN: Outcome = Outcome::Unknown(String::new());
+const REFUSED: Outcome = Outcome::Refused(String::new());
+
+fn append_then_read(append: Outcome, read: Outcome) -> Vec<Promise> {
+    broken(&history([(ms(0, 1), Op::Append("[a]".into()), append), (ms(2, 3), Op::Get(Slot::Diary), read)]))
+}
+
+#[test]
+fn an_acknowledged_write_must_be_there_once() {
+    assert_eq!(append_then_read(int(3), text("[a]")), []);
+    assert_eq!(append_then_read(int(3), NIL), [Durable, Linearizable]);
+    assert_eq!(append_then_read(int(3), text("[a][a]")), [AtMostOnce, Linearizable]);
+}
+
+#[test]
+fn a_write_in_doubt_may_take_effect_but_a_refused_one_may_not() {
+    assert_eq!(append_then_read(UNKNOWN, text("[a]")), []);
+    assert_eq!(append_then_read(UNKNOWN, NIL), []);
+    assert_eq!(append_then_read(REFUSED, NIL), []);
+    assert_eq!(append_then_read(REFUSED, text("[a]")), [HonestErrors, Linearizable]);
+    assert_eq!(append_then_read(Outcome::Failed("ERR".into()), NIL), [HonestErrors]);
+}
+
+#[test]
+fn a_read_may_not_go_back_in_time() {
+    let reads = |first, second| {
+        let read = Op::Get(Slot::Counter);
+        let write = (ms(0, 100), Op::Add(Slot::Counter, 1), int(1));
+        broken(&history([write, (ms(10, 20), read.clone(), first), (ms(30, 40), read, second)]))
+    };
+    assert_eq!(reads(NIL, text("1")), []);
+    assert_eq!(reads(text("1"), NIL), [Linearizable]);
+}
+
+#[test]
+fn a_pipeline_keeps_its_order_on_a_key() {
+    let pipeline = |first, second, last: &str| {
+        let add = |amount, outcome| (ms(0, 10), Op::Add(Slot::Counter, amount), outcome);
+        broken(&history([add(1, first), add(10, second), (ms(20, 30), Op::Get(Slot::Counter), text(last))]))
+    };
+    assert_eq!(pipeline(int(1), int(11), "11"), []);
+    assert_eq!(pipeline(int(11), int(10), "11"), [PipelineOrder]);
+    assert_eq!(pipeline(UNKNOWN, int(10), "10"), []);
+    assert_eq!(pipeline(UNKNOWN, int(10), "11"), [PipelineOrder]);
+}
+
+#[test]
+fn a_read_may_not_see_a_write_pipelined_after_it() {
+    let (read, write) = (Op::Get(Slot::Counter), Op::Add(Slot::Counter, 1));
+    assert_eq!(broken(&history([(ms(0, 9), read, text("1")), (ms(0, 9), write, int(1))])), [PipelineOrder]);
+}
+
+#[test]
+fn a_repeat_must_get_the_first_reply() {
+    let repeat = |outcome| {
+        let mut history = history([(ms(0, 1), Op::Add(Slot::Counter, 1), int(1))]);
+        history.groups[0].requests[0].attempts.push(attempt(ms(2, 3), outcome));
+        broken(&history)
+    };
+    assert_eq!(repeat(int(1)), []);
+    assert_eq!(repeat(int(2)), [AtMostOnce]);
+}
+
+#[test]
+fn half_a_trade_must_never_be_seen() {
+    let snapshot = |seen: [Answer; 2]| {
+        let trade = (ms(0, 9), Op::Pay { from: 0, to: 1, amount: 5 }, UNKNOWN);
+        broken(&history([
+            trade,
+            (ms(1, 2), Op::GetMany(vec![Slot::Wallet(0), Slot::Wallet(1)]), list(&seen)),
+        ]))
+    };
+    assert_eq!(snapshot([Answer::Text("-5".into()), Answer::Text("5".into())]), []);
+    assert_eq!(snapshot([Answer::Nil, Answer::Text("5".into())]), [Atomic, Linearizable]);
+}
+
+#[test]
+fn only_one_buyer_gets_the_item() {
+    let claim = |owner: &str, buyer| Op::Claim { owner: owner.into(), buyer, seller: 0 };
+    let race =
+        |second| broken(&history([(ms(0, 9), claim("a", 1), text("a")), (ms(1, 9), claim("b", 2), second)]));
+    assert_eq!(race(text("a")), []);
+    assert_eq!(race(text("b")), [Linearizable]);
+}
+
+#[test]
+fn a_watched_transaction_must_abort_if_the_key_changed() {
+    let exec = |outcome| {
+        let watched = Op::Watched { slot: Slot::Note(0), seen: None, body: vec![Op::Add(Slot::Counter, 1)] };
+        broken(&history([(ms(0, 1), Op::Swap(Slot::Note(0), "x".into()), NIL), (ms(2, 3), watched, outcome)]))
+    };
+    assert_eq!(exec(NIL), []);
+    assert_eq!(exec(list(&[Answer::Int(1)])), [Linearizable]);
+}
+
+#[test]
+fn a_key_expires_neither_early_nor_late_and_stays_expired() {
+    let reads = |reads: &[(u64, Outcome)]| {
+        let lease = (ms(0, 100), Op::Lease { holder: "a".into(), ttl_ms: 1000 }, NIL);
+        let reads = reads.iter().map(|(at, seen)| (ms(*at, at + 10), Op::Get(Slot::Lease), seen.clone()));
+        broken(&history([lease].into_iter().chain(reads)))
+    };
+    assert_eq!(reads(&[(500, text("a")), (1020, text("a")), (1050, NIL), (5000, NIL)]), []);
+    assert_eq!(reads(&[(500, NIL)]), [Linearizable]);
+    assert_eq!(reads(&[(2000, text("a"))]), [Linearizable]);
+    assert_eq!(reads(&[(1020, NIL), (1050, text("a"))]), [Linearizable]);
+}
+
+#[test]
+fn a_minority_must_answer_nothing_not_even_rightly() {
+    let cut = |region: &str, span| {
+        let mut history = history([(ms(10, 20), Op::Get(Slot::Counter), NIL)]);
+        history.timeline.silences.push((vec![region.into()], span));
+        broken(&history)
+    };
+    assert_eq!(cut("asia", ms(0, 30)), []);
+    assert_eq!(cut("eu", ms(15, 30)), []);
+    assert_eq!(cut("eu", ms(0, 30)), [NeedsMajority]);
+}
+
+#[test]
+fn a_request_may_wait_out_a_fault_but_not_a_calm() {
+    let calm = |span| {
+        let mut history = history([(ms(0, 10_000), Op::Get(Slot::Item), UNKNOWN)]);
+        history.timeline.calms.push(span);
+        broken(&history)
+    };
+    assert_eq!(calm(ms(8_000, 20_000)), []);
+    assert_eq!(calm(ms(1_000, 20_000)), [Progress]);
+}
+
+#[test]
+fn a_search_that_times_out_is_not_a_pass() {
+    let doubts = (0..40).map(|n| (ms(n, 50), Op::Append(format!("[{n}]")), UNKNOWN));
+    let history = history(doubts.chain([(ms(60, 70), Op::Get(Slot::Diary), text("?"))]));
+    assert_eq!(order::check(&history.groups[0], Duration::from_millis(50)).unwrap().promise, Conclusive);
+}
+
+#[test]
+fn a_run_that_showed_too_little_is_not_a_pass() {
+    let passes = |outcome: Outcome, stall| {
+        let ops = [Op::Get(Slot::Counter), Op::Add(Slot::Counter, 1)];
+        let mut history =
+            history((0..400).map(|n| (ms(n, n + 1), ops[n as usize % 2].clone(), outcome.clone())));
+        history.timeline.stalls.push(stall);
+        let mut coverage = Coverage::default();
+        coverage.add(&history);
+        coverage.shortfall(true).is_none()
+    };
+    assert!(passes(NIL, ms(10, 20)));
+    assert!(!passes(NIL, ms(1000, 2000)));
+    assert!(!passes(REFUSED, ms(10, 20)));
+}

@@ -1,0 +1,302 @@
+//! The stories that the nemesis tells. Each begins with a whole cluster, and may leave it broken.
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+
+use super::{Nemesis, disks, names};
+use crate::check::health::{self, Status, Verdict};
+use crate::cluster::{Node, NodeState};
+use crate::local::Fault;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Episode {
+    KillOne,
+    KillLeaders,
+    KillMinority,
+    KillMajority,
+    KillAll,
+    Terminate,
+    Pause,
+    CutMinority,
+    CutOneWay,
+    Stall,
+    StallThenKillLeaders,
+    StallThenKillTwoLeadersInTurn,
+    StallThenCutLeaders,
+    StallThenKillAll,
+    Storm,
+    Wipe,
+    StallThenWipe,
+    RollBack,
+    Corrupt,
+    Resize,
+    Replace,
+}
+
+impl Episode {
+    pub(super) fn play(self, nemesis: &mut Nemesis) -> Result<()> {
+        let everywhere = nemesis.regions.clone();
+        match self {
+            Episode::KillOne => {
+                let node = nemesis.pick_node(false)?;
+                nemesis.apply(Fault::kill([node.name]))?;
+                nemesis.wait(0..4000)
+            }
+            Episode::KillLeaders => nemesis.kill_leaders(1).and_then(|()| nemesis.wait(0..5000)),
+            Episode::KillMinority => {
+                let leading = nemesis.rng.random();
+                let regions = nemesis.pick_regions(nemesis.minority(), leading)?;
+                nemesis.kill(&regions)?;
+                nemesis.wait(3000..6000)
+            }
+            Episode::KillMajority => {
+                let regions = nemesis.pick_regions(nemesis.minority() + 1, false)?;
+                nemesis.kill(&regions)?;
+                nemesis.wait_in_silence(everywhere, 1000..4000)
+            }
+            Episode::KillAll => nemesis.kill(&everywhere),
+            Episode::Terminate => {
+                let node = nemesis.pick_node(true)?;
+                nemesis.apply(Fault::term([node.name]))?;
+                nemesis.wait(0..2000)
+            }
+            Episode::Pause => {
+                let regions = nemesis.pick_minority()?;
+                nemesis.apply(Fault::pause(names(&nemesis.nodes_in(&regions)?)))?;
+                nemesis.wait(300..7000)
+            }
+            Episode::CutMinority => {
+                let regions = nemesis.pick_minority()?;
+                nemesis.apply(Fault::cut(&regions, false))?;
+                // The longer cuts outlast the gateways' patience, so that they say UNKNOWN.
+                let ms = if nemesis.rng.random_bool(0.3) { 11_000..13_000 } else { 1000..6000 };
+                nemesis.wait_in_silence(regions, ms)
+            }
+            Episode::CutOneWay => {
+                let minority = nemesis.pick_minority()?;
+                let majority = everywhere.into_iter().filter(|region| !minority.contains(region)).collect();
+                let mute = if nemesis.rng.random() { minority.clone() } else { majority };
+                nemesis.apply(Fault::cut(mute, true))?;
+                nemesis.wait_in_silence(minority, 2000..6000)
+            }
+            Episode::Stall => nemesis.stall().and_then(|()| nemesis.wait(0..5000)),
+            Episode::StallThenKillLeaders => {
+                nemesis.stall()?;
+                let count = nemesis.rng.random_range(1..=nemesis.minority());
+                nemesis.kill_leaders(count)?;
+                nemesis.heal_and_wait()
+            }
+            Episode::StallThenKillTwoLeadersInTurn => {
+                nemesis.stall()?;
+                nemesis.kill_leaders(1)?;
+                // The next leaders recover from the witnesses, but cannot commit what they found.
+                nemesis.wait(1000..3000)?;
+                nemesis.kill_leaders(1)?;
+                nemesis.heal_and_wait()
+            }
+            Episode::StallThenCutLeaders => {
+                nemesis.stall()?;
+                let regions = nemesis.pick_regions(1, true)?;
+                nemesis.apply(Fault::pause(names(&nemesis.nodes_in(&regions)?)))?;
+                // Healing ends the stall, and the old leaders wake up behind a cut with their long tails.
+                nemesis.apply(Fault::Heal)?;
+                nemesis.apply(Fault::cut(&regions, false))?;
+                nemesis.wait(0..3000)?;
+                nemesis.apply(Fault::resume(names(&nemesis.members_that_are(NodeState::Paused)?)))?;
+                nemesis.wait_in_silence(regions, 1000..3000)
+            }
+            Episode::StallThenKillAll => nemesis.stall().and_then(|()| nemesis.kill(&everywhere)),
+            Episode::Storm => nemesis.storm(),
+            Episode::Wipe => nemesis.wipe(),
+            Episode::StallThenWipe => nemesis.stall().and_then(|()| nemesis.wipe()),
+            Episode::RollBack => nemesis.roll_back(),
+            Episode::Corrupt => nemesis.corrupt(),
+            Episode::Resize => nemesis.resize(),
+            Episode::Replace => nemesis.replace(),
+        }
+    }
+}
+
+impl Nemesis<'_> {
+    fn kill(&mut self, regions: &[String]) -> Result<()> {
+        let nodes = names(&self.nodes_in(regions)?);
+        if nodes.is_empty() { Ok(()) } else { self.apply(Fault::kill(nodes)) }
+    }
+
+    fn kill_leaders(&mut self, regions: usize) -> Result<()> {
+        let regions = self.pick_regions(regions, true)?;
+        self.kill(&regions)
+    }
+
+    /// Lets writes pile up that only the leaders and the witnesses hold.
+    fn stall(&mut self) -> Result<()> {
+        self.apply(Fault::StallLog)?;
+        self.wait(1000..2500)
+    }
+
+    /// The survivors must recover by themselves before the dead return.
+    fn heal_and_wait(&mut self) -> Result<()> {
+        self.apply(Fault::Heal)?;
+        self.wait(2000..5000)
+    }
+
+    /// Short faults on top of each other, with no time to recover.
+    fn storm(&mut self) -> Result<()> {
+        for _ in 0..self.rng.random_range(6..14) {
+            let regions = self.pick_regions(1, false)?;
+            let nodes = names(&self.nodes_in(&regions)?);
+            match self.rng.random_range(0..8) {
+                0 | 1 => self.kill(&regions)?,
+                2 if !nodes.is_empty() => self.apply(Fault::pause(nodes))?,
+                3 | 4 => {
+                    let one_way = self.rng.random();
+                    self.apply(Fault::cut(regions, one_way))?;
+                }
+                5 => self.apply(Fault::StallLog)?,
+                _ => self.mend()?,
+            }
+            self.wait(0..1500)?;
+        }
+        Ok(())
+    }
+
+    /// Brings back the nodes that forgot, perhaps while others that remember are gone. An amnesiac that
+    /// voted or answered recovery would then make a majority that knows nothing.
+    fn return_forgetful(&mut self, forgetful: &[Node]) -> Result<()> {
+        if self.rng.random() {
+            let mut others = self.pick_regions(self.regions.len(), true)?;
+            others.retain(|region| forgetful.iter().all(|node| node.region != *region));
+            self.kill(&others[..1])?;
+        }
+        let started = self.apply(Fault::start(names(forgetful)));
+        if self.damaged.is_empty() {
+            started?;
+        }
+        self.apply(Fault::Heal)?;
+        self.wait(0..4000)
+    }
+
+    fn wipe(&mut self) -> Result<()> {
+        let regions = self.pick_minority()?;
+        let nodes = self.nodes_in(&regions)?;
+        self.apply(Fault::wipe(names(&nodes)))?;
+        self.return_forgetful(&nodes)
+    }
+
+    fn roll_back(&mut self) -> Result<()> {
+        let regions = self.pick_minority()?;
+        let nodes = self.nodes_in(&regions)?;
+        let copies = self.lab.dir().join("old-disks");
+        self.apply(Fault::pause(names(&nodes)))?;
+        nodes.iter().try_for_each(|node| disks::copy(&node.data, &copies.join(&node.name)))?;
+        self.apply(Fault::resume(names(&nodes)))?;
+        // A copy can be told from the real disk only once peers have heard of later writes.
+        self.wait(2000..4000)?;
+        if self.rng.random() {
+            self.stall()?;
+        }
+        self.apply(Fault::kill(names(&nodes)))?;
+        self.note("the old copies replace their disks".into());
+        nodes.iter().try_for_each(|node| disks::copy(&copies.join(&node.name), &node.data))?;
+        std::fs::remove_dir_all(copies)?;
+        self.return_forgetful(&nodes)
+    }
+
+    fn corrupt(&mut self) -> Result<()> {
+        let leading = self.rng.random();
+        let node = self.pick_node(leading)?;
+        self.apply(Fault::kill([&node.name]))?;
+        disks::take_set_aside(&node.data);
+        let damage = disks::corrupt(&node.data, &mut self.rng)?;
+        self.note(format!("on {}, {damage}", node.name));
+        self.damaged.insert(node.name.clone());
+        self.return_forgetful(std::slice::from_ref(&node))?;
+        self.mend()?;
+        self.wait_until("the damaged node has caught up", Status::is_whole)?;
+        // Hashing reads all the node's data, so it meets the damage or shows that it changed nothing.
+        if let Verdict::Differ(report) = health::verify(self.lab)? {
+            anyhow::bail!("damage to a file went unnoticed and changed a replica\n{report}");
+        }
+        self.look_after_nodes()?;
+        if !disks::take_set_aside(&node.data) {
+            // Damage met later would make one region too many forget at once.
+            self.apply(Fault::wipe([&node.name]))?;
+        }
+        self.mend()?;
+        self.wait_until("the damaged node has caught up for good", Status::is_whole)?;
+        self.damaged.clear();
+        Ok(())
+    }
+
+    /// Adds a node to a region that has only one, and otherwise removes one.
+    fn resize(&mut self) -> Result<()> {
+        let members = self.deck.members(self.lab)?;
+        let crowded = |node: &&Node| members.iter().filter(|other| other.region == node.region).count() > 1;
+        if let Some(node) = members.iter().filter(crowded).choose(&mut self.rng) {
+            self.operate(&node.name, &["node", "remove", &node.name, "--no-wait"])?;
+            self.disturb()?;
+            self.wait_until("the node has left", |status| {
+                status.nodes.iter().all(|it| it.name != node.name)
+            })?;
+            return self.retire(node);
+        }
+        let region = self.pick_node(true)?.region;
+        let node = self.add_node(&region)?;
+        self.operate(
+            &node.name,
+            &["node", "add", &node.name, "--region", &region, "--peer", &node.peer, "--no-wait"],
+        )?;
+        self.disturb()
+    }
+
+    fn replace(&mut self) -> Result<()> {
+        let leading = self.rng.random();
+        let dead = self.pick_node(leading)?;
+        let node = self.add_node(&dead.region)?;
+        self.retire(&dead)?;
+        self.operate(
+            &node.name,
+            &["node", "replace", &dead.name, "--with", &node.name, "--peer", &node.peer, "--no-wait"],
+        )?;
+        self.disturb()
+    }
+
+    fn add_node(&mut self, region: &str) -> Result<Node> {
+        self.apply(Fault::Add { region: region.into() })?;
+        self.lab.cluster()?.nodes.pop().context("the lab added no node")
+    }
+
+    fn retire(&mut self, node: &Node) -> Result<()> {
+        self.deck.retired.insert(node.name.clone());
+        self.world.set_gateways(self.deck.members(self.lab)?);
+        self.apply(Fault::wipe([&node.name]))
+    }
+
+    /// Runs the operator's tool at some node other than the one that it is `about`.
+    fn operate(&mut self, about: &str, args: &[&str]) -> Result<()> {
+        let running = self.members_that_are(NodeState::Running)?;
+        let at = running.iter().find(|node| node.name != about).context("no other node runs")?;
+        self.note(format!("onetrip {}", args.join(" ")));
+        let output = self.lab.onetrip(&at.name, args)?;
+        ensure!(
+            output.status.success(),
+            "onetrip {args:?} failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        self.world.set_gateways(self.deck.members(self.lab)?);
+        Ok(())
+    }
+
+    /// Perhaps interrupts the shards that are moving.
+    fn disturb(&mut self) -> Result<()> {
+        self.wait(200..1500)?;
+        match self.rng.random_range(0..4) {
+            0 => self.kill_leaders(1)?,
+            1 => self.stall()?,
+            2 => self.storm()?,
+            _ => {}
+        }
+        self.wait(500..2000)?;
+        self.mend()
+    }
+}

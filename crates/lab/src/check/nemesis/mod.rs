@@ -1,0 +1,216 @@
+//! The nemesis: deals episodes from a shuffled deck, breaks the cluster as each one says, mends it, and
+//! writes down when regions were silenced, the log stalled, and all was calm.
+//!
+//! It stays within what the promises assume. An episode makes at most a minority of regions forget, and
+//! the next begins only once they have caught up.
+
+pub mod disks;
+mod episodes;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rand::prelude::*;
+
+pub use self::episodes::Episode;
+use super::clients::World;
+use super::health::{self, Status};
+use super::history::{Clock, Span, Time, Timeline};
+use crate::cluster::{Node, NodeState};
+use crate::local::{Fault, Lab};
+use crate::process;
+
+/// Deals every episode once before any comes again.
+pub struct Deck {
+    episodes: Vec<Episode>,
+    left: Vec<Episode>,
+    rng: StdRng,
+    /// Nodes that have left the cluster for good.
+    retired: BTreeSet<String>,
+}
+
+impl Deck {
+    /// The first episode of all is the one that no run may lack: it shows that the fast path is in use.
+    pub fn new(episodes: Vec<Episode>, rng: StdRng) -> Deck {
+        Deck { episodes, left: vec![Episode::StallThenKillLeaders], rng, retired: BTreeSet::new() }
+    }
+
+    fn deal(&mut self) -> Episode {
+        if self.left.is_empty() {
+            self.left = self.episodes.clone();
+            self.left.shuffle(&mut self.rng);
+        }
+        self.left.pop().expect("a deck is never empty")
+    }
+
+    pub fn members(&self, lab: &Lab) -> Result<Vec<Node>> {
+        Ok(lab.cluster()?.nodes.into_iter().filter(|node| !self.retired.contains(&node.name)).collect())
+    }
+}
+
+/// A node ended although nothing was done to it.
+#[derive(Debug, thiserror::Error)]
+#[error("{} exited by itself; see {}", .0.name, .0.log.display())]
+pub struct Crash(Box<Node>);
+
+pub struct Nemesis<'a> {
+    lab: &'a Lab,
+    world: &'a World,
+    clock: Clock,
+    deck: &'a mut Deck,
+    /// Reseeded for each episode, so that one episode's choices never shift the next one's.
+    rng: StdRng,
+    regions: Vec<String>,
+    timeline: &'a mut Timeline,
+    stalled_since: Option<Time>,
+    /// Nodes whose disks were damaged. They may stop when they notice, and are then started again.
+    damaged: BTreeSet<String>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(
+        lab: &'a Lab,
+        world: &'a World,
+        deck: &'a mut Deck,
+        timeline: &'a mut Timeline,
+    ) -> Result<Self> {
+        let (rng, regions) = (deck.rng.clone(), lab.cluster()?.topology.regions);
+        let (clock, damaged) = (world.clock, BTreeSet::new());
+        Ok(Nemesis { lab, world, clock, deck, rng, regions, timeline, stalled_since: None, damaged })
+    }
+
+    /// Plays episodes until `until`, and leaves the cluster whole.
+    pub fn run(&mut self, until: Time) -> Result<()> {
+        while self.timeline.episodes.is_empty() || self.clock.now() < until {
+            let episode = self.deck.deal();
+            self.rng = StdRng::from_rng(&mut self.deck.rng);
+            let from = self.clock.now();
+            // Mostly short, but sometimes long enough to show a request that is stuck.
+            let calm = if self.rng.random_bool(0.1) { 8000..9000 } else { 1500..3000 };
+            self.wait(calm)?;
+            self.timeline.calms.push(Span { from, until: self.clock.now() });
+            self.note(format!("episode {episode:?}"));
+            self.timeline.episodes.push(format!("{episode:?}"));
+            episode.play(self)?;
+            self.mend()?;
+            self.wait_until("every shard serves and is whole", Status::is_whole)?;
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, event: String) {
+        self.timeline.events.push((self.clock.now(), event));
+    }
+
+    fn apply(&mut self, fault: Fault) -> Result<()> {
+        self.note(format!("{fault:?}"));
+        if let (Fault::Heal, Some(from)) = (&fault, self.stalled_since) {
+            self.timeline.stalls.push(Span { from, until: self.clock.now() });
+            self.stalled_since = None;
+        }
+        let stalls = fault == Fault::StallLog;
+        self.lab.fault(fault)?;
+        if stalls {
+            self.stalled_since.get_or_insert(self.clock.now());
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self, ms: Range<u64>) -> Result<()> {
+        std::thread::sleep(Duration::from_millis(self.rng.random_range(ms)));
+        ensure!(!process::interrupted(), "interrupted");
+        self.look_after_nodes()
+    }
+
+    /// Waits while `regions` can reach no majority.
+    fn wait_in_silence(&mut self, regions: Vec<String>, ms: Range<u64>) -> Result<()> {
+        let from = self.clock.now();
+        self.wait(ms)?;
+        self.timeline.silences.push((regions, Span { from, until: self.clock.now() }));
+        Ok(())
+    }
+
+    pub fn wait_until(&mut self, what: &str, is: impl Fn(&Status) -> bool) -> Result<()> {
+        health::wait_until(self.lab, what, is, || self.look_after_nodes())?;
+        self.note(what.into());
+        Ok(())
+    }
+
+    /// Fails if a node has crashed.
+    pub fn look_after_nodes(&mut self) -> Result<()> {
+        for node in self.members_that_are(NodeState::Exited)? {
+            if !self.damaged.contains(&node.name) {
+                bail!(Crash(node.into()));
+            }
+            // It may stop again before it listens. If it never stays up, the cluster never becomes whole.
+            _ = self.apply(Fault::start([node.name]));
+        }
+        Ok(())
+    }
+
+    /// Ends every fault.
+    fn mend(&mut self) -> Result<()> {
+        self.apply(Fault::Heal)?;
+        let paused = names(&self.members_that_are(NodeState::Paused)?);
+        if !paused.is_empty() {
+            self.apply(Fault::resume(paused))?;
+        }
+        let stopped = names(&self.members_that_are(NodeState::Stopped)?);
+        if !stopped.is_empty() {
+            let started = self.apply(Fault::start(stopped));
+            self.look_after_nodes()?;
+            if self.damaged.is_empty() {
+                started?;
+            }
+        }
+        Ok(())
+    }
+
+    fn members_that_are(&self, state: NodeState) -> Result<Vec<Node>> {
+        Ok(self.deck.members(self.lab)?.into_iter().filter(|node| node.state == state).collect())
+    }
+
+    /// The running nodes of these regions.
+    fn nodes_in(&self, regions: &[String]) -> Result<Vec<Node>> {
+        let running = self.members_that_are(NodeState::Running)?;
+        Ok(running.into_iter().filter(|node| regions.contains(&node.region)).collect())
+    }
+
+    /// How many regions the cluster can do without.
+    fn minority(&self) -> usize {
+        self.regions.len() / 2
+    }
+
+    /// `count` regions at random, or those that lead most.
+    fn pick_regions(&mut self, count: usize, leading: bool) -> Result<Vec<String>> {
+        let mut regions = self.regions.clone();
+        regions.shuffle(&mut self.rng);
+        if leading {
+            let status = Status::of(self.lab)?;
+            let leaders = status.leaders();
+            regions.sort_by_key(|region| {
+                leaders.iter().position(|it| it.region == *region).unwrap_or(usize::MAX)
+            });
+        }
+        regions.truncate(count);
+        Ok(regions)
+    }
+
+    /// From one region to a whole minority, and as often as not the leaders'.
+    fn pick_minority(&mut self) -> Result<Vec<String>> {
+        let (count, leading) = (self.rng.random_range(1..=self.minority()), self.rng.random());
+        self.pick_regions(count, leading)
+    }
+
+    fn pick_node(&mut self, leading: bool) -> Result<Node> {
+        let region = self.pick_regions(1, leading)?;
+        let nodes = self.nodes_in(&region)?;
+        Ok(nodes.choose(&mut self.rng).expect("episodes begin with every node running").clone())
+    }
+}
+
+fn names(nodes: &[Node]) -> Vec<String> {
+    nodes.iter().map(|node| node.name.clone()).collect()
+}

@@ -1,0 +1,171 @@
+//! What the check's clients ask for, and the Redis commands that ask it.
+
+use serde::{Deserialize, Serialize};
+
+/// How far a wallet may go below zero. Wallets start empty, so those of one group always sum to zero.
+pub const OVERDRAFT: i64 = 100;
+
+/// Moves gold unless the payer is short. Answers whether it did, and both balances.
+const PAY: &str = "local amount = tonumber(ARGV[1]) \
+    local from = tonumber(redis.call('GET', KEYS[1]) or '0') \
+    if from - amount < -tonumber(ARGV[2]) then return {0, from, tonumber(redis.call('GET', KEYS[2]) or '0')} end \
+    return {1, redis.call('DECRBY', KEYS[1], amount), redis.call('INCRBY', KEYS[2], amount)}";
+
+/// Buys the item if nobody has. Answers its owner.
+const CLAIM: &str = "if redis.call('SETNX', KEYS[1], ARGV[1]) == 1 then \
+    redis.call('DECRBY', KEYS[2], 1) redis.call('INCRBY', KEYS[3], 1) end \
+    return redis.call('GET', KEYS[1])";
+
+/// One of a group's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Slot {
+    Wallet(u8),
+    Note(u8),
+    Counter,
+    /// Only ever appended to, so its last value lists the appends that took effect.
+    Diary,
+    /// A hash.
+    Bag,
+    /// The only key with a time to live.
+    Lease,
+    Item,
+}
+
+/// Nearly every write answers with what it found. That pins it to one place in the order, which makes a
+/// wrong order visible and keeps the search for a right one short.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    Get(Slot),
+    GetMany(Vec<Slot>),
+    Inventory,
+    Add(Slot, i64),
+    Swap(Slot, String),
+    Take(Slot),
+    SetMany(Vec<Slot>, String),
+    Delete(Vec<Slot>),
+    Append(String),
+    Stow {
+        field: String,
+        count: i64,
+    },
+    Stack {
+        field: String,
+        count: i64,
+    },
+    Discard {
+        field: String,
+    },
+    Lease {
+        holder: String,
+        ttl_ms: u64,
+    },
+    Pay {
+        from: u8,
+        to: u8,
+        amount: i64,
+    },
+    Claim {
+        owner: String,
+        buyer: u8,
+        seller: u8,
+    },
+    Multi(Vec<Op>),
+    /// A transaction after a WATCH of `slot` and a read of it that gave `seen`.
+    Watched {
+        slot: Slot,
+        seen: Option<String>,
+        body: Vec<Op>,
+    },
+}
+
+impl Op {
+    pub fn is_read(&self) -> bool {
+        match self {
+            Op::Get(_) | Op::GetMany(_) | Op::Inventory => true,
+            Op::Multi(body) => body.iter().all(Op::is_read),
+            _ => false,
+        }
+    }
+
+    /// The keys that it names, in the order in which its command lists them.
+    pub fn slots(&self) -> Vec<Slot> {
+        match self {
+            Op::Get(slot) | Op::Add(slot, _) | Op::Swap(slot, _) | Op::Take(slot) => vec![*slot],
+            Op::GetMany(slots) | Op::SetMany(slots, _) | Op::Delete(slots) => slots.clone(),
+            Op::Inventory | Op::Stow { .. } | Op::Stack { .. } | Op::Discard { .. } => vec![Slot::Bag],
+            Op::Append(_) => vec![Slot::Diary],
+            Op::Lease { .. } => vec![Slot::Lease],
+            Op::Pay { from, to, .. } => vec![Slot::Wallet(*from), Slot::Wallet(*to)],
+            Op::Claim { buyer, seller, .. } => vec![Slot::Item, Slot::Wallet(*buyer), Slot::Wallet(*seller)],
+            Op::Multi(body) => body.iter().flat_map(Op::slots).collect(),
+            Op::Watched { slot, body, .. } => body.iter().flat_map(Op::slots).chain([*slot]).collect(),
+        }
+    }
+
+    /// The commands to send. The last one's reply is the answer, and that one carries the ONCE token.
+    pub fn commands(&self, keys: &Keys, token: Option<&str>) -> Vec<Vec<String>> {
+        let mut commands = match self {
+            Op::Multi(body) | Op::Watched { body, .. } => {
+                let queued = body.iter().map(|op| op.command(keys));
+                [words(["MULTI"])].into_iter().chain(queued).chain([words(["EXEC"])]).collect()
+            }
+            _ => vec![self.command(keys)],
+        };
+        if let (Some(token), Some(last)) = (token, commands.last_mut()) {
+            last.splice(0..0, words(["ONCE", token]));
+        }
+        commands
+    }
+
+    fn command(&self, keys: &Keys) -> Vec<String> {
+        let names: Vec<String> = self.slots().into_iter().map(|slot| keys.name(slot)).collect();
+        let (before, after) = match self {
+            Op::Get(_) => (words(["GET"]), vec![]),
+            Op::GetMany(_) => (words(["MGET"]), vec![]),
+            Op::Inventory => (words(["HGETALL"]), vec![]),
+            Op::Add(_, amount) => (words(["INCRBY"]), vec![amount.to_string()]),
+            Op::Swap(_, value) => (words(["SET"]), words([value, "GET"])),
+            Op::Take(_) => (words(["GETDEL"]), vec![]),
+            Op::SetMany(_, value) => {
+                let pairs = names.into_iter().flat_map(|name| [name, value.clone()]);
+                return words(["MSET"]).into_iter().chain(pairs).collect();
+            }
+            Op::Delete(_) => (words(["DEL"]), vec![]),
+            Op::Append(line) => (words(["APPEND"]), words([line])),
+            Op::Stow { field, count } => (words(["HSET"]), words([field, &count.to_string()])),
+            Op::Stack { field, count } => (words(["HINCRBY"]), words([field, &count.to_string()])),
+            Op::Discard { field } => (words(["HDEL"]), words([field])),
+            Op::Lease { holder, ttl_ms } => {
+                (words(["SET"]), words([holder, "GET", "PX", &ttl_ms.to_string()]))
+            }
+            Op::Pay { amount, .. } => {
+                (words(["EVAL", PAY, "2"]), vec![amount.to_string(), OVERDRAFT.to_string()])
+            }
+            Op::Claim { owner, .. } => (words(["EVAL", CLAIM, "3"]), words([owner])),
+            Op::Multi(_) | Op::Watched { .. } => unreachable!("transactions do not nest"),
+        };
+        [before, names, after].concat()
+    }
+}
+
+fn words<const N: usize>(words: [&str; N]) -> Vec<String> {
+    words.map(String::from).into()
+}
+
+/// The names of one group's keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keys {
+    pub group: String,
+    /// Whether each key has a hash tag of its own, so that the group spans shards.
+    pub spread: bool,
+}
+
+impl Keys {
+    pub fn name(&self, slot: Slot) -> String {
+        if self.spread {
+            format!("{{{}:{slot:?}}}", self.group)
+        } else {
+            format!("{{{}}}:{slot:?}", self.group)
+        }
+    }
+}
