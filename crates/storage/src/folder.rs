@@ -1,0 +1,70 @@
+//! The two small files that say whether a data folder may be used.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use crate::StorageError;
+
+/// Covers the layout of the log, the store, and what the protocol and the commands put in them.
+const FORMAT_VERSION: u32 = 1;
+const FORMAT_FILE: &str = "FORMAT";
+const FORMAT_PREFIX: &str = "onetrip data format ";
+const DAMAGED_FILE: &str = "DAMAGED";
+
+/// Whether the folder was ever completely made. Refuses one that is damaged or of another version.
+pub fn is_made(dir: &Path) -> Result<bool, StorageError> {
+    let format = read(&dir.join(FORMAT_FILE))?;
+    if let Some(text) = &format {
+        match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse::<u32>().ok()) {
+            Some(FORMAT_VERSION) => {}
+            Some(found) => {
+                return Err(StorageError::Format(format!(
+                    "{} holds data format {found}, but this program understands only {FORMAT_VERSION}",
+                    dir.display()
+                )));
+            }
+            None => return Err(StorageError::Corrupt(format!("{FORMAT_FILE} is unreadable"))),
+        }
+    }
+    match read(&dir.join(DAMAGED_FILE))? {
+        Some(why) => Err(StorageError::Corrupt(why)),
+        None => Ok(format.is_some()),
+    }
+}
+
+pub fn mark_made(dir: &Path) -> Result<(), StorageError> {
+    write_atomically(dir, FORMAT_FILE, &format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n"))
+        .map_err(|error| StorageError::io("writing the format file", &error))
+}
+
+/// Opening the log cuts off what it can't read, so a second look might find nothing wrong.
+pub fn remember_if_damaged(dir: &Path, error: &StorageError) {
+    if let StorageError::Corrupt(why) = error {
+        // The caller is reporting the damage itself, which matters more than this failing too.
+        let _ = write_atomically(dir, DAMAGED_FILE, why);
+    }
+}
+
+fn read(path: &Path) -> Result<Option<String>, StorageError> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(StorageError::io(&format!("reading {}", path.display()), &error)),
+    }
+}
+
+fn write_atomically(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+    let draft = dir.join(format!("{name}.new"));
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join(name))?;
+    sync_dir(dir)?;
+    // The folder itself may be new.
+    sync_dir(&dir.join(".."))
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}

@@ -1,0 +1,242 @@
+//! What the log holds, and the proof that it still holds all of it.
+//!
+//! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the node's own values, and the
+//! [`Head`]. Each replica has two more groups, for its entries and for its witness batches. Batches are
+//! stored as entries because raft-engine keeps keyed values in memory. No group number is ever reused.
+//!
+//! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
+//! checksum over all the keyed values, and those in turn say which entries must exist.
+
+use std::collections::{BTreeMap, HashSet};
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
+use raft::eraftpb::HardState;
+use raft_engine::{Command, LogBatch};
+use serde::{Deserialize, Serialize};
+
+use super::Engine;
+use crate::{CellsId, StorageError};
+
+const CATALOG_GROUP: u64 = 0;
+const HEAD_KEY: &[u8] = b"h";
+const REPLICA_PREFIX: u8 = b'r';
+const VALUE_PREFIX: u8 = b'v';
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Head {
+    stamp: u64,
+    /// The exclusive or of the checksums of all other keyed values.
+    checksum: u32,
+    highest_cells: CellsId,
+}
+
+/// The indexes `first..next` of one group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: u64,
+    pub next: u64,
+}
+
+impl Span {
+    pub fn is_empty(self) -> bool {
+        self.first == self.next
+    }
+
+    pub fn first_and_last(self) -> Option<(Index, Index)> {
+        (!self.is_empty()).then(|| (self.first, self.next - 1))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaRecord {
+    pub id: ReplicaId,
+    pub cells: CellsId,
+    pub term: Term,
+    pub vote: u64,
+    pub commit: Index,
+    pub entries: Span,
+    pub witness_group: u64,
+    /// These indexes only rise, whereas the witness may restart its numbers when it holds nothing.
+    pub witness: Span,
+    /// The witness's number for the batch at `witness.first`.
+    pub first_witness_number: u64,
+}
+
+impl ReplicaRecord {
+    pub fn new(id: ReplicaId, cells: CellsId) -> ReplicaRecord {
+        ReplicaRecord {
+            id,
+            cells,
+            term: 0,
+            vote: 0,
+            commit: 0,
+            entries: Span::default(),
+            witness_group: 2 * cells.0 + 1,
+            witness: Span { first: 1, next: 1 },
+            first_witness_number: 0,
+        }
+    }
+
+    /// Follows the cells, so installing a snapshot starts an empty log.
+    pub fn entry_group(&self) -> u64 {
+        2 * self.cells.0
+    }
+
+    pub fn hard_state(&self) -> HardState {
+        HardState { term: self.term, vote: self.vote, commit: self.commit, ..HardState::default() }
+    }
+
+    pub fn groups(&self) -> [(u64, Span); 2] {
+        [(self.entry_group(), self.entries), (self.witness_group, self.witness)]
+    }
+}
+
+/// The writer's copy of group 0, which runs one batch ahead of the engine's.
+#[derive(Default)]
+pub struct Catalog {
+    head: Head,
+    checksums: BTreeMap<Vec<u8>, u32>,
+    replicas: BTreeMap<ShardId, ReplicaRecord>,
+}
+
+impl Catalog {
+    pub fn recover(engine: &Engine) -> Result<Catalog, StorageError> {
+        let corrupt = |why: String| Err(StorageError::Corrupt(format!("the write-ahead log {why}")));
+        let mut catalog = Catalog::default();
+        if let Some(head) = engine.get(CATALOG_GROUP, HEAD_KEY) {
+            let Ok(head) = codec::decode(&head) else { return corrupt("has an unreadable head".into()) };
+            catalog.head = head;
+        }
+        engine.scan_raw_messages(CATALOG_GROUP, Some(&[REPLICA_PREFIX]), None, false, |key, value| {
+            catalog.checksums.insert(key.to_vec(), checksum(key, value));
+            true
+        })?;
+        if catalog.checksums.values().fold(0, |all, one| all ^ one) != catalog.head.checksum {
+            return corrupt("has lost some of its records".into());
+        }
+        catalog.replicas = read_replicas(engine).into_iter().collect();
+        for (shard, record) in &catalog.replicas {
+            for (group, span) in record.groups() {
+                let Some((first, last)) = span.first_and_last() else { continue };
+                let has_first = engine.first_index(group).is_some_and(|found| found <= first);
+                if !has_first || engine.last_index(group) != Some(last) {
+                    return corrupt(format!("has lost some of shard {shard}'s entries {first} to {last}"));
+                }
+            }
+        }
+        Ok(catalog)
+    }
+
+    /// Entries that were copied by a purge and compacted later can come back after a restart.
+    pub fn drop_unnamed(&self, engine: &Engine) -> Result<(), StorageError> {
+        let mut batch = LogBatch::default();
+        let mut named = HashSet::from([CATALOG_GROUP]);
+        for (group, span) in self.replicas.values().flat_map(ReplicaRecord::groups) {
+            named.insert(group);
+            if let (Some(first), Some(last)) = (engine.first_index(group), engine.last_index(group)) {
+                let index = if span.is_empty() { last + 1 } else { span.first };
+                if first < index {
+                    batch.add_command(group, Command::Compact { index });
+                }
+            }
+        }
+        for group in engine.raft_groups().into_iter().filter(|group| !named.contains(group)) {
+            batch.add_command(group, Command::Clean);
+        }
+        engine.write(&mut batch, true)?;
+        Ok(())
+    }
+
+    pub fn stamp(&self) -> u64 {
+        self.head.stamp
+    }
+
+    pub fn unused_cells(&self) -> CellsId {
+        self.head.highest_cells.next()
+    }
+
+    pub fn replica(&self, shard: ShardId) -> Option<ReplicaRecord> {
+        self.replicas.get(&shard).cloned()
+    }
+
+    pub fn set_replica(&mut self, batch: &mut LogBatch, shard: ShardId, record: Option<ReplicaRecord>) {
+        self.set(batch, replica_key(shard), record.as_ref().map(|record| codec::encode(record).into()));
+        match record {
+            Some(record) => {
+                self.head.highest_cells = self.head.highest_cells.max(record.cells);
+                self.replicas.insert(shard, record)
+            }
+            None => self.replicas.remove(&shard),
+        };
+    }
+
+    pub fn set_value(&mut self, batch: &mut LogBatch, key: &str, value: Vec<u8>) {
+        self.set(batch, value_key(key), Some(value));
+    }
+
+    /// Ends a batch, and returns its stamp.
+    pub fn seal(&mut self, batch: &mut LogBatch) -> u64 {
+        self.head.stamp += 1;
+        put(batch, HEAD_KEY.to_vec(), codec::encode(&self.head).into());
+        self.head.stamp
+    }
+
+    fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.head.checksum ^= self.checksums.remove(&key).unwrap_or(0);
+        match value {
+            Some(value) => {
+                let checksum = checksum(&key, &value);
+                self.head.checksum ^= checksum;
+                self.checksums.insert(key.clone(), checksum);
+                put(batch, key, value);
+            }
+            None => batch.delete(CATALOG_GROUP, key),
+        }
+    }
+}
+
+pub fn read_value(engine: &Engine, key: &str) -> Option<Vec<u8>> {
+    engine.get(CATALOG_GROUP, &value_key(key))
+}
+
+pub fn read_replica(engine: &Engine, shard: ShardId) -> Option<ReplicaRecord> {
+    engine.get(CATALOG_GROUP, &replica_key(shard)).map(|value| decode_replica(&value))
+}
+
+pub fn read_replicas(engine: &Engine) -> Vec<(ShardId, ReplicaRecord)> {
+    let mut replicas = Vec::new();
+    let (from, until) = ([REPLICA_PREFIX], [REPLICA_PREFIX + 1]);
+    let visit = |key: &[u8], value: &[u8]| {
+        replicas.push((ShardId::from_be_bytes([key[1], key[2]]), decode_replica(value)));
+        true
+    };
+    engine
+        .scan_raw_messages(CATALOG_GROUP, Some(&from), Some(&until), false, visit)
+        .expect("it is in memory");
+    replicas
+}
+
+fn decode_replica(value: &[u8]) -> ReplicaRecord {
+    codec::decode(value).expect("it passed two checksums")
+}
+
+fn put(batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {
+    batch.put(CATALOG_GROUP, key, value).expect("none of our keys is reserved");
+}
+
+fn replica_key(shard: ShardId) -> Vec<u8> {
+    [&[REPLICA_PREFIX][..], &shard.to_be_bytes()].concat()
+}
+
+fn value_key(key: &str) -> Vec<u8> {
+    [&[VALUE_PREFIX], key.as_bytes()].concat()
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    // A CRC is linear, so like changes to two values could cancel out in the head. Multiplying is not.
+    hasher.finalize().wrapping_mul(0x9e37_79b1)
+}

@@ -1,0 +1,158 @@
+//! Group commit: whatever was submitted during one fsync shares the next.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, LogBatch};
+
+use super::catalog::{Catalog, ReplicaRecord, Span};
+use super::files::StampFloor;
+use super::{Change, Queue, RaftEntry, ShardSave, Shared, Synced};
+use crate::StorageError;
+
+pub struct Writer {
+    shared: Arc<Shared>,
+    catalog: Catalog,
+    floor: StampFloor,
+    batch: LogBatch,
+}
+
+impl Writer {
+    pub fn new(shared: Arc<Shared>, catalog: Catalog, floor: StampFloor) -> Writer {
+        Writer { shared, catalog, floor, batch: LogBatch::default() }
+    }
+
+    pub fn run(mut self, sync_gap: Duration) {
+        let (mut changes, mut waiters) = (Vec::new(), Vec::new());
+        while self.take_work(&mut changes, &mut waiters) {
+            let started = Instant::now();
+            if let Err(error) = self.commit(&mut changes) {
+                self.shared.alarm.raise(error);
+                return;
+            }
+            waiters.drain(..).for_each(|synced| synced());
+            std::thread::sleep(sync_gap.saturating_sub(started.elapsed()));
+        }
+    }
+
+    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
+        let mut queue = self.shared.queue.lock();
+        while queue.waiters.is_empty() && !queue.closed {
+            self.shared.has_work.wait(&mut queue);
+        }
+        mem::swap(changes, &mut queue.changes);
+        mem::swap(waiters, &mut queue.waiters);
+        queue.bytes = 0;
+        self.shared.has_room.notify_all();
+        !waiters.is_empty()
+    }
+
+    fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
+        self.shared.alarm.check()?;
+        for change in changes.drain(..) {
+            self.add(change)?;
+        }
+        let stamp = self.catalog.seal(&mut self.batch);
+        let started = Instant::now();
+        let bytes = self.shared.engine.write(&mut self.batch, true)?;
+        self.shared.counters.record(started.elapsed(), bytes);
+        self.floor.raise(stamp)?;
+        // Before anyone is told, so that no message about this batch can carry an older stamp.
+        self.shared.stamp.store(stamp, Ordering::Release);
+        Ok(())
+    }
+
+    fn add(&mut self, change: Change) -> Result<(), StorageError> {
+        match change {
+            Change::Save(save) => self.add_save(save)?,
+            Change::Put { key, value } => self.catalog.set_value(&mut self.batch, &key, value),
+            Change::Create { shard, id, cells } => {
+                assert!(self.catalog.replica(shard).is_none(), "shard {shard} has a replica here already");
+                self.catalog.set_replica(&mut self.batch, shard, Some(ReplicaRecord::new(id, cells)));
+            }
+            Change::Remove { shard } => {
+                for (group, _) in self.catalog.replica(shard).iter().flat_map(ReplicaRecord::groups) {
+                    self.batch.add_command(group, Command::Clean);
+                }
+                self.catalog.set_replica(&mut self.batch, shard, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_save(&mut self, ShardSave { shard, save, snapshot_cells }: ShardSave) -> Result<(), StorageError> {
+        let mut record = self.catalog.replica(shard).expect("a replica is created before it saves");
+        if save.install_snapshot.is_some() {
+            self.batch.add_command(record.entry_group(), Command::Clean);
+            record.cells = snapshot_cells.expect("a snapshot is staged before it is installed");
+            record.entries = Span::default();
+        }
+        self.append(record.entry_group(), &mut record.entries, &save.entries)?;
+        if let Some(state) = save.hard_state {
+            (record.term, record.vote, record.commit) = (state.term, state.vote, state.commit);
+        }
+        if let Some(index) = save.compact_log_below {
+            self.compact(record.entry_group(), &mut record.entries, index);
+        }
+        if let Some((number, batch)) = save.records {
+            self.append_witness_batch(&mut record, number, batch)?;
+        }
+        if let Some(number) = save.drop_records_below {
+            let index =
+                record.witness.first.saturating_add(number.saturating_sub(record.first_witness_number));
+            record.first_witness_number += self.compact(record.witness_group, &mut record.witness, index);
+        }
+        self.catalog.set_replica(&mut self.batch, shard, Some(record));
+        Ok(())
+    }
+
+    fn append_witness_batch(
+        &mut self,
+        record: &mut ReplicaRecord,
+        number: u64,
+        data: Bytes,
+    ) -> Result<(), StorageError> {
+        let held = record.witness.next - record.witness.first;
+        if held == 0 {
+            record.first_witness_number = number;
+        }
+        assert_eq!(number, record.first_witness_number + held, "witness batches are numbered without gaps");
+        let entry = Entry { index: record.witness.next, data, ..Entry::default() };
+        self.append(record.witness_group, &mut record.witness, &[entry])
+    }
+
+    fn append(&mut self, group: u64, span: &mut Span, entries: &[Entry]) -> Result<(), StorageError> {
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return Ok(()) };
+        if span.is_empty() {
+            span.first = first.index;
+        } else {
+            // Checked before the write: a batch like this on disk would make the log unreadable.
+            assert!((span.first..=span.next).contains(&first.index), "entry {} after {span:?}", first.index);
+        }
+        span.next = last.index + 1;
+        Ok(self.batch.add_entries::<RaftEntry>(group, entries)?)
+    }
+
+    /// Returns how many entries went.
+    fn compact(&mut self, group: u64, span: &mut Span, below: u64) -> u64 {
+        let index = below.clamp(span.first, span.next);
+        let dropped = index - span.first;
+        if dropped > 0 {
+            self.batch.add_command(group, Command::Compact { index });
+            span.first = index;
+        }
+        dropped
+    }
+}
+
+/// However the writer ends, nobody is left waiting for it.
+impl Drop for Writer {
+    fn drop(&mut self) {
+        *self.shared.queue.lock() = Queue { closed: true, ..Queue::default() };
+        self.shared.has_room.notify_all();
+    }
+}

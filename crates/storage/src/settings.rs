@@ -1,0 +1,42 @@
+//! How much memory and disk the log and the store may use.
+
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct DiskSettings {
+    /// Everything that the store keeps in memory: write buffers, cached blocks, indexes and filters.
+    pub memory_bytes: usize,
+    /// Old log files are reused once the log is this large. A restart scans all of it.
+    pub log_bytes: u64,
+    /// The least time from the start of one fsync to the next. Each costs as much processor time as
+    /// a dozen writes do, so a busy log lets them gather.
+    pub sync_gap: Duration,
+    /// The store is flushed at least this often while it has unflushed writes.
+    pub flush_after: Duration,
+    /// Threads that apply checkpoints, and threads that compact.
+    pub store_threads: usize,
+}
+
+impl DiskSettings {
+    pub fn new(memory_bytes: usize) -> DiskSettings {
+        DiskSettings {
+            memory_bytes,
+            // Room for two write buffers' entries, their witness records, and the retained log.
+            log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,
+            sync_gap: Duration::from_micros(500),
+            flush_after: Duration::from_secs(60),
+            store_threads: 1,
+        }
+    }
+
+    /// The store is flushed after this much log, which is therefore about what a restart replays.
+    pub(crate) fn write_buffer_bytes(&self) -> usize {
+        write_buffer_bytes(self.memory_bytes)
+    }
+}
+
+fn write_buffer_bytes(memory_bytes: usize) -> usize {
+    (memory_bytes / 5).clamp(MIB, 256 * MIB)
+}

@@ -1,0 +1,217 @@
+//! The threads that write checkpoints into the store, and the one that makes them durable.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use onetrip_protocol::ids::Index;
+use onetrip_protocol::replica::Checkpoint;
+use parking_lot::{Condvar, Mutex};
+use rust_rocksdb::{FlushOptions, WriteBatch};
+
+use super::{CellsId, Frozen, Store};
+use crate::{DiskSettings, StorageError};
+
+/// What became of the checkpoint with this index, and so of all before it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Progress {
+    Stored(Index),
+    Durable(Index),
+}
+
+/// Called on the store's threads. It must not block.
+pub type Watcher = Arc<dyn Fn(Progress) + Send + Sync>;
+
+pub enum Job {
+    Checkpoint(Checkpoint, Watcher),
+    Freeze(Box<dyn FnOnce(Frozen) + Send>),
+    Discard,
+}
+
+/// Bounded by the replicas: each stops taking entries while its tail, which includes these, is full.
+#[derive(Default)]
+pub struct Queue {
+    state: Mutex<QueueState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct QueueState {
+    jobs: Vec<(CellsId, Job)>,
+    closed: bool,
+}
+
+impl Queue {
+    pub fn push(&self, cells: CellsId, job: Job) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.jobs.push((cells, job));
+            drop(state);
+            self.changed.notify_one();
+        }
+    }
+
+    /// Empty once closed and drained.
+    fn take(&self) -> Vec<(CellsId, Job)> {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| state.jobs.is_empty() && !state.closed);
+        mem::take(&mut state.jobs)
+    }
+}
+
+fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
+    let mut batch = WriteBatch::default();
+    loop {
+        let jobs = queue.take();
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        for (cells, job) in jobs {
+            batch.clear();
+            match job {
+                Job::Checkpoint(checkpoint, watcher) => {
+                    fill(&mut batch, cells, checkpoint.writes());
+                    store.write(&batch)?;
+                    watcher(Progress::Stored(checkpoint.index));
+                    // Overwritten values count too: what matters is how much log waits for the flush.
+                    let logged: usize = checkpoint.entries.iter().map(|entry| entry.len()).sum();
+                    let bytes = logged.max(batch.size_in_bytes());
+                    store.flusher.note(bytes, Some((cells, checkpoint.index, watcher)));
+                }
+                Job::Freeze(then) => then(Frozen::new(store.clone(), cells)),
+                Job::Discard => {
+                    let (from, until) = (cells.prefix(), cells.next().prefix());
+                    batch.delete_range(from, until);
+                    store.write(&batch)?;
+                    store.flusher.note(batch.size_in_bytes(), None);
+                    // Only a hint to give the space back soon.
+                    let _ = store.db.suggest_compact_range(Some(from), Some(until));
+                }
+            }
+        }
+    }
+}
+
+/// Adds the last write to each cell, in key order, so that each insert starts where the last one ended.
+fn fill<'a>(
+    batch: &mut WriteBatch,
+    cells: CellsId,
+    writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) {
+    let mut writes: Vec<_> = writes.collect();
+    // Stable, so writes to one cell stay in order.
+    writes.sort_by_key(|&(cell, _)| cell);
+    let mut key = Vec::new();
+    for same_cell in writes.chunk_by(|a, b| a.0 == b.0) {
+        match same_cell[same_cell.len() - 1] {
+            (cell, Some(value)) => batch.put(cells.key_in(&mut key, cell), value),
+            (cell, None) => batch.delete(cells.key_in(&mut key, cell)),
+        }
+    }
+}
+
+/// Starts every flush itself. Then what was stored before a flush began is durable when it ends, and
+/// there is no need to follow RocksDB's sequence numbers.
+pub struct Flusher {
+    unflushed: Mutex<Unflushed>,
+    due: Condvar,
+    limit_bytes: usize,
+    flush_after: Duration,
+}
+
+#[derive(Default)]
+struct Unflushed {
+    newest: BTreeMap<CellsId, (Index, Watcher)>,
+    bytes: usize,
+    closed: bool,
+}
+
+impl Flusher {
+    pub fn new(settings: &DiskSettings) -> Flusher {
+        Flusher {
+            unflushed: Mutex::default(),
+            due: Condvar::new(),
+            limit_bytes: settings.write_buffer_bytes(),
+            flush_after: settings.flush_after,
+        }
+    }
+
+    /// Call after the write.
+    pub fn note(&self, bytes: usize, checkpoint: Option<(CellsId, Index, Watcher)>) {
+        let mut unflushed = self.unflushed.lock();
+        unflushed.bytes += bytes;
+        unflushed.newest.extend(checkpoint.map(|(cells, index, watcher)| (cells, (index, watcher))));
+        if unflushed.bytes >= self.limit_bytes {
+            self.due.notify_one();
+        }
+    }
+
+    pub fn flush(&self, store: &Store) -> Result<(), StorageError> {
+        let newest = {
+            let mut unflushed = self.unflushed.lock();
+            unflushed.bytes = 0;
+            mem::take(&mut unflushed.newest)
+        };
+        let mut options = FlushOptions::default();
+        options.set_wait(true);
+        options.set_allow_write_stall(true);
+        store.db.flush_opt(&options).map_err(|error| store.alarm.raise(error))?;
+        newest.into_values().for_each(|(index, watcher)| watcher(Progress::Durable(index)));
+        Ok(())
+    }
+
+    fn run(&self, store: &Store) -> Result<(), StorageError> {
+        loop {
+            let mut unflushed = self.unflushed.lock();
+            let is_early =
+                |unflushed: &mut Unflushed| unflushed.bytes < self.limit_bytes && !unflushed.closed;
+            self.due.wait_while_for(&mut unflushed, is_early, self.flush_after);
+            if unflushed.closed {
+                return Ok(());
+            }
+            if unflushed.bytes > 0 {
+                drop(unflushed);
+                self.flush(store)?;
+            }
+        }
+    }
+}
+
+/// Stops the threads when dropped, once they have done what was queued.
+pub struct Threads {
+    store: Arc<Store>,
+    /// An error has been raised as an alarm before it ends a thread.
+    handles: Vec<JoinHandle<Result<(), StorageError>>>,
+}
+
+impl Threads {
+    pub fn start(store: Arc<Store>) -> Threads {
+        let spawn = |name: &str, queue: Option<usize>| {
+            let store = store.clone();
+            let run = move || match queue {
+                Some(at) => apply_jobs(&store, &store.queues[at]),
+                None => store.flusher.run(&store),
+            };
+            thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread")
+        };
+        let appliers = (0..store.queues.len()).map(|at| spawn("store-apply", Some(at)));
+        let handles = appliers.chain([spawn("store-flush", None)]).collect();
+        Threads { store, handles }
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        for queue in &self.store.queues {
+            queue.state.lock().closed = true;
+            queue.changed.notify_one();
+        }
+        self.store.flusher.unflushed.lock().closed = true;
+        self.store.flusher.due.notify_one();
+        for handle in self.handles.drain(..) {
+            let _ = handle.join();
+        }
+    }
+}

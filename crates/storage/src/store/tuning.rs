@@ -1,0 +1,107 @@
+//! RocksDB's options. `journal/store-tuning.md` has the measurements behind them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
+    WriteBufferManager, WriteOptions,
+};
+
+use crate::{DiskSettings, StorageError};
+
+const MIB: u64 = 1 << 20;
+
+pub fn options(
+    settings: &DiskSettings,
+    cache: &Cache,
+    written: Arc<AtomicU64>,
+) -> Result<Options, StorageError> {
+    let mut options = Options::default();
+    set_memory(&mut options, settings, cache);
+    set_compaction(&mut options, settings)?;
+    options.set_block_based_table_factory(&table_options(cache));
+    options.set_compression_type(DBCompressionType::None);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 * MIB as usize);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options.set_max_file_opening_threads(4);
+    // A shard's thread may be the last to let go of a file, and must not be the one to delete it.
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.add_event_listener(CountWrites(written));
+    Ok(options)
+}
+
+pub fn write_options() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    options.set_memtable_insert_hint_per_batch(true);
+    options
+}
+
+/// Write buffers, indexes and filters are all charged to the cache, so its size is the one bound.
+fn set_memory(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
+    // Only a backstop: the flusher starts each flush before this is reached.
+    options.set_write_buffer_size(settings.write_buffer_bytes() * 3 / 2);
+    options.set_max_write_buffer_number(3);
+    options.set_write_buffer_manager(&WriteBufferManager::new_write_buffer_manager_with_cache(
+        0,
+        false,
+        cache.clone(),
+    ));
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.01);
+}
+
+fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), StorageError> {
+    let buffer_bytes = settings.write_buffer_bytes() as u64;
+    options.set_level_zero_file_num_compaction_trigger(4);
+    options.set_level_zero_slowdown_writes_trigger(32);
+    options.set_level_zero_stop_writes_trigger(48);
+    options.set_max_bytes_for_level_base(4 * buffer_bytes);
+    options.set_target_file_size_base(64 * MIB);
+    options.set_max_background_jobs(settings.store_threads as i32 + 2);
+    // Written back as it is made, so that an fsync of the log never queues behind a whole file.
+    options.set_bytes_per_sync(MIB);
+    let mut env = Env::new()?;
+    env.lower_thread_pool_cpu_priority();
+    options.set_env(&env);
+    Ok(())
+}
+
+fn table_options(cache: &Cache) -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(cache);
+    table.set_block_size(8 << 10);
+    table.set_bloom_filter(10.0, false);
+    // In pieces, of which only the top level is pinned: at billions of keys they don't all fit.
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_cache_index_and_filter_blocks_with_high_priority(true);
+    table.set_pin_top_level_index_and_filter(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    table
+}
+
+struct CountWrites(Arc<AtomicU64>);
+
+impl EventListener for CountWrites {
+    fn on_flush_completed(&self, flush: &FlushJobInfo) {
+        let table = flush.table_properties();
+        let blobs: u64 = flush.blob_file_addition_infos().map(|blob| blob.total_blob_bytes()).sum();
+        self.0.fetch_add(
+            table.data_size() + table.index_size() + table.filter_size() + blobs,
+            Ordering::Relaxed,
+        );
+    }
+
+    fn on_compaction_completed(&self, compaction: &CompactionJobInfo) {
+        let blobs: u64 = compaction.blob_file_addition_infos().map(|blob| blob.total_blob_bytes()).sum();
+        self.0.fetch_add(compaction.total_output_bytes() + blobs, Ordering::Relaxed);
+    }
+}
