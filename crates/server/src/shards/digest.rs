@@ -1,0 +1,66 @@
+//! Hashes of a replica's cells at one index, which `verify` compares across replicas.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_storage::{Frozen, StorageError};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::chunks::Reader;
+use super::pool::Pool;
+
+/// How many runs of `verify` may be waiting, and how many are remembered.
+const KEPT_A_SHARD: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub index: Index,
+    pub hash: u128,
+    pub cells: u64,
+}
+
+pub struct Digests {
+    pool: Pool<()>,
+    /// Newest first.
+    recent: Mutex<VecDeque<(ShardId, u64, Digest)>>,
+    bound: usize,
+}
+
+impl Digests {
+    pub fn new(shards: u16) -> Digests {
+        Digests {
+            pool: Pool::new("digest", 2),
+            recent: Mutex::default(),
+            bound: KEPT_A_SHARD * usize::from(shards),
+        }
+    }
+
+    pub fn get(&self, shard: ShardId, id: u64) -> Option<Digest> {
+        self.recent.lock().iter().find(|found| (found.0, found.1) == (shard, id)).map(|found| found.2)
+    }
+
+    /// If too many are waiting it does nothing, and `verify` says that it could not compare them all.
+    pub fn compute(self: Arc<Digests>, shard: ShardId, id: u64, index: Index, cells: Frozen) {
+        if self.pool.waiting() >= self.bound {
+            return;
+        }
+        let digests = self.clone();
+        self.pool.run(move |()| {
+            // A failed read has raised the disk's alarm.
+            let Ok(digest) = hash(index, cells) else { return };
+            let mut recent = digests.recent.lock();
+            recent.push_front((shard, id, digest));
+            recent.truncate(digests.bound);
+        });
+    }
+}
+
+fn hash(index: Index, cells: Frozen) -> Result<Digest, StorageError> {
+    let (mut reader, mut cells) = (Reader::new(cells), 0);
+    while let Some(chunk) = reader.next_chunk()? {
+        cells += chunk.cells;
+    }
+    Ok(Digest { index, hash: reader.hash(), cells })
+}

@@ -1,0 +1,229 @@
+//! One replica with its cells, and the doing of what it asks for.
+
+use std::sync::Arc;
+
+use onetrip_commands::Executor;
+use onetrip_protocol::ids::{Now, ReplicaId, ShardId, Term};
+use onetrip_protocol::message::{ClientBody, ToClient, View};
+use onetrip_protocol::replica::{Checkpoint, Context, Outbox, Replica, Save, Surroundings, Task};
+use onetrip_storage::{CellsId, CellsView, Progress, ShardSave, Watcher};
+
+use super::inbox::{Done, Event, StagedSnapshot, SyncedSave};
+use super::outgoing::Outgoing;
+use super::snapshot::{self, Offer, Transfers};
+use super::warm::WarmJob;
+use super::{Host, ReplicaStatus, Stop};
+
+/// What a worker lends to each of its replicas in turn.
+pub struct Step<'a> {
+    pub host: &'a Arc<Host>,
+    pub now: Now,
+    pub executor: &'a mut Executor,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Life {
+    Running,
+    /// To be deleted.
+    Retired,
+    /// To be left as it is, for the node to set aside.
+    Stale,
+}
+
+pub struct Hosted {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub surroundings: Surroundings,
+    replica: Replica,
+    /// What the replica reads, and where its checkpoints go.
+    cells: CellsView,
+    watcher: Watcher,
+    /// An accepted snapshot's cells, until the save that installs them comes out of the outbox.
+    installing: Option<CellsId>,
+    out: Outbox,
+    /// It has been stepped since its last flush.
+    touched: bool,
+    life: Life,
+    transfers: Arc<Transfers>,
+    /// The digest last logged and the term it was logged in, so that a repeated request costs nothing.
+    last_digest: Option<(u64, Term)>,
+}
+
+impl Hosted {
+    pub fn new(host: &Host, shard: ShardId, replica: Replica, cells: CellsId) -> Hosted {
+        let id = replica.id();
+        Hosted {
+            shard,
+            id,
+            surroundings: Surroundings::default(),
+            replica,
+            cells: host.disk.view(cells),
+            watcher: watcher(host, shard, id, cells),
+            installing: None,
+            out: Outbox::default(),
+            touched: true,
+            life: Life::Running,
+            transfers: host.snapshots.register(shard, id),
+            last_digest: None,
+        }
+    }
+
+    pub fn step<T>(&mut self, step: &mut Step, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
+        self.touched = true;
+        let mut cx = Context {
+            now: step.now,
+            store: &self.cells,
+            executor: step.executor,
+            surroundings: &self.surroundings,
+            out: &mut self.out,
+        };
+        call(&mut self.replica, &mut cx)
+    }
+
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.replica.view()
+    }
+
+    pub fn flush_due_us(&self) -> Option<u64> {
+        self.replica.flush_due_us()
+    }
+
+    pub fn needs_flush(&self, now: Now) -> bool {
+        !self.has_ended() && (self.touched || self.flush_due_us().is_some_and(|due_us| due_us <= now.mono_us))
+    }
+
+    pub fn flush(&mut self, step: &mut Step, outgoing: &mut Outgoing) {
+        self.step(step, |replica, cx| replica.flush(cx));
+        self.touched = false;
+        self.empty_outbox(step.host, outgoing);
+    }
+
+    pub fn request_digest(&mut self, step: &mut Step, id: u64) {
+        let request = Some((id, self.replica.status().term));
+        if self.last_digest != request && self.step(step, |replica, cx| replica.request_digest(cx, id)) {
+            self.last_digest = request;
+        }
+    }
+
+    pub fn handle_done(&mut self, step: &mut Step, done: Done, outgoing: &mut Outgoing) {
+        match done {
+            Done::Checkpoint(cells, _) if cells != self.cells.id() => {}
+            Done::Checkpoint(_, Progress::Stored(index)) => {
+                self.step(step, |replica, cx| replica.handle_stored(cx, index));
+            }
+            Done::Checkpoint(_, Progress::Durable(index)) => {
+                self.step(step, |replica, _| replica.handle_durable(index));
+            }
+            Done::Warmed(token) => self.step(step, |replica, cx| replica.handle_warmed(cx, token)),
+            Done::SnapshotSent { to, ok } => {
+                self.step(step, |replica, cx| replica.handle_snapshot_sent(cx, to, ok))
+            }
+            Done::SnapshotStaged(snapshot) => {
+                let StagedSnapshot { from, term, state, cells, handled } = *snapshot;
+                if self.step(step, |replica, cx| replica.handle_snapshot(cx, from, term, state)) {
+                    self.installing = Some(cells.keep());
+                    // At once, because the very next step must read the new cells.
+                    self.empty_outbox(step.host, outgoing);
+                    assert!(
+                        self.installing.is_none() || self.has_ended(),
+                        "an accepted snapshot is saved at once"
+                    );
+                }
+                // The sender may have given up, which is its business.
+                let _ = handled.send(());
+            }
+        }
+    }
+
+    pub fn report(&self) -> ReplicaStatus {
+        let status = self.replica.status();
+        self.transfers.set_leading(status.is_leader.then_some(status.term));
+        let (snapshot_bytes_sent, snapshot_bytes_received) = self.transfers.bytes();
+        ReplicaStatus { shard: self.shard, id: self.id, status, snapshot_bytes_sent, snapshot_bytes_received }
+    }
+
+    pub fn retire(&mut self) {
+        self.life = Life::Retired;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.life != Life::Running
+    }
+
+    pub fn close(self, outgoing: &mut Outgoing) {
+        self.transfers.set_leading(None);
+        if self.life == Life::Retired {
+            tracing::info!(shard = self.shard, replica = ?self.id, "deleting a replica that is no longer a member");
+            outgoing.remove(self.shard, self.cells.id());
+        }
+    }
+
+    fn empty_outbox(&mut self, host: &Arc<Host>, outgoing: &mut Outgoing) {
+        let mut out = std::mem::take(&mut self.out);
+        for task in out.tasks.drain(..) {
+            if !self.has_ended() {
+                self.start(task, host, outgoing);
+            }
+        }
+        if self.life != Life::Stale {
+            out.to_peers.drain(..).for_each(|message| outgoing.send_to_peer(self.shard, &message));
+            for (client, message) in out.to_clients.drain(..) {
+                outgoing.send_to_client(client, self.shard, &message);
+            }
+        }
+        self.out = out;
+    }
+
+    fn start(&mut self, task: Task, host: &Arc<Host>, outgoing: &mut Outgoing) {
+        let (shard, id, cells) = (self.shard, self.id, self.cells.id());
+        match task {
+            Task::Save(save) => self.save(save, host, outgoing),
+            Task::Checkpoint(checkpoint) => self.checkpoint(checkpoint, host),
+            Task::Announce(view) => {
+                outgoing.announce(shard, &ToClient { from: id, body: ClientBody::View(view) })
+            }
+            Task::Warm(warm) => outgoing.warm(WarmJob { shard, id, cells, warm }),
+            Task::SendSnapshot { to, term } => {
+                self.transfers.set_leading(Some(term));
+                let offer = Offer { shard, from: id, to, term };
+                host.endpoint.pool().spawn(snapshot::send(
+                    host.clone(),
+                    offer,
+                    cells,
+                    self.transfers.clone(),
+                ));
+            }
+            Task::Retire => self.retire(),
+            Task::DiskIsStale => {
+                self.life = Life::Stale;
+                (host.on_stop)(Stop::DiskIsStale);
+            }
+        }
+    }
+
+    fn save(&mut self, save: Save, host: &Host, outgoing: &mut Outgoing) {
+        let (shard, id) = (self.shard, self.id);
+        let snapshot_cells =
+            save.install_snapshot.map(|_| self.installing.take().expect("it was just accepted"));
+        let replaced = snapshot_cells.map(|cells| {
+            self.watcher = watcher(host, shard, id, cells);
+            std::mem::replace(&mut self.cells, host.disk.view(cells)).id()
+        });
+        let synced = SyncedSave { shard, id, number: save.number, replaced };
+        outgoing.save(ShardSave { shard, save, snapshot_cells }, synced);
+    }
+
+    fn checkpoint(&self, checkpoint: Checkpoint, host: &Host) {
+        let (shard, index, digest) = (self.shard, checkpoint.index, checkpoint.digest);
+        host.disk.checkpoint(self.cells.id(), checkpoint, self.watcher.clone());
+        if let Some(id) = digest {
+            let digests = host.digests.clone();
+            host.disk.freeze(self.cells.id(), move |cells| digests.compute(shard, id, index, cells));
+        }
+    }
+}
+
+fn watcher(host: &Host, shard: ShardId, id: ReplicaId, cells: CellsId) -> Watcher {
+    let inbox = host.inbox(shard).clone();
+    Arc::new(move |progress| inbox.tell(Event::Done { shard, id, what: Done::Checkpoint(cells, progress) }))
+}

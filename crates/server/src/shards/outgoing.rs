@@ -1,0 +1,106 @@
+//! All that one turn of a worker produced, gathered into one batch for each destination.
+
+use std::hash::Hash;
+use std::mem;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
+use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
+use onetrip_storage::{CellsId, ShardSave};
+use onetrip_transport::Batch;
+
+use super::Host;
+use super::inbox::{Event, SyncedSave};
+use super::warm::WarmJob;
+
+/// A batch that grew beyond this in a burst is not reused.
+const KEPT_BATCH_BYTES: usize = 256 << 10;
+const KEPT_BATCHES: usize = 128;
+
+#[derive(Default)]
+pub struct Outgoing {
+    to_peers: Batches<(NodeId, Lane)>,
+    to_clients: Batches<ClientId>,
+    to_all_clients: Batch,
+    saves: Vec<ShardSave>,
+    once_synced: Vec<SyncedSave>,
+    removals: Vec<(ShardId, CellsId)>,
+    warms: Vec<WarmJob>,
+}
+
+impl Outgoing {
+    pub fn send_to_peer(&mut self, shard: ShardId, message: &PeerMessage) {
+        self.to_peers.of((message.to.node(), message.body.lane())).push(shard, message);
+    }
+
+    pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
+        self.to_clients.of(client).push(shard, message);
+    }
+
+    pub fn announce(&mut self, shard: ShardId, message: &ToClient) {
+        self.to_all_clients.push(shard, message);
+    }
+
+    pub fn save(&mut self, save: ShardSave, synced: SyncedSave) {
+        self.saves.push(save);
+        self.once_synced.push(synced);
+    }
+
+    pub fn remove(&mut self, shard: ShardId, cells: CellsId) {
+        self.removals.push((shard, cells));
+    }
+
+    pub fn warm(&mut self, job: WarmJob) {
+        self.warms.push(job);
+    }
+
+    /// Messages go first, since saving may have to wait for a slow disk.
+    pub fn hand_over(&mut self, host: &Arc<Host>, worker: usize) {
+        // Views before the answers that name them.
+        if !self.to_all_clients.is_empty() {
+            host.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
+        }
+        self.to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
+        self.to_peers.send(|(node, lane), batch| host.endpoint.send(node, lane, batch));
+        if !self.saves.is_empty() {
+            let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
+            host.disk.save(mem::take(&mut self.saves), move || inbox.tell(Event::Synced(synced)));
+        }
+        // After the replica's last save.
+        for (shard, cells) in self.removals.drain(..) {
+            host.disk.remove(shard, cells);
+        }
+        for job in self.warms.drain(..) {
+            host.warmers.start(host, job);
+        }
+    }
+}
+
+struct Batches<K> {
+    open: HashMap<K, Batch>,
+    spare: Vec<Batch>,
+}
+
+impl<K> Default for Batches<K> {
+    fn default() -> Batches<K> {
+        Batches { open: HashMap::default(), spare: Vec::new() }
+    }
+}
+
+impl<K: Eq + Hash> Batches<K> {
+    fn of(&mut self, to: K) -> &mut Batch {
+        self.open.entry(to).or_insert_with(|| self.spare.pop().unwrap_or_default())
+    }
+
+    /// A link may drop a batch. The protocol sends again what mattered.
+    fn send(&mut self, mut send: impl FnMut(K, &Batch) -> bool) {
+        for (to, mut batch) in self.open.drain() {
+            send(to, &batch);
+            if batch.as_bytes().len() <= KEPT_BATCH_BYTES && self.spare.len() < KEPT_BATCHES {
+                batch.clear();
+                self.spare.push(batch);
+            }
+        }
+    }
+}

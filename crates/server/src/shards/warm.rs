@@ -1,0 +1,41 @@
+//! Dry runs that bring cold cells into the cache, so that no worker waits for the disk.
+
+use std::sync::Arc;
+
+use onetrip_commands::Executor;
+use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::replica::{Store, Warm};
+use onetrip_storage::CellsId;
+
+use super::Host;
+use super::inbox::{Done, Event};
+use super::pool::Pool;
+
+/// A disk needs several reads in flight to reach its rate.
+const THREADS_A_WORKER: usize = 8;
+
+pub struct WarmJob {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub cells: CellsId,
+    pub warm: Warm,
+}
+
+/// Its queue is bounded by the replicas, which limit the requests that they hold back.
+pub struct Warmers(Pool<Executor>);
+
+impl Warmers {
+    pub fn new(workers: usize) -> Warmers {
+        Warmers(Pool::new("warm", (workers * THREADS_A_WORKER).min(64)))
+    }
+
+    pub fn start(&self, host: &Arc<Host>, WarmJob { shard, id, cells, warm }: WarmJob) {
+        let host = host.clone();
+        self.0.run(move |executor| {
+            let view = host.disk.view(cells);
+            view.allow_disk_reads(true);
+            warm.run(executor, &view);
+            host.inbox(shard).tell(Event::Done { shard, id, what: Done::Warmed(warm.token) });
+        });
+    }
+}

@@ -1,0 +1,244 @@
+//! One thread and the replicas that it owns.
+//!
+//! It works in turns: take what is waiting, step the replicas, flush those that were touched, then hand
+//! over one batch for each destination and one for the log. While it is busy, a turn starts only once
+//! a slot, so that wake-ups, system calls and fsyncs are shared by many requests.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use onetrip_commands::Executor;
+use onetrip_protocol::codec;
+use onetrip_protocol::geography::Geography;
+use onetrip_protocol::ids::{NodeId, Now, ReplicaId, ShardId};
+use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient};
+use onetrip_protocol::replica::Surroundings;
+use onetrip_protocol::settings::TICK_US;
+
+use super::hosted::{Hosted, Step};
+use super::inbox::{Arrival, Event, Source, Turn};
+use super::outgoing::Outgoing;
+use super::{Host, ReplicaStatus};
+
+const SLOT: Duration = Duration::from_micros(250);
+/// Clients are asked to slow down once their messages wait this long.
+const OVERLOAD_DELAY_US: u64 = 20_000;
+
+/// What the node knows, for all shards.
+#[derive(Default)]
+pub struct World {
+    pub geography: Geography,
+    pub owners: Vec<Vec<NodeId>>,
+    pub leaving: Vec<NodeId>,
+}
+
+/// Published at each tick.
+#[derive(Default)]
+pub struct Report {
+    pub replicas: Vec<ReplicaStatus>,
+    pub queue_delay_us: u64,
+    pub overloaded: bool,
+}
+
+/// The least and the most that clients' messages have waited since the last tick.
+#[derive(Default)]
+struct Delays {
+    least_us: Option<u64>,
+    most_us: u64,
+}
+
+pub struct Worker {
+    host: Arc<Host>,
+    number: usize,
+    /// By shard. Other workers' shards stay empty.
+    replicas: Vec<Option<Box<Hosted>>>,
+    executor: Executor,
+    outgoing: Outgoing,
+    world: Arc<World>,
+    now: Now,
+    next_tick_us: u64,
+    delays: Delays,
+    overloaded: bool,
+    stopping: bool,
+}
+
+impl Worker {
+    pub fn new(host: Arc<Host>, number: usize) -> Worker {
+        Worker {
+            replicas: (0..host.settings.shards).map(|_| None).collect(),
+            executor: Executor::default(),
+            outgoing: Outgoing::default(),
+            world: Arc::default(),
+            now: host.now(),
+            next_tick_us: 0,
+            delays: Delays::default(),
+            overloaded: false,
+            stopping: false,
+            number,
+            host,
+        }
+    }
+
+    pub fn run(mut self) {
+        let inbox = self.host.inboxes[self.number].clone();
+        let mut turn = Turn::default();
+        while !self.stopping {
+            let asked = Instant::now();
+            let elapsed_us = (asked - self.host.started).as_micros() as u64;
+            let behind =
+                inbox.take(Duration::from_micros(self.due_us().saturating_sub(elapsed_us)), &mut turn);
+            let began = Instant::now();
+            self.take_turn(&mut turn, began);
+            // After a long wait, sleeping would gather nothing and only add a wake-up.
+            if !behind && began - asked < SLOT / 2 {
+                std::thread::sleep(SLOT.saturating_sub(began.elapsed()));
+            }
+        }
+    }
+
+    fn due_us(&self) -> u64 {
+        self.replicas
+            .iter()
+            .flatten()
+            .filter_map(|hosted| hosted.flush_due_us())
+            .fold(self.next_tick_us, u64::min)
+    }
+
+    fn take_turn(&mut self, turn: &mut Turn, began: Instant) {
+        self.now = self.host.now();
+        for event in turn.events.drain(..) {
+            self.handle_event(event);
+        }
+        for arrival in turn.arrivals.drain(..) {
+            self.handle_arrival(&arrival, began);
+        }
+        // After the input, so that a worker that was held up hears its leaders before it doubts them.
+        let ticking = self.now.mono_us >= self.next_tick_us;
+        if ticking {
+            self.tick();
+        }
+        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        for place in &mut self.replicas {
+            if let Some(hosted) = place.as_mut().filter(|hosted| hosted.needs_flush(step.now)) {
+                hosted.flush(&mut step, &mut self.outgoing);
+            }
+            if let Some(ended) = place.take_if(|hosted| hosted.has_ended()) {
+                ended.close(&mut self.outgoing);
+            }
+        }
+        self.outgoing.hand_over(&self.host, self.number);
+        if ticking {
+            self.publish();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        match event {
+            Event::Open { shard, replica, cells } => {
+                let mut hosted = Hosted::new(&self.host, shard, *replica, cells);
+                hosted.surroundings = surroundings(&self.world, shard, self.overloaded);
+                self.replicas[usize::from(shard)] = Some(Box::new(hosted));
+            }
+            Event::World(world) => {
+                for hosted in self.replicas.iter_mut().flatten() {
+                    hosted.surroundings = surroundings(&world, hosted.shard, self.overloaded);
+                }
+                self.world = world;
+            }
+            Event::ClientConnected(client) => {
+                for hosted in self.replicas.iter().flatten() {
+                    if let Some(view) = hosted.view() {
+                        let message = ToClient { from: hosted.id, body: ClientBody::View(view) };
+                        self.outgoing.send_to_client(client, hosted.shard, &message);
+                    }
+                }
+            }
+            Event::Discard(shard) => {
+                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
+                    hosted.retire();
+                }
+            }
+            Event::RequestDigest { shard, id } => {
+                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
+                    hosted.request_digest(&mut step, id);
+                }
+            }
+            Event::Synced(saves) => {
+                for save in saves {
+                    save.replaced.inspect(|&cells| self.host.disk.discard(cells));
+                    if let Some(hosted) = with_id(&mut self.replicas, save.shard, save.id) {
+                        hosted.step(&mut step, |replica, cx| replica.handle_synced(cx, save.number));
+                    }
+                }
+            }
+            Event::Done { shard, id, what } => {
+                if let Some(hosted) = with_id(&mut self.replicas, shard, id) {
+                    hosted.handle_done(&mut step, what, &mut self.outgoing);
+                }
+            }
+            Event::Stop => self.stopping = true,
+        }
+    }
+
+    fn handle_arrival(&mut self, arrival: &Arrival, began: Instant) {
+        if let Source::Client(_) = arrival.source {
+            let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
+            self.delays.least_us = Some(self.delays.least_us.map_or(waited_us, |least| least.min(waited_us)));
+            self.delays.most_us = self.delays.most_us.max(waited_us);
+        }
+        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        for (shard, bytes) in arrival.frame.slices() {
+            let Some(hosted) = of_shard(&mut self.replicas, shard) else { continue };
+            let handled = match arrival.source {
+                Source::Client(client) => codec::decode(bytes).ok().map(|message| {
+                    hosted.step(&mut step, |replica, cx| replica.handle_client(cx, client, message))
+                }),
+                Source::Peer(node, _) => codec::decode::<PeerMessage>(bytes)
+                    .ok()
+                    .filter(|message| message.from.node() == node)
+                    .map(|message| hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))),
+            };
+            if handled.is_none() {
+                self.host.malformed.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        // On a common grid, so that all workers' heartbeats share packets. Missed ticks are skipped.
+        self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
+        // The least delay tells a standing queue from one hiccup.
+        self.overloaded = self.delays.least_us.is_some_and(|least_us| least_us > OVERLOAD_DELAY_US);
+        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        for hosted in self.replicas.iter_mut().flatten() {
+            hosted.surroundings.overloaded = self.overloaded;
+            hosted.step(&mut step, |replica, cx| replica.tick(cx));
+        }
+    }
+
+    fn publish(&mut self) {
+        let replicas = self.replicas.iter().flatten().map(|hosted| hosted.report()).collect();
+        let queue_delay_us = std::mem::take(&mut self.delays).most_us;
+        *self.host.reports[self.number].lock() =
+            Report { replicas, queue_delay_us, overloaded: self.overloaded };
+    }
+}
+
+fn of_shard(replicas: &mut [Option<Box<Hosted>>], shard: ShardId) -> Option<&mut Hosted> {
+    replicas.get_mut(usize::from(shard))?.as_deref_mut().filter(|hosted| !hosted.has_ended())
+}
+
+fn with_id(replicas: &mut [Option<Box<Hosted>>], shard: ShardId, id: ReplicaId) -> Option<&mut Hosted> {
+    of_shard(replicas, shard).filter(|hosted| hosted.id == id)
+}
+
+fn surroundings(world: &World, shard: ShardId, overloaded: bool) -> Surroundings {
+    Surroundings {
+        geography: world.geography.clone(),
+        owners: world.owners.get(usize::from(shard)).cloned().unwrap_or_default(),
+        leaving: world.leaving.clone(),
+        overloaded,
+    }
+}
