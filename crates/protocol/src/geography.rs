@@ -1,8 +1,11 @@
-//! Measured round trips between regions.
+//! Measured round trips between regions, and what they say about where leaders and witnesses belong.
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{MAX_REGIONS, Region};
+use crate::ids::{MAX_REGIONS, Region, Regions};
+
+/// Stands in for a round trip not yet measured: further than any real one.
+const UNKNOWN_US: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Geography {
@@ -18,5 +21,45 @@ impl Geography {
 
     pub fn rtt_us(&self, a: Region, b: Region) -> Option<u32> {
         if a == b { Some(0) } else { Some(self.rtt_us[usize::from(a)][usize::from(b)]).filter(|&us| us > 0) }
+    }
+
+    fn distance_us(&self, a: Region, b: Region) -> u64 {
+        self.rtt_us(a, b).map_or(UNKNOWN_US, u64::from)
+    }
+
+    pub fn knows_all(&self, regions: Regions) -> bool {
+        regions.iter().all(|a| regions.iter().all(|b| self.rtt_us(a, b).is_some()))
+    }
+
+    /// The `count` regions of `among` that are nearest to `from`.
+    pub fn nearest(&self, from: Region, among: Regions, count: usize) -> Regions {
+        let mut regions: Vec<_> = among.iter().collect();
+        regions.sort_by_key(|&region| self.distance_us(from, region));
+        regions.into_iter().take(count).collect()
+    }
+
+    /// How long `from` waits to hear from all of `regions`.
+    pub fn reach_us(&self, from: Region, regions: Regions) -> u64 {
+        regions.iter().map(|region| self.distance_us(from, region)).max().unwrap_or(0)
+    }
+
+    /// What a leader in `leader` costs clients, in microseconds, when `quorum` of `up` must answer.
+    ///
+    /// Mostly it is how far the leader lies beyond each client's floor, weighted by `share` of traffic,
+    /// because that delays every write. Between leaders inside every floor, the mean time of the ordered
+    /// path decides. That part ignores traffic, so leaders do not chase the sun for a small gain.
+    pub fn leader_cost(&self, leader: Region, up: Regions, quorum: usize, share: impl Fn(Region) -> f64) -> f64 {
+        const FAST_PATH_WEIGHT: f64 = 20.0;
+        let cost_for = |client: Region| {
+            let to_leader = self.distance_us(client, leader);
+            let floor = self.reach_us(client, self.nearest(client, up, quorum));
+            let via = |f| (to_leader + self.distance_us(leader, f) + self.distance_us(f, client)) / 2;
+            let mut acks: Vec<u64> = up.iter().map(via).collect();
+            acks.sort_unstable();
+            let ordered = acks.get(quorum - 1).copied().unwrap_or(UNKNOWN_US);
+            FAST_PATH_WEIGHT * share(client) * to_leader.saturating_sub(floor) as f64
+                + ordered as f64 / up.len() as f64
+        };
+        up.iter().map(cost_for).sum()
     }
 }

@@ -76,6 +76,13 @@ pub struct RequestId {
     pub seq: Seq,
 }
 
+impl RequestId {
+    /// What WATCH sees of the keys that this request wrote.
+    pub fn version(self) -> onetrip_commands::Version {
+        onetrip_commands::Version { client: self.session.client, born_ms: self.session.born_ms, seq: self.seq }
+    }
+}
+
 /// A set of regions. A shard has one voter in each, so also a set of its voters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Regions(pub u8);

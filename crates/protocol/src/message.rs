@@ -23,6 +23,19 @@ pub struct Request {
     pub command: Command,
 }
 
+impl Request {
+    /// Whether an honest client could have made it. Replicas ignore any other.
+    pub fn is_well_formed(&self, regions: usize) -> bool {
+        let keys = &self.command.keys;
+        usize::from(self.region) < regions
+            && self.completed_below <= self.id.seq
+            && self.id.session.born_ms < u64::MAX
+            && self.follows.iter().all(|&seq| seq < self.id.seq)
+            && !keys.is_empty()
+            && keys.is_sorted_by(|a, b| a < b)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub session: SessionId,
@@ -214,7 +227,12 @@ pub enum Lane {
 impl PeerBody {
     pub fn lane(&self) -> Lane {
         match self {
-            PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
+            // The order to take over must not overtake the entries before it.
+            PeerBody::Raft(message)
+                if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgTimeoutNow) =>
+            {
+                Lane::Log
+            }
             PeerBody::RecordIds { .. } | PeerBody::Records { .. } => Lane::Recovery,
             _ => Lane::Control,
         }

@@ -1,1 +1,99 @@
-//! Deliberate rule breaks.
+//! Deliberate breaks of the safety rules, to show that the checks would notice.
+//!
+//! They exist only with debug assertions: in a release build [`broken`] is the constant `false`, and
+//! there is nothing to switch.
+
+macro_rules! breaks {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Break { $($(#[$doc])* $name,)* }
+
+        impl Break {
+            pub const ALL: &[Break] = &[$(Break::$name,)*];
+        }
+    };
+}
+
+breaks! {
+    /// A witness accepts before its record is on disk.
+    AcceptBeforeSync,
+    /// A witness accepts a record that conflicts with one it holds.
+    WitnessIgnoresConflicts,
+    /// The leader gives a fast verdict despite an uncommitted conflict.
+    VerdictIgnoresConflicts,
+    /// The leader gives fast verdicts before its barrier is committed.
+    VerdictBeforeBarrier,
+    /// The leader gives a fast verdict while the tag's rule is changing.
+    VerdictDuringRuleChange,
+    /// A repeat gets a fast verdict.
+    RepeatIsFast,
+    /// A write that changed nothing gets no log entry.
+    SkipLoggingNoOps,
+    /// The client counts accepts of any term.
+    MixTerms,
+    /// A plain majority stands in for the superquorum.
+    MajorityForSuperquorum,
+    /// The client counts direct acknowledgements of any term.
+    DirectAckAnyTerm,
+    /// A follower reports its last index instead of the index that matches.
+    DirectAckLastIndex,
+    /// A follower acknowledges to clients before its disk has the entries.
+    DirectAckBeforeSync,
+    /// The leader runs a request before those it follows.
+    IgnoreFollows,
+    /// A request completes before those it follows.
+    CompleteBeforeFollowed,
+    /// A pipelined read gets no shadow, so its retry may see a later write.
+    NoShadowRead,
+    /// A new leader asks no witnesses.
+    SkipRecovery,
+    /// A new leader asks for the records of the term before its own, not of its last barrier.
+    SkipBarrier,
+    /// A new leader hears only its own witness.
+    RecoverFromMinority,
+    /// A new leader replays all that any witness holds.
+    ReplayAnyRecord,
+    /// A new leader replays each session backwards.
+    ReplayOutOfOrder,
+    /// A new leader skips a record whose holder has gone quiet.
+    SkipMissingBody,
+    /// A witness answers recovery before the new term is on its disk.
+    ListBeforeNewTerm,
+    /// A witness drops a record once the request is appended.
+    DropOnAppend,
+    /// A witness drops its records when the term changes.
+    DropOnNewTerm,
+    /// A witness drops old records instead of offering them to the leader.
+    DropOnTimer,
+    /// A read completes without a majority's term.
+    ReadWithoutQuorum,
+    /// A read returns an uncommitted write at once.
+    ReadUncommitted,
+    /// The leader runs a logged request again.
+    NoDeduplication,
+    /// A forgotten session looks new.
+    NoHorizon,
+    /// Voters change while the fast path is open.
+    SwapWithoutPause,
+    /// The client counts answers from replicas that are not the view's voters.
+    CountAnyReplica,
+}
+
+#[cfg(debug_assertions)]
+thread_local!(static ACTIVE: std::cell::Cell<Option<Break>> = const { std::cell::Cell::new(None) });
+
+/// Switches one break on for this thread.
+#[cfg(debug_assertions)]
+pub fn set(rule: Option<Break>) {
+    ACTIVE.set(rule);
+}
+
+#[cfg(debug_assertions)]
+pub fn broken(rule: Break) -> bool {
+    ACTIVE.get() == Some(rule)
+}
+
+#[cfg(not(debug_assertions))]
+pub const fn broken(_: Break) -> bool {
+    false
+}

@@ -1,0 +1,47 @@
+//! One incomplete request, and what has been heard about it.
+
+use bytes::Bytes;
+use onetrip_commands::Key;
+use smallvec::SmallVec;
+
+use crate::ids::{Regions, Seq, SessionId};
+use crate::message::{Place, Read, WriteResult};
+
+/// Writes sort first, in the order in which they must take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Id {
+    Write(Seq),
+    Read(u64),
+}
+
+pub struct Pending<T> {
+    pub kind: Kind,
+    /// None once the caller has been answered, and for a shadow.
+    pub token: Option<T>,
+    pub follows: SmallVec<[Seq; 2]>,
+    pub followers: SmallVec<[Id; 2]>,
+    /// The leader's reply. Invariant: it is of the current view's term.
+    pub answer: Option<(WriteResult, Place)>,
+    /// The current view's voters that have recorded the write, or confirmed the read, in its term.
+    pub confirmed: Regions,
+    pub began_us: u64,
+    pub retry_at_us: u64,
+    pub retries: u32,
+    pub bytes: usize,
+}
+
+pub enum Kind {
+    Write {
+        session: SessionId,
+        keys: Vec<Key>,
+        /// An encoded `Request`.
+        request: Bytes,
+        /// The ticket of the read that this is a logged copy of.
+        shadow_of: Option<u64>,
+    },
+    Read {
+        read: Read,
+        stream: u64,
+        shadow: Option<Seq>,
+    },
+}

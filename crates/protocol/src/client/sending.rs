@@ -1,0 +1,112 @@
+//! Sends requests to the leader and the witnesses, and sends them again when they may have been lost.
+
+use super::hints::Hint;
+use super::pending::{Id, Kind, Pending};
+use super::{Failure, Outbox, ShardClient};
+use crate::ids::{NodeId, Now, Regions};
+use crate::message::{Execute, ToReplica};
+use crate::settings::WritePath;
+
+const MAX_RETRY_DOUBLINGS: u32 = 1;
+/// Timeouts often mean overload, which a flood of retries would feed.
+const RETRIES_PER_TICK: usize = 512;
+
+impl<T> ShardClient<T> {
+    /// Sends whatever the request still needs. With no view it waits for one.
+    pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
+        let Some(view) = &self.view else { return self.ask_for_view(now, out) };
+        let pending = self.pending.get_mut(&id).expect("only pending requests are sent");
+        pending.retry_at_us = now.mono_us + (self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS));
+        match &pending.kind {
+            // The leader has it. Asking for the view also tells us how far the log has committed.
+            Kind::Write { .. } if pending.answer.is_some() => {}
+            Kind::Write { keys, request, .. } => {
+                let everyone = Regions::all(view.voters.len());
+                let witnesses = match (self.settings.write_path, self.hints.get(keys)) {
+                    (WritePath::Raft | WritePath::Direct, _) | (WritePath::Best, Hint::Hot) => Regions::NONE,
+                    (WritePath::Best, Hint::AtHome) => {
+                        view.witnesses.get(usize::from(self.region)).copied().unwrap_or(everyone)
+                    }
+                    (WritePath::Best, Hint::Unknown) | (WritePath::Textbook, _) => everyone,
+                };
+                let write = |record, execute| ToReplica::Write { request: request.clone(), record, execute };
+                let asked = view.voters.iter().filter(|voter| witnesses.contains(voter.region()));
+                let leader_records = asked.clone().any(|&voter| voter == view.leader);
+                let execute = Execute { view: view.version, witnesses };
+                out.to_nodes.push((view.leader.node(), write(leader_records, Some(execute))));
+                let others = asked.filter(|&&voter| voter != view.leader);
+                out.to_nodes.extend(others.map(|voter| (voter.node(), write(true, None))));
+            }
+            Kind::Read { read, .. } => {
+                if pending.answer.is_none() {
+                    out.to_nodes.push((view.leader.node(), ToReplica::Read { read: read.clone(), view: view.version }));
+                }
+                // All are asked, not just the nearest, so that a dead one delays no read.
+                let voters = view.voters.iter().filter(|&&voter| voter != view.leader || pending.answer.is_some());
+                out.to_nodes.extend(voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })));
+            }
+        }
+    }
+
+    pub(super) fn send_again(&mut self, now: Now, out: &mut Outbox<T>, wanted: impl Fn(Id, &Pending<T>) -> bool) {
+        let ids = self.pending.iter().filter(|&(&id, pending)| wanted(id, pending)).map(|(&id, _)| id);
+        for id in ids.collect::<Vec<_>>() {
+            self.send(now, id, out);
+        }
+    }
+
+    fn ask_for_view(&mut self, now: Now, out: &mut Outbox<T>) {
+        if now.mono_us < self.ask_for_view_at_us {
+            return;
+        }
+        self.ask_for_view_at_us = now.mono_us + self.settings.retry_after_us / 4;
+        let mut nodes = self.owners.clone();
+        nodes.extend(self.view.iter().flat_map(|view| &view.voters).map(|voter| voter.node()));
+        nodes.sort_unstable();
+        nodes.dedup();
+        out.to_nodes.extend(nodes.into_iter().map(|node| (node, ToReplica::AskView)));
+    }
+
+    /// A link to `node` has come up. What was sent on its last one may be lost.
+    pub fn handle_reconnect(&mut self, now: Now, node: NodeId, out: &mut Outbox<T>) {
+        if !self.pending.is_empty() && self.view.as_ref().is_some_and(|view| view.leader.node() == node) {
+            out.to_nodes.push((node, ToReplica::AskView));
+            self.send_again(now, out, |_, pending| pending.answer.is_none());
+        }
+    }
+
+    pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
+        self.admission.tick(now, self.pending.len());
+        if self.view.is_none() && !self.pending.is_empty() {
+            self.ask_for_view(now, out);
+        }
+        // Writes and reads are each in order of age, so only the old ones are looked at.
+        let patience_us = self.settings.retry_after_us.min(self.settings.give_up_after_us);
+        let is_old = |(_, pending): &(&Id, &Box<Pending<T>>)| now.mono_us >= pending.began_us + patience_us;
+        let old_writes = self.pending.range(..Id::Read(0)).take_while(is_old);
+        let old_reads = self.pending.range(Id::Read(0)..).take_while(is_old);
+        let old: Vec<_> = old_writes.chain(old_reads).map(|(&id, _)| id).collect();
+        if !old.is_empty() {
+            self.ask_for_view(now, out);
+        }
+        let mut retries_left = RETRIES_PER_TICK;
+        for id in old {
+            let pending = self.pending.get_mut(&id).expect("just listed");
+            if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
+                if matches!(id, Id::Read(_)) {
+                    let token = self.remove(id).and_then(|read| read.token);
+                    out.done.extend(token.map(|token| (token, Err(Failure::TryAgain("the shard did not answer")))));
+                    continue;
+                }
+                let unknown = Failure::Unknown("the shard did not confirm the write in time");
+                out.done.extend(pending.token.take().map(|token| (token, Err(unknown))));
+            }
+            let is_with_leader = matches!(id, Id::Write(_)) && pending.answer.is_some();
+            if now.mono_us >= pending.retry_at_us && !is_with_leader && retries_left > 0 {
+                retries_left -= 1;
+                pending.retries += 1;
+                self.send(now, id, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! When to stand for election, and what to do while there is no leader.
+//!
+//! Followers time out in order of how good a leader each would be. So the first election after a
+//! leader's death is usually unopposed, and won by the replica that placement would have chosen anyway.
+
+use raft::StateRole;
+
+use super::leader::placement;
+use super::{Context, Core};
+use crate::ids::{Index, Now, Regions, ReplicaId};
+use crate::message::{PeerBody, PeerMessage, Recipient};
+use crate::settings::{ReplicaSettings, TICK_US};
+
+const HEARTBEAT_TICKS: usize = 2;
+/// Timeouts double with each election that ends without a leader, in case disks or links are slow.
+const MAX_DOUBLINGS: u32 = 2;
+
+fn timeout_ticks(settings: &ReplicaSettings) -> usize {
+    ((settings.election_timeout_us / TICK_US) as usize).max(2 * HEARTBEAT_TICKS)
+}
+
+pub fn raft_config(id: ReplicaId, settings: &ReplicaSettings, applied: Index) -> raft::Config {
+    raft::Config {
+        id: id.0,
+        applied,
+        election_tick: timeout_ticks(settings),
+        max_election_tick: 64 * timeout_ticks(settings),
+        heartbeat_tick: HEARTBEAT_TICKS,
+        max_size_per_msg: settings.batch_bytes as u64,
+        max_inflight_msgs: 2048,
+        check_quorum: true,
+        pre_vote: true,
+        // The next entry carries the commit index. The leader sends it alone only when there is none.
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    }
+}
+
+pub struct Election {
+    random: u64,
+    /// Who led last, and when we last heard from it.
+    last_leader: Option<(ReplicaId, u64)>,
+    campaigns: u32,
+    lost_elections: u32,
+    knock_at_us: u64,
+}
+
+impl Election {
+    pub fn new(seed: u64, now: Now) -> Election {
+        Election { random: seed, last_leader: None, campaigns: 0, lost_elections: 0, knock_at_us: now.mono_us }
+    }
+
+    pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
+        self.last_leader
+    }
+
+    pub fn heard(&mut self, core: &Core, from: ReplicaId, now: Now) {
+        if core.known_leader() == Some(from) {
+            self.last_leader = Some((from, now.mono_us));
+            (self.campaigns, self.lost_elections) = (0, 0);
+            self.knock_at_us = now.mono_us + core.settings.election_timeout_us;
+        }
+    }
+
+    pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
+        let role = core.raft.raft.state;
+        if role == StateRole::Leader {
+            (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
+            core.raft.tick();
+            return;
+        }
+        let members = &core.committed.members;
+        if members.voters == [core.id] && members.outgoing.is_empty() && !core.raft.has_ready() {
+            let log = &core.raft.raft.raft_log;
+            if log.persisted == log.last_index() {
+                core.raft.campaign().expect("campaigning has no errors");
+            }
+            return;
+        }
+        // Raft draws its own timeout from an unseeded source whenever it likes, so ours is set each tick.
+        let base = timeout_ticks(&core.settings);
+        let overdue = core.raft.raft.election_elapsed + 1 >= base;
+        let timeout = if overdue { self.timeout_ticks(core, cx, base) } else { base };
+        core.raft.raft.set_randomized_election_timeout(timeout);
+        if core.raft.tick() {
+            self.campaigns = self.campaigns.saturating_add(1);
+            self.lost_elections += u32::from(role == StateRole::Candidate);
+            self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        }
+        if cx.now.mono_us >= self.knock_at_us {
+            self.knock_at_us = cx.now.mono_us + core.settings.election_timeout_us;
+            knock(core, cx);
+        }
+    }
+
+    fn timeout_ticks(&self, core: &Core, cx: &Context, base: usize) -> usize {
+        let gone = self.last_leader.map_or(Regions::NONE, |(leader, _)| Regions::NONE.with(leader.region()));
+        let up = Regions::all(core.settings.regions).without(gone).with(core.id.region());
+        let ranking = placement::rank(core, cx, up, |_| 1.0 / up.len() as f64);
+        let rank = ranking.iter().position(|&(region, _)| region == core.id.region()).unwrap_or(0);
+        let leaving = cx.surroundings.leaving.contains(&core.id.node());
+        let turn = rank + if leaving { core.settings.regions } else { 0 };
+        let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
+        // Two ticks more than the others' leases, so that theirs have run out when we ask.
+        (base + 2 + turn * base / 3 + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
+    }
+}
+
+/// A replica that hears from no leader may be new, or may have been replaced. Only a leader can say.
+fn knock(core: &Core, cx: &mut Context) {
+    let members = core.committed.members.all().map(ReplicaId::node);
+    let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    for node in nodes.into_iter().filter(|&node| node != core.id.node()) {
+        cx.out.to_peers.push(PeerMessage { from: core.id, to: Recipient::Node(node), body: PeerBody::Knock });
+    }
+}

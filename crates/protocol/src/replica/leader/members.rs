@@ -1,0 +1,254 @@
+//! Changes who the members are, who leads, and who witnesses.
+//!
+//! A region's voter is replaced like this: the newcomer knocks and becomes a learner; when it has caught
+//! up, the leader logs `Pause`; once that is committed, it swaps the two by joint consensus; then it logs
+//! `Resume` with the new voters. So a log that does not end paused has the voters under which its fast
+//! writes completed, and a log that does holds all of those writes itself.
+
+use std::collections::BTreeMap;
+
+use raft::ProgressState;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, EntryType};
+
+use super::{Leader, Phase, placement};
+use crate::entry::Op;
+use crate::ids::{Index, Now, Region, Regions, ReplicaId};
+use crate::message::PeerBody;
+use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
+
+/// A learner that is silent for this many election timeouts is dropped.
+const LEARNER_PATIENCE: u64 = 16;
+
+/// What the leader has seen of its followers.
+pub struct Followers {
+    heard_us: BTreeMap<ReplicaId, u64>,
+    /// The commit index at two recent times. A follower that has the older one is keeping up.
+    marks: [Index; 2],
+    mark_at_us: u64,
+    /// The entry with the newest change of members.
+    changed_at: Index,
+    now_us: u64,
+}
+
+impl Followers {
+    /// All get the benefit of the doubt, except the old leader, whose silence we have heard for ourselves.
+    pub fn new(core: &Core, now: Now, old_leader: Option<(ReplicaId, u64)>) -> Followers {
+        let changes = core.raft.store().tail().filter(|entry| entry.entry_type != EntryType::EntryNormal);
+        Followers {
+            heard_us: core.committed.members.all().map(|id| (id, now.mono_us)).chain(old_leader).collect(),
+            marks: [core.committed.index; 2],
+            mark_at_us: now.mono_us,
+            changed_at: changes.last().map_or(0, |entry| entry.index),
+            now_us: now.mono_us,
+        }
+    }
+
+    pub fn heard(&mut self, from: ReplicaId, now: Now) {
+        self.heard_us.insert(from, now.mono_us);
+    }
+
+    pub fn tick(&mut self, core: &mut Core, now: Now) {
+        self.now_us = now.mono_us;
+        if now.mono_us >= self.mark_at_us {
+            self.mark_at_us = now.mono_us + core.settings.election_timeout_us / 2;
+            self.marks = [self.marks[1], core.committed.index];
+        }
+        self.heard_us.retain(|&id, _| core.committed.members.contains(id));
+        for id in core.committed.members.all() {
+            self.heard_us.entry(id).or_insert(now.mono_us);
+            if !self.is_up(core, id) {
+                core.raft.report_unreachable(id.0);
+            }
+        }
+    }
+
+    fn silence_us(&self, id: ReplicaId) -> u64 {
+        self.heard_us.get(&id).map_or(0, |&heard_us| self.now_us.saturating_sub(heard_us))
+    }
+
+    pub fn is_up(&self, core: &Core, id: ReplicaId) -> bool {
+        id == core.id || self.silence_us(id) < core.settings.election_timeout_us
+    }
+
+    fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
+        let keeps_up = |pr: &raft::Progress| pr.state == ProgressState::Replicate && pr.matched >= self.marks[0];
+        id == core.id || self.is_up(core, id) && core.raft.raft.prs().get(id.0).is_some_and(keeps_up)
+    }
+
+    /// The regions whose voter is up and staying, and those of them that are also caught up.
+    fn regions(&self, core: &Core, cx: &Context) -> (Regions, Regions) {
+        let voters = core.committed.members.voters.iter().copied();
+        let up = voters.filter(|&id| self.is_up(core, id) && !cx.surroundings.leaving.contains(&id.node()));
+        let ready = up.clone().filter(|&id| self.is_caught_up(core, id));
+        (up.map(ReplicaId::region).collect(), ready.map(ReplicaId::region).collect())
+    }
+}
+
+fn is_owner(cx: &Context, id: ReplicaId) -> bool {
+    cx.surroundings.owners.get(usize::from(id.region())) == Some(&id.node())
+}
+
+impl Leader {
+    pub(super) fn handle_knock(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId) {
+        let members = &core.committed.members;
+        if members.contains(from) || !self.is_serving(core) || !self.may_change_members(core) {
+            return;
+        }
+        if !is_owner(cx, from) {
+            return core.tell_peer(cx, from, PeerBody::NotMember { index: core.committed.index });
+        }
+        if members.outgoing.is_empty() {
+            let rivals = members.learners.iter().filter(|learner| learner.region() == from.region());
+            let removals = rivals.map(|&rival| (ConfChangeType::RemoveNode, rival));
+            // One at a time: Raft takes two changes in one entry for the start of a swap.
+            let change = removals.chain([(ConfChangeType::AddLearnerNode, from)]).next();
+            self.change_members(core, cx, change.as_slice());
+        }
+    }
+
+    fn may_change_members(&self, core: &Core) -> bool {
+        !core.raft.raft.has_pending_conf()
+    }
+
+    /// One change stands alone; two start a swap; none ends it.
+    fn change_members(&mut self, core: &mut Core, cx: &Context, changes: &[(ConfChangeType, ReplicaId)]) {
+        let single = |&(change_type, id): &(ConfChangeType, ReplicaId)| ConfChangeSingle {
+            change_type,
+            node_id: id.0,
+            ..ConfChangeSingle::default()
+        };
+        let transition = if changes.len() > 1 { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+        let change = ConfChangeV2 { transition, changes: changes.iter().map(single).collect(), ..Default::default() };
+        self.tail.close(core, cx.now);
+        self.followers.changed_at = self.tail.open_index(core);
+        core.raft.propose_conf_change(Vec::new(), change).expect("a serving leader can propose");
+    }
+
+    /// Takes the next step towards the members, leader and witnesses that the shard should have.
+    pub(super) fn steer(&mut self, core: &mut Core, cx: &mut Context) {
+        if matches!(self.phase, Phase::Serving) {
+            let is_steady = self.steer_members(core, cx);
+            let keeps_witnesses = self.steer_witnesses(core, cx);
+            self.settled = is_steady && self.steer_leader(core, cx) && keeps_witnesses;
+        }
+    }
+
+    /// True if the members are as they should be.
+    pub(super) fn steer_members(&mut self, core: &mut Core, cx: &mut Context) -> bool {
+        let members = core.committed.members.clone();
+        if core.committed.index < self.followers.changed_at {
+            return false;
+        }
+        if !members.outgoing.is_empty() {
+            let heir = members.voters[usize::from(core.id.region())];
+            if heir == core.id {
+                if self.may_change_members(core) {
+                    self.change_members(core, cx, &[]);
+                }
+            } else if let Some(to) = [heir].into_iter().chain(members.voters).find(|&id| self.may_take_over(core, id)) {
+                // We are the one being replaced, and Raft cannot remove its leader.
+                self.hand_over(core, cx, to);
+            }
+            return false;
+        }
+
+        let is_ready = |&id: &ReplicaId| is_owner(cx, id) && self.followers.is_caught_up(core, id);
+        let newcomer = members.learners.iter().copied().find(is_ready).filter(|_| self.is_serving(core));
+        if let Some(newcomer) = newcomer.filter(|_| !self.tail.is_lagging(core, cx.now)) {
+            let needs_pause = !broken(Break::SwapWithoutPause);
+            if needs_pause && !self.tail.state().paused {
+                self.log_pause(core, cx);
+            } else if core.committed.index >= self.paused_at && self.may_change_members(core) {
+                let old = members.voters[usize::from(newcomer.region())];
+                self.change_members(core, cx, &[(ConfChangeType::AddNode, newcomer), (ConfChangeType::RemoveNode, old)]);
+            }
+            return false;
+        }
+        if self.tail.state().paused || self.tail.state().voters != members.voters {
+            self.opened_at = self.tail.open_index(core);
+            self.log_view_change(core, cx, Op::Resume { voters: members.voters });
+        }
+        let patience_us = LEARNER_PATIENCE * core.settings.election_timeout_us;
+        let is_unwanted = |&&id: &&ReplicaId| !is_owner(cx, id) || self.followers.silence_us(id) > patience_us;
+        if let Some(&learner) = members.learners.iter().find(is_unwanted)
+            && self.may_change_members(core)
+        {
+            self.change_members(core, cx, &[(ConfChangeType::RemoveNode, learner)]);
+        }
+        true
+    }
+
+    fn may_take_over(&self, core: &Core, id: ReplicaId) -> bool {
+        self.is_serving(core) && self.followers.is_caught_up(core, id)
+    }
+
+    fn log_pause(&mut self, core: &mut Core, cx: &mut Context) {
+        self.paused_at = self.tail.open_index(core);
+        self.tail.log(core, Op::Pause);
+        self.tail.close_by(core, cx.now, 0);
+    }
+
+    /// True if no home needs other witnesses.
+    fn steer_witnesses(&mut self, core: &mut Core, cx: &mut Context) -> bool {
+        // A change closes the fast path until it commits, which a lagging log would not do soon.
+        if !matches!(self.phase, Phase::Serving) || self.tail.is_lagging(core, cx.now) {
+            return false;
+        }
+        let regions = self.followers.regions(core, cx);
+        let mut unchanged = true;
+        for home in 0..core.settings.regions as Region {
+            let current = self.tail.state().witnesses[usize::from(home)];
+            if let Some(witnesses) = placement::better_witnesses(core, cx, home, current, regions) {
+                self.renamed_at[usize::from(home)] = self.tail.open_index(core);
+                self.log_view_change(core, cx, Op::NameWitnesses { home, witnesses });
+                unchanged = false;
+            }
+        }
+        unchanged && self.renamed_at.iter().all(|&index| index <= core.committed.index)
+    }
+
+    /// True if the leader is where it should be.
+    fn steer_leader(&mut self, core: &mut Core, cx: &mut Context) -> bool {
+        let (up, ready) = self.followers.regions(core, cx);
+        let must_leave = !up.contains(core.id.region());
+        let is_informed = cx.surroundings.geography.knows_all(up);
+        let mut ranking = placement::rank(core, cx, up, |region| self.traffic.share(region, up));
+        if must_leave {
+            ranking.retain(|&(region, _)| ready.contains(region));
+        }
+        let Some(better) = placement::better_leader(&ranking, core.id.region()) else {
+            self.misplaced_since_us = None;
+            return is_informed && up == ready;
+        };
+        let since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
+        let is_sure = (is_informed || !core.settings.leader_regions.is_empty())
+            && cx.now.mono_us >= since_us + core.settings.placement_delay_us;
+        let successor = core.committed.members.voters[usize::from(better)];
+        if (must_leave || is_sure) && self.may_take_over(core, successor) && !self.tail.is_lagging(core, cx.now) {
+            self.misplaced_since_us = None;
+            self.hand_over(core, cx, successor);
+        }
+        false
+    }
+
+    /// The pause spares the successor a round of asking witnesses.
+    fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
+        self.log_pause(core, cx);
+        self.tail.close(core, cx.now);
+        self.phase = Phase::HandingOver;
+        core.raft.transfer_leader(to.0);
+        // Raft would wait a round trip for the successor to confirm the last entry. The order to stand
+        // travels behind that entry on the same lane, so it can go at once.
+        let last_index = core.raft.raft.raft_log.last_index();
+        if core.raft.raft.prs().get(to.0).is_some_and(|progress| progress.next_idx > last_index) {
+            core.raft.raft.send_timeout_now(to.0);
+        }
+    }
+
+    /// The index up to which the slowest follower that is up has, or is about to have, the log.
+    pub fn slowest_live_follower(&self, core: &Core) -> Option<Index> {
+        let live = core.raft.raft.prs().iter().filter(|&(&id, _)| self.followers.is_up(core, ReplicaId(id)));
+        live.map(|(_, pr)| pr.matched.max(pr.pending_snapshot)).min()
+    }
+}

@@ -1,0 +1,246 @@
+//! What a replica does only while it leads. All of it is dropped with the term.
+//!
+//! A new leader first runs [`recovery`] and logs its barrier. Then it [`serve`]s: each request runs on
+//! arrival against the [`tail`], and its reply goes out at once, with a verdict that tells the client what
+//! it must hear from the replicas before it may believe that reply.
+
+mod conflicts;
+mod homes;
+mod members;
+mod parked;
+pub(super) mod placement;
+mod recovery;
+mod serve;
+mod tail;
+mod upkeep;
+
+use std::sync::Arc;
+
+use onetrip_commands::Key;
+use raft::eraftpb::Entry;
+
+use self::conflicts::Conflicts;
+use self::homes::Homes;
+use self::members::Followers;
+use self::parked::{Blocker, Parked};
+use self::placement::Traffic;
+use self::recovery::Recovery;
+use self::tail::Tail;
+use self::upkeep::Upkeep;
+use super::{Context, Core, Status, Task};
+use crate::entry::Op;
+use crate::ids::{ClientId, Index, MAX_REGIONS, Now, ReplicaId};
+use crate::message::{ClientBody, PeerBody, View, ViewVersion};
+
+pub struct Leader {
+    phase: Phase,
+    view: Arc<View>,
+    /// The view has changed since all clients were last told.
+    must_announce: bool,
+    tail: Tail,
+    conflicts: Conflicts,
+    homes: Homes,
+    parked: Parked,
+    followers: Followers,
+    traffic: Traffic,
+    upkeep: Upkeep,
+    /// The entries with this term's barrier, its latest barrier or `Resume`, and its latest `Pause`.
+    barrier_at: Index,
+    opened_at: Index,
+    paused_at: Index,
+    /// By home region: the entry that last renamed its witnesses.
+    renamed_at: [Index; MAX_REGIONS],
+    misplaced_since_us: Option<u64>,
+    settled: bool,
+    last_warm_token: u64,
+    hot_key: Option<Key>,
+}
+
+enum Phase {
+    Recovering(Recovery),
+    Serving,
+    /// Raft takes no entries until the successor is elected or the attempt times out.
+    HandingOver,
+}
+
+impl Leader {
+    pub fn elected(core: &mut Core, cx: &mut Context, old_leader: Option<(ReplicaId, u64)>) -> Leader {
+        let tail = Tail::inherit(core);
+        let recovery = Recovery::begin(core, cx, tail.state());
+        let mut leader = Leader {
+            phase: Phase::Serving,
+            view: view_of(core, &tail, 0),
+            // Clients send again at once, and their requests wait here for recovery to end.
+            must_announce: true,
+            tail,
+            conflicts: Conflicts::default(),
+            homes: Homes::default(),
+            parked: Parked::default(),
+            followers: Followers::new(core, cx.now, old_leader),
+            traffic: Traffic::default(),
+            upkeep: Upkeep::new(core, cx.now),
+            barrier_at: Index::MAX,
+            opened_at: Index::MAX,
+            paused_at: 0,
+            renamed_at: [0; MAX_REGIONS],
+            misplaced_since_us: None,
+            settled: false,
+            // Tokens of an earlier term may still come back.
+            last_warm_token: core.term() << 40,
+            hot_key: None,
+        };
+        match recovery {
+            Some(recovery) => leader.phase = Phase::Recovering(recovery),
+            None => leader.log_barrier(core, cx),
+        }
+        leader
+    }
+
+    fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
+        self.barrier_at = self.tail.open_index(core);
+        self.opened_at = self.barrier_at;
+        self.tail.log(core, Op::Barrier);
+        self.tail.close_by(core, cx.now, 0);
+        self.phase = Phase::Serving;
+        self.steer(core, cx);
+        self.parked.wake(&Blocker::Leader);
+    }
+
+    /// Logs a change that clients must know of.
+    fn log_view_change(&mut self, core: &mut Core, cx: &Context, op: Op) {
+        self.tail.log(core, op);
+        // Each view gets an entry of its own, so that its version names it.
+        self.view = view_of(core, &self.tail, self.tail.open_index(core));
+        self.tail.close(core, cx.now);
+        self.must_announce = true;
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    fn is_serving(&self, core: &Core) -> bool {
+        matches!(self.phase, Phase::Serving) && core.committed.index >= self.barrier_at
+    }
+
+    pub fn heard(&mut self, from: ReplicaId, now: Now) {
+        self.followers.heard(from, now);
+    }
+
+    pub fn handle_ask_view(&self, core: &Core, cx: &mut Context, client: ClientId) {
+        core.tell_client(cx, client, ClientBody::View(self.view.clone()));
+        tell_committed(core, cx, client);
+    }
+
+    pub fn handle_peer(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, body: PeerBody) {
+        let state = self.tail.state();
+        match (body, &mut self.phase) {
+            (PeerBody::RecordIds { term, after, ids, more }, Phase::Recovering(recovery)) if term == core.term() => {
+                recovery.handle_list(core, cx, state, from, after, (ids, more));
+            }
+            (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
+                recovery.handle_bodies(core, cx, state, requests);
+            }
+            (PeerBody::Records { requests, .. }, Phase::Serving) => self.adopt_orphans(core, cx, requests),
+            (PeerBody::Orphans { ids }, _) => self.handle_orphans(core, cx, from, ids),
+            (PeerBody::Knock, _) => self.handle_knock(core, cx, from),
+            _ => {}
+        }
+    }
+
+    pub fn handle_committed(&mut self, core: &mut Core, cx: &mut Context, clients: Vec<ClientId>) {
+        clients.into_iter().for_each(|client| tell_committed(core, cx, client));
+        self.tail.handle_committed(core.committed.index);
+        // No entry is coming that would tell the witnesses that they can let go.
+        if self.tail.is_all_committed() {
+            core.raft.raft.bcast_append();
+        }
+        // Writes are slow during a pause, so its steps do not wait for ticks.
+        if self.tail.state().paused && matches!(self.phase, Phase::Serving) {
+            self.steer_members(core, cx);
+        }
+    }
+
+    pub fn handle_stored(&mut self, entry: &Entry) {
+        self.tail.handle_stored(entry);
+    }
+
+    pub fn handle_warmed(&mut self, core: &mut Core, cx: &mut Context, token: u64) {
+        self.sweep_if_warmed(core, cx, token);
+        self.parked.wake(&Blocker::Disk(token));
+        self.run_woken(core, cx, true);
+    }
+
+    pub fn request_digest(&mut self, core: &mut Core, cx: &mut Context, id: u64) -> bool {
+        let can_log = self.is_serving(core) && !self.tail.is_full(core);
+        if can_log {
+            self.tail.log(core, Op::Digest(id));
+            self.tail.close(core, cx.now);
+        }
+        can_log
+    }
+
+    pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
+        self.followers.tick(core, cx.now);
+        self.traffic.tick();
+        self.conflicts.prune(core.committed.index);
+        self.homes.prune(core.committed.index, cx.now);
+        match &mut self.phase {
+            Phase::Recovering(recovery) => recovery.tick(core, cx, self.tail.state()),
+            Phase::HandingOver if core.raft.raft.lead_transferee.is_none() => {
+                self.phase = Phase::Serving;
+                self.parked.wake(&Blocker::Leader);
+            }
+            Phase::HandingOver | Phase::Serving => {}
+        }
+        self.tidy_sessions(core, cx);
+        self.steer(core, cx);
+    }
+
+    /// Does one slice of the work that is waiting.
+    pub fn work(&mut self, core: &mut Core, cx: &mut Context) {
+        if self.is_replaying() {
+            self.replay(core, cx);
+        }
+        self.run_woken(core, cx, false);
+        self.sweep_if_due(core, cx);
+    }
+
+    pub fn flush(&mut self, core: &mut Core, cx: &mut Context) {
+        if self.tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
+            self.tail.close(core, cx.now);
+        }
+        if std::mem::take(&mut self.must_announce) {
+            cx.out.tasks.push(Task::Announce(self.view.clone()));
+        }
+    }
+
+    fn is_replaying(&self) -> bool {
+        matches!(&self.phase, Phase::Recovering(recovery) if recovery.is_replaying())
+    }
+
+    pub fn flush_due_us(&self) -> Option<u64> {
+        if self.is_replaying() || self.parked.has_woken() {
+            return Some(0);
+        }
+        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).min()
+    }
+
+    pub fn describe(&self, core: &Core, status: &mut Status) {
+        status.is_leader = true;
+        status.serving = self.is_serving(core);
+        status.settled =
+            status.serving && self.settled && status.learners.is_empty() && core.committed.index >= self.opened_at;
+        status.unordered_writes = self.tail.unordered_writes();
+        status.hot_key = self.hot_key.as_ref().map(|key| String::from_utf8_lossy(&key.as_bytes()[1..]).into_owned());
+    }
+}
+
+fn view_of(core: &Core, tail: &Tail, index: Index) -> Arc<View> {
+    let (voters, witnesses) = (tail.state().voters.clone(), tail.state().witnesses.clone());
+    Arc::new(View { version: ViewVersion { term: core.term(), index }, leader: core.id, voters, witnesses })
+}
+
+fn tell_committed(core: &Core, cx: &mut Context, client: ClientId) {
+    core.tell_client(cx, client, ClientBody::Committed { term: core.term(), index: core.committed.index });
+}

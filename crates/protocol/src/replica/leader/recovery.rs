@@ -1,0 +1,229 @@
+//! Finds the writes that completed on the fast path but are not in the new leader's log.
+//!
+//! Only the term of the log's last barrier matters. Whatever completed before it lies before that barrier.
+//! No later term gave a fast verdict, or its barrier would have been committed and so be in this log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use onetrip_commands::Outcome;
+
+use super::homes::Tags;
+use super::{Leader, Phase};
+use crate::codec;
+use crate::ids::{Now, Regions, ReplicaId, RequestId, Term, majority};
+use crate::message::{PeerBody, Request};
+use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
+use crate::state::State;
+
+const IDS_PER_FETCH: usize = 256;
+const FETCHES_PER_ROUND: usize = 32;
+/// Replay runs in slices, so that the thread's shards keep up their heartbeats.
+const REPLAYS_PER_FLUSH: usize = 256;
+
+pub struct Recovery {
+    of_term: Term,
+    /// Who holds each request that is not in our log. It counts only for those in `answered`.
+    holders: BTreeMap<RequestId, Regions>,
+    /// The voters whose whole list we have.
+    answered: Regions,
+    /// By region: the last id of its list so far.
+    listed_to: Vec<Option<RequestId>>,
+    /// The bodies that our own witness lacks. They outlast a restart of the listing.
+    fetched: BTreeMap<RequestId, Bytes>,
+    step: Step,
+    retry_at_us: u64,
+}
+
+#[derive(PartialEq)]
+enum Step {
+    Listing,
+    Fetching { awaited: usize, progressed: bool },
+    Replaying,
+}
+
+impl Recovery {
+    /// None if the log ends paused: all that completed on the fast path is in it, before the pause.
+    pub fn begin(core: &Core, cx: &mut Context, state: &State) -> Option<Recovery> {
+        if state.paused || broken(Break::SkipRecovery) {
+            return None;
+        }
+        let mut recovery = Recovery {
+            of_term: if broken(Break::SkipBarrier) { core.term() - 1 } else { state.barrier_term },
+            holders: BTreeMap::new(),
+            answered: Regions::NONE,
+            listed_to: Vec::new(),
+            fetched: BTreeMap::new(),
+            step: Step::Listing,
+            retry_at_us: 0,
+        };
+        recovery.restart(core, cx, state);
+        Some(recovery)
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.step == Step::Replaying
+    }
+
+    fn restart(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        self.holders.clear();
+        (self.answered, self.step) = (Regions::NONE, Step::Listing);
+        self.listed_to = vec![None; state.voters.len()];
+        self.ask_for_lists(core, cx, state);
+        let (ids, _) = core.witness.list(self.of_term, None, usize::MAX);
+        self.handle_list(core, cx, state, core.id, None, (ids, false));
+    }
+
+    fn ask_for_lists(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        for &voter in state.voters.iter().filter(|&&v| v != core.id && !self.answered.contains(v.region())) {
+            self.ask_for_list(core, cx, voter);
+        }
+        self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us / 2;
+    }
+
+    fn ask_for_list(&self, core: &Core, cx: &mut Context, voter: ReplicaId) {
+        let after = self.listed_to[usize::from(voter.region())];
+        core.tell_peer(cx, voter, PeerBody::ListRecords { term: core.term(), of_term: self.of_term, after });
+    }
+
+    pub fn handle_list(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        state: &State,
+        from: ReplicaId,
+        after: Option<RequestId>,
+        (ids, more): (Vec<RequestId>, bool),
+    ) {
+        let region = from.region();
+        if self.step != Step::Listing
+            || !state.voters.contains(&from)
+            || self.answered.contains(region)
+            || self.listed_to[usize::from(region)] != after
+        {
+            return;
+        }
+        self.listed_to[usize::from(region)] = ids.last().copied();
+        for id in ids.into_iter().filter(|&id| state.is_new(id)) {
+            let holders = self.holders.entry(id).or_default();
+            *holders = holders.with(region);
+        }
+        if more {
+            return self.ask_for_list(core, cx, from);
+        }
+        self.answered = self.answered.with(region);
+        if self.answered.len() >= majority(state.voters.len()) || broken(Break::RecoverFromMinority) {
+            let answered = self.answered;
+            self.holders.retain(|_, holders| holders.iter().any(|region| answered.contains(region)));
+            self.fetch(core, cx, state);
+        }
+    }
+
+    /// Asks for the next round of missing bodies, each from its nearest holder.
+    fn fetch(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        let nearest_first = {
+            let mut regions: Vec<_> = self.answered.iter().collect();
+            regions.sort_by_key(|&region| cx.surroundings.geography.rtt_us(core.id.region(), region));
+            regions
+        };
+        let mut wanted = vec![Vec::new(); state.voters.len()];
+        let missing = self.holders.iter().filter(|(id, _)| self.body(core, **id).is_none());
+        for (&id, holders) in missing.take(IDS_PER_FETCH * FETCHES_PER_ROUND) {
+            let holder = nearest_first.iter().find(|&&region| holders.contains(region));
+            wanted[usize::from(*holder.expect("only answered holders were kept"))].push(id);
+        }
+        let mut awaited = 0;
+        for (&voter, ids) in state.voters.iter().zip(&wanted) {
+            for ids in ids.chunks(IDS_PER_FETCH) {
+                core.tell_peer(cx, voter, PeerBody::FetchRecords { term: core.term(), ids: ids.to_vec() });
+                awaited += 1;
+            }
+        }
+        self.step = if awaited == 0 { Step::Replaying } else { Step::Fetching { awaited, progressed: false } };
+        self.wait_for_bodies(core, cx.now);
+    }
+
+    fn wait_for_bodies(&mut self, core: &Core, now: Now) {
+        self.retry_at_us = now.mono_us + core.settings.election_timeout_us;
+    }
+
+    fn body<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
+        core.witness.body(id).or_else(|| self.fetched.get(&id).map(|body| &body[..]))
+    }
+
+    pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, state: &State, bodies: Vec<Bytes>) {
+        // Late bodies are kept too: if answers are slower than the timeout, they are all the progress made.
+        let known = self.fetched.len();
+        for body in bodies {
+            if let Ok((id, _)) = codec::decode_prefix::<RequestId>(&body) {
+                self.fetched.insert(id, body);
+            }
+        }
+        let Step::Fetching { awaited, progressed } = &mut self.step else { return };
+        *awaited = awaited.saturating_sub(1);
+        *progressed |= self.fetched.len() > known;
+        match (*awaited, *progressed) {
+            (0, true) => self.fetch(core, cx, state),
+            (_, true) => self.wait_for_bodies(core, cx.now),
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        match self.step {
+            _ if cx.now.mono_us < self.retry_at_us => {}
+            Step::Listing => self.ask_for_lists(core, cx, state),
+            Step::Fetching { .. } if broken(Break::SkipMissingBody) => self.step = Step::Replaying,
+            // A holder may have died. Its record may be a completed write, so it cannot be skipped, but
+            // then every other majority has a holder too.
+            Step::Fetching { .. } => self.restart(core, cx, state),
+            Step::Replaying => {}
+        }
+    }
+
+    /// The next request in each session's own order, with every region that holds it or was silent.
+    fn next(&mut self, core: &Core) -> Option<(Option<Request>, Regions)> {
+        let (id, holders) =
+            if broken(Break::ReplayOutOfOrder) { self.holders.pop_last() } else { self.holders.pop_first() }?;
+        let request = self.body(core, id).map(|body| codec::decode(body).expect("its witness decoded it"));
+        assert!(request.is_some() || broken(Break::SkipMissingBody) || broken(Break::DropOnAppend));
+        self.fetched.remove(&id);
+        Some((request, holders.union(Regions::all(core.settings.regions).without(self.answered))))
+    }
+}
+
+impl Leader {
+    /// Logs a slice of the requests that could have completed, and after the last of them the barrier.
+    pub(super) fn replay(&mut self, core: &mut Core, cx: &mut Context) {
+        cx.store.allow_disk_reads(true);
+        for _ in 0..REPLAYS_PER_FLUSH {
+            let Phase::Recovering(recovery) = &mut self.phase else { return };
+            match recovery.next(core) {
+                Some((Some(request), may_hold)) => self.replay_one(core, cx, &request, may_hold),
+                Some((None, _)) => {}
+                None => return self.log_barrier(core, cx),
+            }
+        }
+    }
+
+    fn replay_one(&mut self, core: &mut Core, cx: &mut Context, request: &Request, may_hold: Regions) {
+        let outcome = {
+            let (state, cells) = (self.tail.state(), self.tail.over(cx.store));
+            // Replay moves no home, so these are the rules at the end of the inherited log.
+            let rule = Tags::read(&request.command.keys, &cells).rule(state);
+            let could_have_completed = rule.is_met_by(may_hold)
+                && !request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }));
+            if !state.is_new(request.id) || !(could_have_completed || broken(Break::ReplayAnyRecord)) {
+                return;
+            }
+            cx.executor.execute(&request.command, request.id.version(), None, &cells)
+        };
+        // One that meets a lock met it the first time too, and was never answered.
+        if let Outcome::Done { reply, effects } = outcome {
+            core.counters.recovered_writes += 1;
+            self.log_write(core, request, reply, effects);
+            self.tail.close_by(core, cx.now, 0);
+        }
+    }
+}

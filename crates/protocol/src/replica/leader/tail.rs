@@ -1,0 +1,175 @@
+//! The leader's view of the shard: the store, plus everything that it has logged since.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use onetrip_commands::{Cell, Cells, Effects};
+use raft::eraftpb::Entry;
+
+use crate::entry::{self, Builder, Op};
+use crate::ids::{ClientId, Index, Now, Term};
+use crate::replica::{Core, Store};
+use crate::state::State;
+
+pub struct Tail {
+    /// As of the end of the log, the open entry included.
+    state: State,
+    /// The newest value of each cell that was written after the store's last checkpoint.
+    cells: BTreeMap<Cell, (Index, Option<Bytes>)>,
+    term: Term,
+    /// The entry that is being filled.
+    ///
+    /// Invariant: it becomes Raft's next entry in this term, or no entry at all. Clients are told its
+    /// index at once, so it must be closed before anything else is proposed.
+    open: Builder,
+    open_writes: usize,
+    close_at_us: Option<u64>,
+    uncommitted: VecDeque<Proposed>,
+}
+
+struct Proposed {
+    index: Index,
+    at_us: u64,
+    writes: usize,
+}
+
+impl Tail {
+    pub fn inherit(core: &Core) -> Tail {
+        let mut tail = Tail {
+            state: core.committed.clone(),
+            cells: BTreeMap::new(),
+            term: core.term(),
+            open: Builder::default(),
+            open_writes: 0,
+            close_at_us: None,
+            uncommitted: VecDeque::new(),
+        };
+        // Raft elects only a replica whose whole log is saved, so this is all but its own empty entry.
+        for entry in core.raft.store().tail() {
+            let data = entry::data_of(entry);
+            for (cell, value) in entry::effects(data) {
+                tail.cells.insert(cell.to_vec(), (entry.index, value.map(|value| entry.data.slice_ref(value))));
+            }
+            if entry.index > core.committed.index {
+                entry::ops(data).for_each(|op| tail.state.apply(entry.term, entry.index, op));
+            }
+        }
+        tail
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn over<'a>(&'a self, store: &'a dyn Store) -> impl Cells + 'a {
+        Overlay { cells: &self.cells, store }
+    }
+
+    /// The index that whatever is logged next will have.
+    pub fn open_index(&self, core: &Core) -> Index {
+        core.raft.raft.raft_log.last_index() + 1
+    }
+
+    pub fn log(&mut self, core: &Core, op: Op) {
+        self.open_writes += usize::from(matches!(op, Op::Write { .. }));
+        self.open.push_op(&op);
+        self.state.apply(self.term, self.open_index(core), op);
+    }
+
+    pub fn log_effects(&mut self, core: &Core, effects: Effects) {
+        let index = self.open_index(core);
+        self.open.push_effects(&effects);
+        self.cells.extend(effects.into_iter().map(|(cell, value)| (cell, (index, value))));
+    }
+
+    pub fn notify(&mut self, client: ClientId) {
+        self.open.notify(client);
+    }
+
+    /// Sets a time by which the open entry must be closed, and closes it now if it is full.
+    pub fn close_by(&mut self, core: &mut Core, now: Now, delay_us: u64) {
+        let at_us = now.mono_us + delay_us;
+        self.close_at_us = Some(self.close_at_us.map_or(at_us, |earlier| earlier.min(at_us)));
+        if self.open.bytes() >= core.settings.batch_bytes {
+            self.close(core, now);
+        }
+    }
+
+    pub fn close_at_us(&self) -> Option<u64> {
+        self.close_at_us
+    }
+
+    pub fn close(&mut self, core: &mut Core, now: Now) {
+        self.close_at_us = None;
+        if self.open.bytes() > 0 {
+            let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
+            core.raft.propose(Vec::new(), self.open.finish()).expect("nothing is logged during a hand-over");
+            self.uncommitted.push_back(Proposed { index, at_us: now.mono_us, writes });
+        }
+    }
+
+    pub fn handle_committed(&mut self, index: Index) {
+        while self.uncommitted.pop_front_if(|entry| entry.index <= index).is_some() {}
+    }
+
+    pub fn handle_stored(&mut self, entry: &Entry) {
+        for (cell, _) in entry::effects(entry::data_of(entry)) {
+            if self.cells.get(cell).is_some_and(|&(index, _)| index <= entry.index) {
+                self.cells.remove(cell);
+            }
+        }
+    }
+
+    pub fn is_all_committed(&self) -> bool {
+        self.uncommitted.is_empty() && self.open.bytes() == 0
+    }
+
+    /// Whether an entry has waited unusually long to be committed. Background work then waits.
+    pub fn is_lagging(&self, core: &Core, now: Now) -> bool {
+        self.uncommitted.front().is_some_and(|oldest| now.mono_us > oldest.at_us + core.settings.election_timeout_us)
+    }
+
+    pub fn is_full(&self, core: &Core) -> bool {
+        let unsaved = core.raft.raft.raft_log.unstable.entries_size;
+        core.raft.store().tail_bytes() + unsaved + self.open.bytes() >= core.settings.tail_bytes
+    }
+
+    pub fn unordered_writes(&self) -> usize {
+        self.open_writes + self.uncommitted.iter().map(|entry| entry.writes).sum::<usize>()
+    }
+}
+
+struct Overlay<'a> {
+    cells: &'a BTreeMap<Cell, (Index, Option<Bytes>)>,
+    store: &'a dyn Store,
+}
+
+impl Cells for Overlay<'_> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        match self.cells.get(cell) {
+            Some((_, value)) => value.clone(),
+            None => self.store.get(cell),
+        }
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if from >= until {
+            return;
+        }
+        let mut newer = self.cells.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until))).peekable();
+        let mut wants_more = true;
+        self.store.scan(from, until, &mut |stored, stored_value| {
+            let mut replaced = false;
+            while wants_more && let Some((cell, (_, value))) = newer.next_if(|(cell, _)| &cell[..] <= stored) {
+                replaced = cell == stored;
+                wants_more = value.as_ref().is_none_or(|value| visit(cell, value));
+            }
+            wants_more = wants_more && (replaced || visit(stored, stored_value));
+            wants_more
+        });
+        while wants_more && let Some((cell, (_, value))) = newer.next() {
+            wants_more = value.as_ref().is_none_or(|value| visit(cell, value));
+        }
+    }
+}

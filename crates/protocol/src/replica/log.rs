@@ -1,0 +1,242 @@
+//! The log as Raft sees it: the tail in memory, and older entries read back from disk.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use raft::eraftpb::{Entry, HardState, Snapshot};
+use raft::{Error, GetEntriesContext, RaftState, Storage, StorageError};
+
+use super::{Damaged, LogReader};
+use crate::ids::{Index, Term};
+use crate::settings::ReplicaSettings;
+use crate::state::State;
+
+/// What an entry costs in memory beyond its data.
+const ENTRY_OVERHEAD: usize = 128;
+
+pub struct Log {
+    initial: RaftState,
+    disk: Box<dyn LogReader>,
+    /// The entry before the first that we can still send.
+    compacted: (Index, Term),
+    /// The last entry whose effects are in the store.
+    stored: (Index, Term),
+    /// Every entry after `stored`.
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+    /// Stretches of the log up to `stored`, oldest first, which are compacted whole.
+    retained: VecDeque<Stretch>,
+    retained_bytes: u64,
+    /// A snapshot from before the latest change of members might not name its receiver, who would refuse it.
+    members_changed_at: Index,
+    /// Bytes that may still be read from disk this tick. Catching a follower up must neither hold the
+    /// shard's thread for long nor flood the link.
+    read_budget: Cell<i64>,
+    read_budget_per_tick: i64,
+}
+
+struct Stretch {
+    last: (Index, Term),
+    bytes: u64,
+}
+
+fn size(entry: &Entry) -> usize {
+    entry.data.len() + ENTRY_OVERHEAD
+}
+
+impl Log {
+    pub fn open(
+        state: &State,
+        mut hard_state: HardState,
+        range: Option<(Index, Index)>,
+        disk: Box<dyn LogReader>,
+        settings: &ReplicaSettings,
+    ) -> Result<Log, Damaged> {
+        let stored = (state.index, state.term);
+        let (first, last) = range.unwrap_or((state.index + 1, state.index));
+        if first > state.index + 1 || last < state.index || hard_state.commit > last {
+            return Err(Damaged(format!(
+                "the store is at entry {}, but the log has {first} to {last} and {} was committed",
+                state.index, hard_state.commit
+            )));
+        }
+        // The commit index is saved lazily, and a founder has saved no term yet.
+        hard_state.commit = hard_state.commit.max(state.index);
+        hard_state.term = hard_state.term.max(state.term);
+        let mut log = Log {
+            initial: RaftState::new(hard_state, state.members.to_raft()),
+            disk,
+            compacted: stored,
+            stored,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            retained: VecDeque::new(),
+            retained_bytes: 0,
+            members_changed_at: 0,
+            read_budget: Cell::new(0),
+            read_budget_per_tick: 4 * settings.batch_bytes as i64,
+        };
+        let unreadable = |index| Damaged(format!("log entry {index} cannot be read"));
+        if first < state.index {
+            let oldest = log.disk.entries(first, first + 1, 1).pop().ok_or_else(|| unreadable(first))?;
+            log.compacted = (first, oldest.term);
+            // Its true size is unknown. It goes once new entries have filled half the allowance.
+            log.retain(settings.retained_log_bytes / 2);
+        }
+        while log.last() < last {
+            let next = log.last() + 1;
+            let entries = log.disk.entries(next, last + 1, 1 << 20);
+            entries.first().filter(|entry| entry.index == next).ok_or_else(|| unreadable(next))?;
+            log.append(&entries);
+        }
+        Ok(log)
+    }
+
+    fn last(&self) -> Index {
+        self.stored.0 + self.tail.len() as Index
+    }
+
+    pub fn stored(&self) -> Index {
+        self.stored.0
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail_bytes
+    }
+
+    pub fn tail(&self) -> impl Iterator<Item = &Entry> {
+        self.tail.iter()
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        let Some(first) = entries.first() else { return };
+        assert!(self.stored.0 < first.index && first.index <= self.last() + 1);
+        let kept = (first.index - self.stored.0 - 1) as usize;
+        self.tail_bytes -= self.tail.drain(kept..).map(|entry| size(&entry)).sum::<usize>();
+        self.tail_bytes += entries.iter().map(size).sum::<usize>();
+        self.tail.extend(entries.iter().cloned());
+    }
+
+    /// Lets go of the entries that the store now has, showing each to `released`.
+    pub fn release_through(&mut self, index: Index, mut released: impl FnMut(&Entry)) {
+        let mut bytes = 0;
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= index) {
+            bytes += size(&entry);
+            self.stored = (entry.index, entry.term);
+            released(&entry);
+        }
+        self.tail_bytes -= bytes;
+        if bytes > 0 {
+            self.retain(bytes as u64);
+        }
+    }
+
+    fn retain(&mut self, bytes: u64) {
+        self.retained_bytes += bytes;
+        match self.retained.back_mut() {
+            // Small stretches are merged, so that a trickle of writes keeps few of them.
+            Some(newest) if newest.bytes < self.read_budget_per_tick as u64 / 16 => {
+                *newest = Stretch { last: self.stored, bytes: newest.bytes + bytes };
+            }
+            _ => self.retained.push_back(Stretch { last: self.stored, bytes }),
+        }
+    }
+
+    /// Gives up the oldest entries through `limit` while more than `keep_bytes` are retained. Returns
+    /// the first index that must stay on disk, if that moved.
+    pub fn compact(&mut self, limit: Index, keep_bytes: u64) -> Option<Index> {
+        let before = self.compacted;
+        while self.retained_bytes > keep_bytes
+            && let Some(oldest) = self.retained.pop_front_if(|oldest| oldest.last.0 <= limit)
+        {
+            self.retained_bytes -= oldest.bytes;
+            self.compacted = oldest.last;
+        }
+        // The last compacted entry stays, so that its term is known after a restart.
+        (self.compacted != before).then_some(self.compacted.0)
+    }
+
+    pub fn restart_after_snapshot(&mut self, index: Index, term: Term) {
+        (self.compacted, self.stored) = ((index, term), (index, term));
+        (self.tail, self.tail_bytes) = (VecDeque::new(), 0);
+        (self.retained, self.retained_bytes) = (VecDeque::new(), 0);
+    }
+
+    pub fn note_members_changed(&mut self, index: Index) {
+        self.members_changed_at = index;
+    }
+
+    pub fn refill_read_budget(&mut self) {
+        self.read_budget.set(self.read_budget.get().min(0) + self.read_budget_per_tick);
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: Index,
+        high: Index,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        if low <= self.compacted.0 {
+            return Err(Error::Store(StorageError::Compacted));
+        }
+        // Only a lagging follower needs these. Its next response makes Raft ask again.
+        if low <= self.stored.0 {
+            let entries = match self.read_budget.get() {
+                1.. => self.disk.entries(low, high.min(self.stored.0 + 1), max_bytes),
+                _ => Vec::new(),
+            };
+            self.read_budget.update(|left| left - entries.iter().map(size).sum::<usize>() as i64);
+            return if entries.is_empty() {
+                Err(Error::Store(StorageError::LogTemporarilyUnavailable))
+            } else {
+                Ok(entries)
+            };
+        }
+        let offset = |index: Index| (index - self.stored.0 - 1) as usize;
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let had_room = bytes < max_bytes;
+            bytes += entry.data.len() as u64;
+            had_room
+        };
+        Ok(self.tail.range(offset(low)..offset(high)).take_while(fits).cloned().collect())
+    }
+
+    fn term(&self, index: Index) -> raft::Result<Term> {
+        let term = match index {
+            _ if index < self.compacted.0 => return Err(Error::Store(StorageError::Compacted)),
+            _ if index > self.stored.0 => self.tail.get((index - self.stored.0 - 1) as usize).map(|e| e.term),
+            _ if index == self.stored.0 => Some(self.stored.1),
+            // Terms never fall, so equal ends spare us the disk.
+            _ if index == self.compacted.0 || self.compacted.1 == self.stored.1 => Some(self.compacted.1),
+            _ => self.disk.entries(index, index + 1, 1).first().map(|entry| entry.term),
+        };
+        term.ok_or(Error::Store(StorageError::Unavailable))
+    }
+
+    fn first_index(&self) -> raft::Result<Index> {
+        Ok(self.compacted.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<Index> {
+        Ok(self.last())
+    }
+
+    /// Only tells Raft where the follower will at least be. The host streams the cells themselves.
+    fn snapshot(&self, _: Index, _: u64) -> raft::Result<Snapshot> {
+        if self.stored.0 < self.members_changed_at {
+            return Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable));
+        }
+        let mut snapshot = Snapshot::default();
+        (snapshot.mut_metadata().index, snapshot.mut_metadata().term) = self.stored;
+        Ok(snapshot)
+    }
+}

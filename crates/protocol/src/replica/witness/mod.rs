@@ -1,0 +1,218 @@
+//! Keeps writes safe, unordered, until the log has committed them.
+//!
+//! Invariant: within a term, all records on one key belong to one session. A new leader replays records
+//! without knowing in what order they ran. A session's own order is in its sequence numbers, but two
+//! sessions' writes to a key could swap places and contradict a reply that a client has seen.
+//!
+//! A record goes only when the committed log has made it needless: never on a timer, a change of term or
+//! a client's word. Memory is bounded by refusing.
+
+mod pool;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use self::pool::{Pool, Record};
+use super::Damaged;
+use crate::codec;
+use crate::ids::{Now, RequestId, Term};
+use crate::message::Request;
+use crate::sabotage::{Break, broken};
+use crate::state::State;
+
+/// What a record is charged beyond its body, for its place in the maps.
+const RECORD_OVERHEAD: usize = 128;
+const ORPHANS_PER_OFFER: usize = 256;
+
+pub enum Refusal {
+    Conflict,
+    Full,
+}
+
+pub struct Witness {
+    pools: BTreeMap<Term, Pool>,
+    records: usize,
+    bytes: usize,
+    max_bytes: usize,
+    /// The saved batches from `first_batch` on, and last the one that is being filled.
+    batches: VecDeque<Batch>,
+    first_batch: u64,
+    /// The disk has been told to drop the batches below this.
+    freed_below: u64,
+    /// The open batch: a run of (term, body).
+    unsaved: Vec<u8>,
+    offer_orphans_at_us: u64,
+}
+
+#[derive(Default)]
+struct Batch {
+    live: u32,
+    saved_at_us: u64,
+}
+
+impl Witness {
+    /// Records that had been dropped may come back here, and may even conflict with later ones. That is
+    /// harmless: they are committed, so recovery passes over them, and they go again as the log replays.
+    pub fn open(saved: Vec<(u64, Bytes)>, state: &State, max_bytes: usize, now: Now) -> Result<Witness, Damaged> {
+        let first_batch = saved.first().map_or(1, |&(number, _)| number);
+        let mut witness = Witness {
+            pools: BTreeMap::new(),
+            records: 0,
+            bytes: 0,
+            max_bytes,
+            batches: VecDeque::from([Batch::default()]),
+            first_batch,
+            freed_below: first_batch,
+            unsaved: Vec::new(),
+            offer_orphans_at_us: 0,
+        };
+        for (number, batch) in saved {
+            let damaged = || Damaged(format!("witness batch {number} cannot be read"));
+            if number != witness.open_batch() {
+                return Err(Damaged(format!("witness batch {} is missing", witness.open_batch())));
+            }
+            let mut rest = &batch[..];
+            while !rest.is_empty() {
+                let (term, body): (Term, Bytes);
+                ((term, body), rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
+                let request: Request = codec::decode(&body).map_err(|_| damaged())?;
+                let is_repeat = witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
+                if term >= state.barrier_term && state.is_new(request.id) && !is_repeat {
+                    witness.insert(term, &request, &body);
+                }
+            }
+            witness.close_batch(now);
+        }
+        Ok(witness)
+    }
+
+    pub fn len(&self) -> usize {
+        self.records
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The caller may say "accepted" only once the next save is synced.
+    pub fn record(&mut self, term: Term, request: &Request, body: &[u8]) -> Result<(), Refusal> {
+        if let Some(pool) = self.pools.get(&term) {
+            if pool.get(request.id).is_some() {
+                return Ok(());
+            }
+            if pool.conflicts_with(request) && !broken(Break::WitnessIgnoresConflicts) {
+                return Err(Refusal::Conflict);
+            }
+        }
+        if self.bytes + body.len() + RECORD_OVERHEAD > self.max_bytes {
+            return Err(Refusal::Full);
+        }
+        codec::encode_into(&(term, body.len()), &mut self.unsaved);
+        self.unsaved.extend_from_slice(body);
+        self.insert(term, request, body);
+        Ok(())
+    }
+
+    fn open_batch(&self) -> u64 {
+        self.first_batch + self.batches.len() as u64 - 1
+    }
+
+    fn close_batch(&mut self, now: Now) {
+        self.batches.back_mut().expect("one is always open").saved_at_us = now.mono_us;
+        self.batches.push_back(Batch::default());
+    }
+
+    fn insert(&mut self, term: Term, request: &Request, body: &[u8]) {
+        let record = Record { body: body.into(), batch: self.open_batch() };
+        self.pools.entry(term).or_default().insert(request, record);
+        self.batches.back_mut().expect("one is always open").live += 1;
+        self.records += 1;
+        self.bytes += body.len() + RECORD_OVERHEAD;
+    }
+
+    pub fn take_unsaved(&mut self, now: Now) -> Option<(u64, Bytes)> {
+        (!self.unsaved.is_empty()).then(|| {
+            let number = self.open_batch();
+            self.close_batch(now);
+            (number, std::mem::take(&mut self.unsaved).into())
+        })
+    }
+
+    /// The number below which batches are no longer needed, if that has moved.
+    pub fn take_freed(&mut self) -> Option<u64> {
+        while self.batches.len() > 1 && self.batches.pop_front_if(|batch| batch.live == 0).is_some() {
+            self.first_batch += 1;
+        }
+        (std::mem::replace(&mut self.freed_below, self.first_batch) < self.first_batch).then_some(self.first_batch)
+    }
+
+    /// Call only when the request is committed.
+    pub fn drop_request(&mut self, id: RequestId) {
+        self.drop_from(.., id);
+    }
+
+    fn drop_from(&mut self, terms: impl std::ops::RangeBounds<Term>, id: RequestId) {
+        for record in self.pools.range_mut(terms).filter_map(|(_, pool)| pool.remove(id)) {
+            self.batches[(record.batch - self.first_batch) as usize].live -= 1;
+            self.records -= 1;
+            self.bytes -= record.body.len() + RECORD_OVERHEAD;
+        }
+    }
+
+    /// Call only when `term`'s barrier is committed: all that completed earlier is in the log before it.
+    pub fn drop_terms_before(&mut self, term: Term) {
+        let old = self.pools.range(..term).flat_map(|(_, pool)| pool.iter(None));
+        for id in old.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.drop_from(..term, id);
+        }
+        self.pools = self.pools.split_off(&term);
+    }
+
+    /// Drops all that the `committed` state has logged or would refuse.
+    pub fn drop_decided(&mut self, committed: &State) {
+        self.drop_terms_before(committed.barrier_term);
+        let ids = self.pools.values().flat_map(|pool| pool.iter(None)).map(|(id, _)| id);
+        for id in ids.filter(|&id| !committed.is_new(id)).collect::<Vec<_>>() {
+            self.drop_request(id);
+        }
+    }
+
+    /// A page of the ids recorded in `term`, synced or not, and whether there may be more.
+    pub fn list(&self, term: Term, after: Option<RequestId>, limit: usize) -> (Vec<RequestId>, bool) {
+        let limit = limit.max(1);
+        let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after));
+        let ids: Vec<_> = records.map(|(id, _)| id).take(limit).collect();
+        let more = ids.len() == limit;
+        (ids, more)
+    }
+
+    pub fn body(&self, id: RequestId) -> Option<&[u8]> {
+        self.pools.values().find_map(|pool| pool.get(id)).map(|record| &record.body[..])
+    }
+
+    /// Those of `ids` that we hold, until `max_bytes` is reached.
+    pub fn bodies(&self, ids: &[RequestId], max_bytes: usize) -> Vec<Bytes> {
+        let mut bytes = 0;
+        let fits = |body: &&[u8]| {
+            let had_room = bytes < max_bytes;
+            bytes += body.len();
+            had_room
+        };
+        ids.iter().filter_map(|&id| self.body(id)).take_while(fits).map(Bytes::copy_from_slice).collect()
+    }
+
+    /// Now and then, a few of `term`'s records that are older than `age_us`.
+    pub fn orphans(&mut self, term: Term, now: Now, age_us: u64) -> Vec<RequestId> {
+        if self.records == 0 || now.mono_us < self.offer_orphans_at_us {
+            return Vec::new();
+        }
+        self.offer_orphans_at_us = now.mono_us + age_us / 8;
+        let open = self.batches.len() - 1;
+        let old = self.batches.range(..open).take_while(|batch| batch.saved_at_us + age_us <= now.mono_us);
+        let (batches, live) = old.fold((0, 0), |(batches, live), batch| (batches + 1, live + batch.live as usize));
+        let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(None));
+        let orphans = records.filter(|(_, record)| record.batch < self.first_batch + batches);
+        orphans.map(|(id, _)| id).take(live.min(ORPHANS_PER_OFFER)).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! The records of one term, with an exact index of their keys.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Bound;
+
+use foldhash::fast::RandomState;
+use foldhash::HashMap;
+use hashbrown::HashTable;
+use onetrip_commands::Key;
+
+use crate::codec;
+use crate::ids::{RequestId, Seq, SessionId};
+use crate::message::Request;
+
+pub struct Record {
+    /// An encoded [`Request`].
+    pub body: Box<[u8]>,
+    /// The batch that it was saved in.
+    pub batch: u64,
+}
+
+impl Record {
+    fn keys(&self) -> Vec<Key> {
+        codec::decode::<Request>(&self.body).expect("it was decoded before it was recorded").command.keys
+    }
+}
+
+/// Points at a session's newest record on one key.
+///
+/// It holds no copy of the key, so it takes 16 bytes. A match of hashes is checked against the record's
+/// own bytes, so the index is exact all the same. The newest record is enough because a session's writes
+/// to one key are committed, and so dropped, in order.
+struct Claim {
+    hash: u32,
+    session: u32,
+    seq: Seq,
+}
+
+fn spread(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+#[derive(Default)]
+pub struct Pool {
+    numbers: BTreeMap<SessionId, u32>,
+    sessions: HashMap<u32, BTreeMap<Seq, Record>>,
+    last_number: u32,
+    claims: HashTable<Claim>,
+    hasher: RandomState,
+}
+
+impl Pool {
+    fn hash(&self, key: &Key) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    pub fn get(&self, id: RequestId) -> Option<&Record> {
+        self.sessions[self.numbers.get(&id.session)?].get(&id.seq)
+    }
+
+    /// Whether another session has a record on one of the request's keys.
+    pub fn conflicts_with(&self, request: &Request) -> bool {
+        let own = self.numbers.get(&request.id.session);
+        request.command.keys.iter().any(|key| {
+            let hash = self.hash(key);
+            let is_rival = |claim: &Claim| {
+                claim.hash == hash && Some(&claim.session) != own && is_on(&self.sessions, claim, key)
+            };
+            self.claims.find(spread(hash), is_rival).is_some()
+        })
+    }
+
+    pub fn insert(&mut self, request: &Request, record: Record) {
+        let seq = request.id.seq;
+        let session = *self.numbers.entry(request.id.session).or_insert_with(|| {
+            while self.sessions.contains_key(&self.last_number) {
+                self.last_number = self.last_number.wrapping_add(1);
+            }
+            self.last_number
+        });
+        self.sessions.entry(session).or_default().insert(seq, record);
+        for key in &request.command.keys {
+            let hash = self.hash(key);
+            let is_ours =
+                |claim: &Claim| claim.hash == hash && claim.session == session && is_on(&self.sessions, claim, key);
+            match self.claims.find_mut(spread(hash), is_ours) {
+                Some(claim) => claim.seq = claim.seq.max(seq),
+                None => {
+                    self.claims.insert_unique(spread(hash), Claim { hash, session, seq }, |c| spread(c.hash));
+                }
+            }
+        }
+    }
+
+    pub fn remove(&mut self, id: RequestId) -> Option<Record> {
+        let session = *self.numbers.get(&id.session)?;
+        let records = self.sessions.get_mut(&session).expect("a numbered session has records");
+        let record = records.remove(&id.seq)?;
+        if records.is_empty() {
+            self.sessions.remove(&session);
+            self.numbers.remove(&id.session);
+        }
+        for key in record.keys() {
+            let hash = self.hash(&key);
+            let is_this = |claim: &Claim| (claim.hash, claim.session, claim.seq) == (hash, session, id.seq);
+            if let Ok(claim) = self.claims.find_entry(spread(hash), is_this) {
+                claim.remove();
+            }
+        }
+        if self.claims.capacity() > 4096.max(16 * self.claims.len()) {
+            self.claims.shrink_to(2 * self.claims.len(), |claim| spread(claim.hash));
+        }
+        Some(record)
+    }
+
+    /// The records beyond `after`, in the order of their ids.
+    pub fn iter(&self, after: Option<RequestId>) -> impl Iterator<Item = (RequestId, &Record)> {
+        let first_session = after.map_or(Bound::Unbounded, |after| Bound::Included(after.session));
+        self.numbers.range((first_session, Bound::Unbounded)).flat_map(move |(&session, number)| {
+            let first_seq = match after {
+                Some(after) if after.session == session => Bound::Excluded(after.seq),
+                _ => Bound::Unbounded,
+            };
+            let records = self.sessions[number].range((first_seq, Bound::Unbounded));
+            records.map(move |(&seq, record)| (RequestId { session, seq }, record))
+        })
+    }
+}
+
+fn is_on(sessions: &HashMap<u32, BTreeMap<Seq, Record>>, claim: &Claim, key: &Key) -> bool {
+    sessions[&claim.session][&claim.seq].keys().contains(key)
+}
