@@ -17,13 +17,22 @@ use crate::ids::{ClientId, Region, Regions, ReplicaId, RequestId, Seq, SessionId
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// A request ran, with this reply.
-    Write { id: RequestId, completed_below: Seq, reply: Bytes },
+    Write {
+        id: RequestId,
+        completed_below: Seq,
+        reply: Bytes,
+    },
     /// Every write completed in an earlier term is in the log before this.
     Barrier,
     /// No write after this completes by witnesses or direct acknowledgements, until `Resume`.
     Pause,
-    Resume { voters: Vec<ReplicaId> },
-    NameWitnesses { home: Region, witnesses: Regions },
+    Resume {
+        voters: Vec<ReplicaId>,
+    },
+    NameWitnesses {
+        home: Region,
+        witnesses: Regions,
+    },
     CloseSession(SessionId),
     ForgetSession(SessionId),
     /// Every replica hashes its cells as of this entry.

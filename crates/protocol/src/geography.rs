@@ -48,7 +48,13 @@ impl Geography {
     /// Mostly it is how far the leader lies beyond each client's floor, weighted by `share` of traffic,
     /// because that delays every write. Between leaders inside every floor, the mean time of the ordered
     /// path decides. That part ignores traffic, so leaders do not chase the sun for a small gain.
-    pub fn leader_cost(&self, leader: Region, up: Regions, quorum: usize, share: impl Fn(Region) -> f64) -> f64 {
+    pub fn leader_cost(
+        &self,
+        leader: Region,
+        up: Regions,
+        quorum: usize,
+        share: impl Fn(Region) -> f64,
+    ) -> f64 {
         const FAST_PATH_WEIGHT: f64 = 20.0;
         let cost_for = |client: Region| {
             let to_leader = self.distance_us(client, leader);

@@ -79,7 +79,11 @@ pub struct RequestId {
 impl RequestId {
     /// What WATCH sees of the keys that this request wrote.
     pub fn version(self) -> onetrip_commands::Version {
-        onetrip_commands::Version { client: self.session.client, born_ms: self.session.born_ms, seq: self.seq }
+        onetrip_commands::Version {
+            client: self.session.client,
+            born_ms: self.session.born_ms,
+            seq: self.seq,
+        }
     }
 }
 

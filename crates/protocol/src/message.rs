@@ -75,9 +75,14 @@ pub enum ToReplica {
         /// Set if the client takes the receiver for the leader.
         execute: Option<Execute>,
     },
-    Read { read: Read, view: ViewVersion },
+    Read {
+        read: Read,
+        view: ViewVersion,
+    },
     /// Asks for the receiver's term, to confirm a read.
-    Probe { ticket: u64 },
+    Probe {
+        ticket: u64,
+    },
     /// Asks who leads. The leader also says how far it has committed.
     AskView,
 }
@@ -99,16 +104,38 @@ pub struct ToClient {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientBody {
     /// From the leader: the write is in its log.
-    Executed { id: RequestId, result: WriteResult, place: Place, advice: Advice },
+    Executed {
+        id: RequestId,
+        result: WriteResult,
+        place: Place,
+        advice: Advice,
+    },
     /// From the leader. `logged_up_to` is the session's highest logged write when the value was taken.
-    ReadValue { ticket: u64, reply: Bytes, place: Place, logged_up_to: Seq },
+    ReadValue {
+        ticket: u64,
+        reply: Bytes,
+        place: Place,
+        logged_up_to: Seq,
+    },
     /// From a witness: the record is on its disk. A refusal is silence; the ordered path needs no hint.
-    Recorded { id: RequestId, term: Term },
+    Recorded {
+        id: RequestId,
+        term: Term,
+    },
     /// From any replica: its disk matches the log of `term`'s leader up to `index`.
-    Matched { term: Term, index: Index },
+    Matched {
+        term: Term,
+        index: Index,
+    },
     /// From the leader of `term`.
-    Committed { term: Term, index: Index },
-    Probed { ticket: u64, term: Term },
+    Committed {
+        term: Term,
+        index: Index,
+    },
+    Probed {
+        ticket: u64,
+        term: Term,
+    },
     View(Arc<View>),
     /// From the leader: it had no room for a request. Send less, and that one again later.
     Full,
@@ -120,7 +147,9 @@ pub enum WriteResult {
     /// The session was closed before this write was logged, so it never will be.
     SessionClosed,
     /// The shard has forgotten the session. It takes new ones born at `horizon_ms` or later.
-    SessionExpired { horizon_ms: u64 },
+    SessionExpired {
+        horizon_ms: u64,
+    },
 }
 
 /// Where the leader put a request, and what would make its reply final.
@@ -195,18 +224,37 @@ impl Recipient {
 pub enum PeerBody {
     Raft(#[serde(with = "crate::codec::proto")] eraftpb::Message),
     /// The leader of `term` asks for the ids of the records of `of_term`, from beyond `after`.
-    ListRecords { term: Term, of_term: Term, after: Option<RequestId> },
-    RecordIds { term: Term, after: Option<RequestId>, ids: Vec<RequestId>, more: bool },
+    ListRecords {
+        term: Term,
+        of_term: Term,
+        after: Option<RequestId>,
+    },
+    RecordIds {
+        term: Term,
+        after: Option<RequestId>,
+        ids: Vec<RequestId>,
+        more: bool,
+    },
     /// The leader of `term` asks for bodies.
-    FetchRecords { term: Term, ids: Vec<RequestId> },
+    FetchRecords {
+        term: Term,
+        ids: Vec<RequestId>,
+    },
     /// As many of those as fit in one message, as encoded [`Request`]s.
-    Records { term: Term, requests: Vec<Bytes> },
+    Records {
+        term: Term,
+        requests: Vec<Bytes>,
+    },
     /// A witness has held these for long. The leader fetches those that it has not logged.
-    Orphans { ids: Vec<RequestId> },
+    Orphans {
+        ids: Vec<RequestId>,
+    },
     /// A replica that hears from no leader asks where it stands, and to be let in if it should be.
     Knock,
     /// The answer to a knock from outside: as of committed entry `index`, the receiver is no member.
-    NotMember { index: Index },
+    NotMember {
+        index: Index,
+    },
 }
 
 /// Each lane has its own connection, so that bulk never delays the rest.

@@ -24,7 +24,13 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn refusal(&self, settings: &ClientSettings, now: Now, pending: usize, bytes: usize) -> Option<&'static str> {
+    pub fn refusal(
+        &self,
+        settings: &ClientSettings,
+        now: Now,
+        pending: usize,
+        bytes: usize,
+    ) -> Option<&'static str> {
         if now.mono_us < self.full_until_us {
             Some("the shard's log is full")
         } else if self.window.is_some_and(|window| pending >= window) {

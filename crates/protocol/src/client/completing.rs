@@ -28,7 +28,8 @@ impl<T> ShardClient<T> {
         match message.body {
             ClientBody::View(view) => self.adopt(now, view, out),
             ClientBody::Executed { id, result, place, advice } => {
-                let Some(Kind::Write { session, keys, .. }) = self.pending.get(&Id::Write(id.seq)).map(|p| &p.kind)
+                let Some(Kind::Write { session, keys, .. }) =
+                    self.pending.get(&Id::Write(id.seq)).map(|p| &p.kind)
                 else {
                     return;
                 };
@@ -40,7 +41,9 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::ReadValue { ticket, reply, place, logged_up_to } => {
-                let Some(Kind::Read { read, shadow, .. }) = self.pending.get(&Id::Read(ticket)).map(|p| &p.kind) else {
+                let Some(Kind::Read { read, shadow, .. }) =
+                    self.pending.get(&Id::Read(ticket)).map(|p| &p.kind)
+                else {
                     return;
                 };
                 // Once the shadow is logged, so may be the commands that were pipelined behind the read.

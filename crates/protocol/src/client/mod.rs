@@ -133,7 +133,9 @@ impl<T> ShardClient<T> {
 
     /// Commands of one `stream` that share a key take effect in the order in which they are submitted.
     pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
-        if let Some(reason) = self.admission.refusal(&self.settings, now, self.pending.len(), self.pending_bytes) {
+        if let Some(reason) =
+            self.admission.refusal(&self.settings, now, self.pending.len(), self.pending_bytes)
+        {
             return out.done.push((token, Err(Failure::TryAgain(reason))));
         }
         if !self.open_reads.is_empty() && !broken(Break::NoShadowRead) {
@@ -154,7 +156,9 @@ impl<T> ShardClient<T> {
     /// log a copy of it for those commands to follow. Usually the plain read still answers first.
     fn shadow(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
         let pending = self.pending.get_mut(&Id::Read(ticket)).expect("an open read is pending");
-        let Kind::Read { read, stream, shadow } = &mut pending.kind else { unreachable!("tickets name reads") };
+        let Kind::Read { read, stream, shadow } = &mut pending.kind else {
+            unreachable!("tickets name reads")
+        };
         *shadow = Some(self.next_seq);
         for key in &read.command.keys {
             self.open_reads.remove(&stream_key(*stream, key));
@@ -168,11 +172,31 @@ impl<T> ShardClient<T> {
         self.next_ticket += 1;
         self.open_reads.extend(command.keys.iter().map(|key| (stream_key(stream, key), ticket)));
         let (follows, bytes) = (self.follows(&command), command.program.len());
-        let read = Read { session: self.session.id, ticket, began_at: self.next_seq, follows: follows.clone(), command };
-        self.begin(now, Id::Read(ticket), (Kind::Read { read, stream, shadow: None }, bytes), follows, Some(token), out);
+        let read = Read {
+            session: self.session.id,
+            ticket,
+            began_at: self.next_seq,
+            follows: follows.clone(),
+            command,
+        };
+        self.begin(
+            now,
+            Id::Read(ticket),
+            (Kind::Read { read, stream, shadow: None }, bytes),
+            follows,
+            Some(token),
+            out,
+        );
     }
 
-    fn begin_write(&mut self, now: Now, command: Command, token: Option<T>, shadow_of: Option<u64>, out: &mut Outbox<T>) {
+    fn begin_write(
+        &mut self,
+        now: Now,
+        command: Command,
+        token: Option<T>,
+        shadow_of: Option<u64>,
+        out: &mut Outbox<T>,
+    ) {
         let id = RequestId { session: self.session_for_write(now), seq: self.next_seq };
         self.next_seq += 1;
         let follows = self.follows(&command);
@@ -181,7 +205,8 @@ impl<T> ShardClient<T> {
         let request = Request { id, completed_below, follows, region: self.region, command };
         let encoded = codec::encode(&request);
         let bytes = encoded.len();
-        let kind = Kind::Write { session: id.session, keys: request.command.keys, request: encoded, shadow_of };
+        let kind =
+            Kind::Write { session: id.session, keys: request.command.keys, request: encoded, shadow_of };
         self.begin(now, Id::Write(id.seq), (kind, bytes), request.follows, token, out);
     }
 
@@ -195,7 +220,11 @@ impl<T> ShardClient<T> {
         out: &mut Outbox<T>,
     ) {
         for &seq in &follows {
-            self.pending.get_mut(&Id::Write(seq)).expect("only incomplete writes are followed").followers.push(id);
+            self.pending
+                .get_mut(&Id::Write(seq))
+                .expect("only incomplete writes are followed")
+                .followers
+                .push(id);
         }
         let pending = Pending {
             kind,
@@ -215,7 +244,8 @@ impl<T> ShardClient<T> {
     }
 
     fn follows(&self, command: &Command) -> SmallVec<[Seq; 2]> {
-        let mut follows: SmallVec<_> = command.keys.iter().filter_map(|key| self.newest_writes.get(key)).copied().collect();
+        let mut follows: SmallVec<_> =
+            command.keys.iter().filter_map(|key| self.newest_writes.get(key)).copied().collect();
         follows.sort_unstable();
         follows.dedup();
         follows
@@ -230,7 +260,8 @@ impl<T> ShardClient<T> {
 
     /// Starts a new session if the shard has refused the old one, or might soon forget it.
     fn session_for_write(&mut self, now: Now) -> SessionId {
-        let is_idle = |last_us| now.mono_us > last_us + self.settings.rotate_idle_us && self.oldest_write().is_none();
+        let is_idle =
+            |last_us| now.mono_us > last_us + self.settings.rotate_idle_us && self.oldest_write().is_none();
         if self.session.last_write_us.is_none_or(is_idle) {
             let id = &mut self.session.id;
             id.born_ms = now.wall_ms.max(self.session.horizon_ms).max(id.born_ms + 1);

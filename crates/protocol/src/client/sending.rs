@@ -16,7 +16,8 @@ impl<T> ShardClient<T> {
     pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
         let pending = self.pending.get_mut(&id).expect("only pending requests are sent");
-        pending.retry_at_us = now.mono_us + (self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS));
+        pending.retry_at_us =
+            now.mono_us + (self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS));
         match &pending.kind {
             // The leader has it. Asking for the view also tells us how far the log has committed.
             Kind::Write { .. } if pending.answer.is_some() => {}
@@ -39,16 +40,26 @@ impl<T> ShardClient<T> {
             }
             Kind::Read { read, .. } => {
                 if pending.answer.is_none() {
-                    out.to_nodes.push((view.leader.node(), ToReplica::Read { read: read.clone(), view: view.version }));
+                    out.to_nodes.push((
+                        view.leader.node(),
+                        ToReplica::Read { read: read.clone(), view: view.version },
+                    ));
                 }
                 // All are asked, not just the nearest, so that a dead one delays no read.
-                let voters = view.voters.iter().filter(|&&voter| voter != view.leader || pending.answer.is_some());
-                out.to_nodes.extend(voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })));
+                let voters =
+                    view.voters.iter().filter(|&&voter| voter != view.leader || pending.answer.is_some());
+                out.to_nodes
+                    .extend(voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })));
             }
         }
     }
 
-    pub(super) fn send_again(&mut self, now: Now, out: &mut Outbox<T>, wanted: impl Fn(Id, &Pending<T>) -> bool) {
+    pub(super) fn send_again(
+        &mut self,
+        now: Now,
+        out: &mut Outbox<T>,
+        wanted: impl Fn(Id, &Pending<T>) -> bool,
+    ) {
         let ids = self.pending.iter().filter(|&(&id, pending)| wanted(id, pending)).map(|(&id, _)| id);
         for id in ids.collect::<Vec<_>>() {
             self.send(now, id, out);
@@ -82,9 +93,9 @@ impl<T> ShardClient<T> {
         }
         // Writes and reads are each in order of age, so only the old ones are looked at.
         let patience_us = self.settings.retry_after_us.min(self.settings.give_up_after_us);
-        let is_old = |(_, pending): &(&Id, &Box<Pending<T>>)| now.mono_us >= pending.began_us + patience_us;
-        let old_writes = self.pending.range(..Id::Read(0)).take_while(is_old);
-        let old_reads = self.pending.range(Id::Read(0)..).take_while(is_old);
+        let is_old = |pending: &Pending<T>| now.mono_us >= pending.began_us + patience_us;
+        let old_writes = self.pending.range(..Id::Read(0)).take_while(|(_, pending)| is_old(pending));
+        let old_reads = self.pending.range(Id::Read(0)..).take_while(|(_, pending)| is_old(pending));
         let old: Vec<_> = old_writes.chain(old_reads).map(|(&id, _)| id).collect();
         if !old.is_empty() {
             self.ask_for_view(now, out);
@@ -95,7 +106,9 @@ impl<T> ShardClient<T> {
             if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
                 if matches!(id, Id::Read(_)) {
                     let token = self.remove(id).and_then(|read| read.token);
-                    out.done.extend(token.map(|token| (token, Err(Failure::TryAgain("the shard did not answer")))));
+                    out.done.extend(
+                        token.map(|token| (token, Err(Failure::TryAgain("the shard did not answer")))),
+                    );
                     continue;
                 }
                 let unknown = Failure::Unknown("the shard did not confirm the write in time");

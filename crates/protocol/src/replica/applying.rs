@@ -50,7 +50,8 @@ impl Checkpoints {
 
 /// Each once.
 pub fn clients_of(entries: &[Entry]) -> Vec<ClientId> {
-    let mut clients: Vec<_> = entries.iter().flat_map(|entry| entry::clients(entry::data_of(entry))).collect();
+    let mut clients: Vec<_> =
+        entries.iter().flat_map(|entry| entry::clients(entry::data_of(entry))).collect();
     clients.sort_unstable();
     clients.dedup();
     clients

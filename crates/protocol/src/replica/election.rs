@@ -47,7 +47,13 @@ pub struct Election {
 
 impl Election {
     pub fn new(seed: u64, now: Now) -> Election {
-        Election { random: seed, last_leader: None, campaigns: 0, lost_elections: 0, knock_at_us: now.mono_us }
+        Election {
+            random: seed,
+            last_leader: None,
+            campaigns: 0,
+            lost_elections: 0,
+            knock_at_us: now.mono_us,
+        }
     }
 
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {

@@ -105,7 +105,12 @@ impl Replica {
         }
         if must_save || ready_number.is_some() || !saves.unsaved.is_empty() {
             let (number, replies) = (saves.last_number, std::mem::take(&mut saves.unsaved));
-            saves.in_flight.push_back(InFlight { number, ready: ready_number, term: self.core.term(), replies });
+            saves.in_flight.push_back(InFlight {
+                number,
+                ready: ready_number,
+                term: self.core.term(),
+                replies,
+            });
             if idle && !must_save {
                 self.handle_synced(cx, number);
             }
@@ -128,7 +133,8 @@ impl Replica {
                 }
             }
             // A heartbeat's answer promises only the term, so a slow disk need not look like a dead node.
-            if message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.saves.synced_term {
+            if message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.saves.synced_term
+            {
                 send(core, cx, to_peer(message));
             } else {
                 self.saves.unsaved.push(to_peer(message));

@@ -74,7 +74,14 @@ impl Homes {
 
     /// Notes a write from `region` in entry `index`, and adds any moves to `effects`. Says whether all its
     /// tags are then at home there.
-    pub fn note(&mut self, tags: &Tags, region: Region, index: Index, now: Now, effects: &mut Effects) -> bool {
+    pub fn note(
+        &mut self,
+        tags: &Tags,
+        region: Region,
+        index: Index,
+        now: Now,
+        effects: &mut Effects,
+    ) -> bool {
         let mut at_home = true;
         for &(tag, home) in &tags.0 {
             if home == Some(region) {

@@ -72,7 +72,8 @@ impl Followers {
     }
 
     fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
-        let keeps_up = |pr: &raft::Progress| pr.state == ProgressState::Replicate && pr.matched >= self.marks[0];
+        let keeps_up =
+            |pr: &raft::Progress| pr.state == ProgressState::Replicate && pr.matched >= self.marks[0];
         id == core.id || self.is_up(core, id) && core.raft.raft.prs().get(id.0).is_some_and(keeps_up)
     }
 
@@ -118,8 +119,10 @@ impl Leader {
             node_id: id.0,
             ..ConfChangeSingle::default()
         };
-        let transition = if changes.len() > 1 { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-        let change = ConfChangeV2 { transition, changes: changes.iter().map(single).collect(), ..Default::default() };
+        let transition =
+            if changes.len() > 1 { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+        let change =
+            ConfChangeV2 { transition, changes: changes.iter().map(single).collect(), ..Default::default() };
         self.tail.close(core, cx.now);
         self.followers.changed_at = self.tail.open_index(core);
         core.raft.propose_conf_change(Vec::new(), change).expect("a serving leader can propose");
@@ -146,7 +149,9 @@ impl Leader {
                 if self.may_change_members(core) {
                     self.change_members(core, cx, &[]);
                 }
-            } else if let Some(to) = [heir].into_iter().chain(members.voters).find(|&id| self.may_take_over(core, id)) {
+            } else if let Some(to) =
+                [heir].into_iter().chain(members.voters).find(|&id| self.may_take_over(core, id))
+            {
                 // We are the one being replaced, and Raft cannot remove its leader.
                 self.hand_over(core, cx, to);
             }
@@ -161,7 +166,11 @@ impl Leader {
                 self.log_pause(core, cx);
             } else if core.committed.index >= self.paused_at && self.may_change_members(core) {
                 let old = members.voters[usize::from(newcomer.region())];
-                self.change_members(core, cx, &[(ConfChangeType::AddNode, newcomer), (ConfChangeType::RemoveNode, old)]);
+                self.change_members(
+                    core,
+                    cx,
+                    &[(ConfChangeType::AddNode, newcomer), (ConfChangeType::RemoveNode, old)],
+                );
             }
             return false;
         }
@@ -170,7 +179,8 @@ impl Leader {
             self.log_view_change(core, cx, Op::Resume { voters: members.voters });
         }
         let patience_us = LEARNER_PATIENCE * core.settings.election_timeout_us;
-        let is_unwanted = |&&id: &&ReplicaId| !is_owner(cx, id) || self.followers.silence_us(id) > patience_us;
+        let is_unwanted =
+            |&&id: &&ReplicaId| !is_owner(cx, id) || self.followers.silence_us(id) > patience_us;
         if let Some(&learner) = members.learners.iter().find(is_unwanted)
             && self.may_change_members(core)
         {
@@ -225,7 +235,10 @@ impl Leader {
         let is_sure = (is_informed || !core.settings.leader_regions.is_empty())
             && cx.now.mono_us >= since_us + core.settings.placement_delay_us;
         let successor = core.committed.members.voters[usize::from(better)];
-        if (must_leave || is_sure) && self.may_take_over(core, successor) && !self.tail.is_lagging(core, cx.now) {
+        if (must_leave || is_sure)
+            && self.may_take_over(core, successor)
+            && !self.tail.is_lagging(core, cx.now)
+        {
             self.misplaced_since_us = None;
             self.hand_over(core, cx, successor);
         }

@@ -135,7 +135,9 @@ impl Leader {
     pub fn handle_peer(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, body: PeerBody) {
         let state = self.tail.state();
         match (body, &mut self.phase) {
-            (PeerBody::RecordIds { term, after, ids, more }, Phase::Recovering(recovery)) if term == core.term() => {
+            (PeerBody::RecordIds { term, after, ids, more }, Phase::Recovering(recovery))
+                if term == core.term() =>
+            {
                 recovery.handle_list(core, cx, state, from, after, (ids, more));
             }
             (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
@@ -229,10 +231,13 @@ impl Leader {
     pub fn describe(&self, core: &Core, status: &mut Status) {
         status.is_leader = true;
         status.serving = self.is_serving(core);
-        status.settled =
-            status.serving && self.settled && status.learners.is_empty() && core.committed.index >= self.opened_at;
+        status.settled = status.serving
+            && self.settled
+            && status.learners.is_empty()
+            && core.committed.index >= self.opened_at;
         status.unordered_writes = self.tail.unordered_writes();
-        status.hot_key = self.hot_key.as_ref().map(|key| String::from_utf8_lossy(&key.as_bytes()[1..]).into_owned());
+        status.hot_key =
+            self.hot_key.as_ref().map(|key| String::from_utf8_lossy(&key.as_bytes()[1..]).into_owned());
     }
 }
 

@@ -11,7 +11,10 @@ const OVERHEAD: usize = 384;
 
 pub enum Work {
     /// `witnesses` are those that its client asked.
-    Write { request: Request, witnesses: Regions },
+    Write {
+        request: Request,
+        witnesses: Regions,
+    },
     Read(Read),
 }
 
@@ -115,8 +118,12 @@ impl Parked {
 
     /// What has blocked work since before `before_us`, and is not itself a write that is parked here.
     pub fn stuck(&self, before_us: u64) -> Vec<Blocker> {
-        let is_parked = |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
-        let stuck = self.waiting.iter().filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
+        let is_parked =
+            |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
+        let stuck = self
+            .waiting
+            .iter()
+            .filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }
 }

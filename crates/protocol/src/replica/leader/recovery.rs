@@ -140,7 +140,8 @@ impl Recovery {
                 awaited += 1;
             }
         }
-        self.step = if awaited == 0 { Step::Replaying } else { Step::Fetching { awaited, progressed: false } };
+        self.step =
+            if awaited == 0 { Step::Replaying } else { Step::Fetching { awaited, progressed: false } };
         self.wait_for_bodies(core, cx.now);
     }
 

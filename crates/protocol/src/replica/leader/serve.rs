@@ -8,7 +8,9 @@ use super::parked::{Blocker, Work};
 use super::{Leader, Phase};
 use crate::entry::Op;
 use crate::ids::{ClientId, Regions, RequestId, majority};
-use crate::message::{Advice, ClientBody, Execute, Place, Read, Request, Rule, Verdict, ViewVersion, WriteResult};
+use crate::message::{
+    Advice, ClientBody, Execute, Place, Read, Request, Rule, Verdict, ViewVersion, WriteResult,
+};
 use crate::replica::{Context, Core, Task, Warm, WarmWork};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
@@ -47,7 +49,9 @@ impl Leader {
     fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, may_read_disk: bool) {
         let outcome = match &work {
             _ if !matches!(self.phase, Phase::Serving) => Err(Blocker::Leader),
-            Work::Write { request, witnesses } => self.write(core, cx, &work, request, *witnesses, may_read_disk),
+            Work::Write { request, witnesses } => {
+                self.write(core, cx, &work, request, *witnesses, may_read_disk)
+            }
             Work::Read(read) => self.read(core, cx, &work, read, may_read_disk),
         };
         let Err(blocker) = outcome else { return };
@@ -143,12 +147,17 @@ impl Leader {
         if broken(Break::RepeatIsFast) {
             place.verdict = Verdict::Fast(Rule { named: Regions::NONE, at_least: 1 });
         }
-        core.tell_client(cx, id.session.client, ClientBody::Executed { id, result, place, advice: Advice::default() });
+        core.tell_client(
+            cx,
+            id.session.client,
+            ClientBody::Executed { id, result, place, advice: Advice::default() },
+        );
     }
 
     /// A place that is final once everything logged so far is committed, and of which `client` will hear.
     fn behind_all_logged(&mut self, core: &mut Core, cx: &mut Context, client: ClientId) -> Place {
-        let place = Place { view: self.view.version, index: self.tail.open_index(core), verdict: self.slow(core) };
+        let place =
+            Place { view: self.view.version, index: self.tail.open_index(core), verdict: self.slow(core) };
         self.tail.notify(client);
         self.tail.close_by(core, cx.now, 0);
         place
@@ -161,12 +170,14 @@ impl Leader {
 
     /// Whether a successor would ask this term's witnesses, and these voters.
     fn is_open(&self, core: &Core) -> bool {
-        !self.tail.state().paused && (core.committed.index >= self.opened_at || broken(Break::VerdictBeforeBarrier))
+        !self.tail.state().paused
+            && (core.committed.index >= self.opened_at || broken(Break::VerdictBeforeBarrier))
     }
 
     fn write_verdict(&self, core: &mut Core, request: &Request, tags: &Tags) -> Verdict {
         let (id, committed) = (request.id, core.committed.index);
-        let is_renamed = |home: Option<u8>| home.is_some_and(|home| self.renamed_at[usize::from(home)] > committed);
+        let is_renamed =
+            |home: Option<u8>| home.is_some_and(|home| self.renamed_at[usize::from(home)] > committed);
         if !self.is_open(core) {
             core.counters.slow_paused += 1;
         } else if self.conflicts.any(&request.command.keys, id.session, id.seq, committed)
@@ -207,7 +218,11 @@ impl Leader {
         };
         core.counters.reads += 1;
         let (ticket, logged_up_to) = (read.ticket, self.tail.state().logged_up_to(read.session));
-        core.tell_client(cx, read.session.client, ClientBody::ReadValue { ticket, reply, place, logged_up_to });
+        core.tell_client(
+            cx,
+            read.session.client,
+            ClientBody::ReadValue { ticket, reply, place, logged_up_to },
+        );
         Ok(())
     }
 
@@ -230,7 +245,8 @@ impl Leader {
         };
         cx.store.allow_disk_reads(may_read_disk);
         loop {
-            let outcome = cx.executor.execute(work.command(), writer, Some(cx.now.wall_ms), &self.tail.over(cx.store));
+            let outcome =
+                cx.executor.execute(work.command(), writer, Some(cx.now.wall_ms), &self.tail.over(cx.store));
             self.check_warm(cx)?;
             match outcome {
                 Outcome::Done { reply, effects } => return Ok((reply, effects)),

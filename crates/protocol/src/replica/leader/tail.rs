@@ -49,7 +49,8 @@ impl Tail {
         for entry in core.raft.store().tail() {
             let data = entry::data_of(entry);
             for (cell, value) in entry::effects(data) {
-                tail.cells.insert(cell.to_vec(), (entry.index, value.map(|value| entry.data.slice_ref(value))));
+                tail.cells
+                    .insert(cell.to_vec(), (entry.index, value.map(|value| entry.data.slice_ref(value))));
             }
             if entry.index > core.committed.index {
                 entry::ops(data).for_each(|op| tail.state.apply(entry.term, entry.index, op));
@@ -127,7 +128,9 @@ impl Tail {
 
     /// Whether an entry has waited unusually long to be committed. Background work then waits.
     pub fn is_lagging(&self, core: &Core, now: Now) -> bool {
-        self.uncommitted.front().is_some_and(|oldest| now.mono_us > oldest.at_us + core.settings.election_timeout_us)
+        self.uncommitted
+            .front()
+            .is_some_and(|oldest| now.mono_us > oldest.at_us + core.settings.election_timeout_us)
     }
 
     pub fn is_full(&self, core: &Core) -> bool {
@@ -157,11 +160,13 @@ impl Cells for Overlay<'_> {
         if from >= until {
             return;
         }
-        let mut newer = self.cells.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until))).peekable();
+        let mut newer =
+            self.cells.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until))).peekable();
         let mut wants_more = true;
         self.store.scan(from, until, &mut |stored, stored_value| {
             let mut replaced = false;
-            while wants_more && let Some((cell, (_, value))) = newer.next_if(|(cell, _)| &cell[..] <= stored) {
+            while wants_more && let Some((cell, (_, value))) = newer.next_if(|(cell, _)| &cell[..] <= stored)
+            {
                 replaced = cell == stored;
                 wants_more = value.as_ref().is_none_or(|value| visit(cell, value));
             }

@@ -77,12 +77,18 @@ impl Leader {
             return;
         }
         if now.mono_us >= self.upkeep.sweep_restart_at_us && !may_read_disk {
-            (self.upkeep.sweep_from, self.upkeep.sweep_restart_at_us) = (Cell::new(), now.mono_us + SWEEP_RESTART_US);
+            (self.upkeep.sweep_from, self.upkeep.sweep_restart_at_us) =
+                (Cell::new(), now.mono_us + SWEEP_RESTART_US);
         }
         cx.store.allow_disk_reads(may_read_disk);
-        let sweep = cx.executor.sweep(now.wall_ms, &self.upkeep.sweep_from, SWEEP_LIMIT, &self.tail.over(cx.store));
+        let sweep =
+            cx.executor.sweep(now.wall_ms, &self.upkeep.sweep_from, SWEEP_LIMIT, &self.tail.over(cx.store));
         if let Err(Blocker::Disk(token)) = self.check_warm(cx) {
-            let work = WarmWork::Sweep { now_ms: now.wall_ms, from: self.upkeep.sweep_from.clone(), limit: SWEEP_LIMIT };
+            let work = WarmWork::Sweep {
+                now_ms: now.wall_ms,
+                from: self.upkeep.sweep_from.clone(),
+                limit: SWEEP_LIMIT,
+            };
             cx.out.tasks.push(Task::Warm(Warm { token, work }));
             self.upkeep.sweep_warming = Some(token);
             self.upkeep.sweep_at_us = now.mono_us + core.settings.hold_timeout_us;
@@ -128,7 +134,13 @@ impl Leader {
         }
     }
 
-    pub(super) fn handle_orphans(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, mut ids: Vec<RequestId>) {
+    pub(super) fn handle_orphans(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        from: ReplicaId,
+        mut ids: Vec<RequestId>,
+    ) {
         ids.retain(|&id| self.tail.state().is_new(id));
         if ids.is_empty() || !self.has_slack(core, cx.now) {
             return;

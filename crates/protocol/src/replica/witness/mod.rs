@@ -54,7 +54,12 @@ struct Batch {
 impl Witness {
     /// Records that had been dropped may come back here, and may even conflict with later ones. That is
     /// harmless: they are committed, so recovery passes over them, and they go again as the log replays.
-    pub fn open(saved: Vec<(u64, Bytes)>, state: &State, max_bytes: usize, now: Now) -> Result<Witness, Damaged> {
+    pub fn open(
+        saved: Vec<(u64, Bytes)>,
+        state: &State,
+        max_bytes: usize,
+        now: Now,
+    ) -> Result<Witness, Damaged> {
         let first_batch = saved.first().map_or(1, |&(number, _)| number);
         let mut witness = Witness {
             pools: BTreeMap::new(),
@@ -144,7 +149,8 @@ impl Witness {
         while self.batches.len() > 1 && self.batches.pop_front_if(|batch| batch.live == 0).is_some() {
             self.first_batch += 1;
         }
-        (std::mem::replace(&mut self.freed_below, self.first_batch) < self.first_batch).then_some(self.first_batch)
+        (std::mem::replace(&mut self.freed_below, self.first_batch) < self.first_batch)
+            .then_some(self.first_batch)
     }
 
     /// Call only when the request is committed.
@@ -210,7 +216,8 @@ impl Witness {
         self.offer_orphans_at_us = now.mono_us + age_us / 8;
         let open = self.batches.len() - 1;
         let old = self.batches.range(..open).take_while(|batch| batch.saved_at_us + age_us <= now.mono_us);
-        let (batches, live) = old.fold((0, 0), |(batches, live), batch| (batches + 1, live + batch.live as usize));
+        let (batches, live) =
+            old.fold((0, 0), |(batches, live), batch| (batches + 1, live + batch.live as usize));
         let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(None));
         let orphans = records.filter(|(_, record)| record.batch < self.first_batch + batches);
         orphans.map(|(id, _)| id).take(live.min(ORPHANS_PER_OFFER)).collect()

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound;
 
-use foldhash::fast::RandomState;
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use onetrip_commands::Key;
 
@@ -82,8 +82,9 @@ impl Pool {
         self.sessions.entry(session).or_default().insert(seq, record);
         for key in &request.command.keys {
             let hash = self.hash(key);
-            let is_ours =
-                |claim: &Claim| claim.hash == hash && claim.session == session && is_on(&self.sessions, claim, key);
+            let is_ours = |claim: &Claim| {
+                claim.hash == hash && claim.session == session && is_on(&self.sessions, claim, key)
+            };
             match self.claims.find_mut(spread(hash), is_ours) {
                 Some(claim) => claim.seq = claim.seq.max(seq),
                 None => {
