@@ -1,0 +1,165 @@
+//! The configurations that are checked. Each keeps to a few features, so that it can be exhausted.
+
+use super::Break::{self, *};
+use super::log::Change;
+use super::{Request, Shard};
+use crate::check::Check;
+use crate::check::Size::{self, Large, Quick};
+
+const X: u8 = 0b01;
+const Y: u8 = 0b10;
+
+/// `writes` are (session, keys). Both keys have one tag, which has no home.
+fn shard(regions: usize, leader_changes: usize, writes: &[(u8, u8)]) -> Shard {
+    Shard {
+        regions,
+        leader_changes,
+        overlapping_terms: false,
+        writes: writes.iter().map(|&(session, keys)| Request { session, keys }).collect(),
+        read: None,
+        tag_of_key: [0, 0],
+        homes: [None; 2],
+        witnesses: [0; 2],
+        changes: Vec::new(),
+        broken: None,
+    }
+}
+
+impl Shard {
+    fn overlapping(self) -> Shard {
+        Shard { overlapping_terms: true, ..self }
+    }
+
+    /// Two homes whose witnesses share one region. The first tag is at the first.
+    fn named(self) -> Shard {
+        let witnesses = if self.regions == 3 { [0b011, 0b110] } else { [0b00111, 0b11100] };
+        Shard { homes: [Some(0), None], witnesses, ..self }
+    }
+
+    fn changing(self, changes: &[Change]) -> Shard {
+        Shard { changes: changes.to_vec(), ..self }
+    }
+
+    fn swapping(self) -> Shard {
+        self.changing(&[Change::Pause, Change::Swap, Change::Resume])
+    }
+
+    fn reading(self) -> Shard {
+        Shard { read: Some(Request { session: 0, keys: X }), ..self.overlapping() }
+    }
+
+    fn family(self, topic: &str, size: Size, breaks: &[Break]) -> Vec<Check> {
+        let overlap = if self.overlapping_terms { ", overlap" } else { "" };
+        let (regions, writes, leaders) = (self.regions, self.writes.len(), self.leader_changes + 1);
+        let name = format!("{topic}: {regions} replicas, {writes} writes, {leaders} leaders{overlap}");
+        Check::family(&name, size, breaks, |broken| Shard { broken, ..self.clone() })
+    }
+}
+
+const RIVALS: &[(u8, u8)] = &[(0, X), (1, X)];
+const STRANGERS: &[(u8, u8)] = &[(0, X), (1, Y)];
+const BRIDGED: &[(u8, u8)] = &[(0, X), (1, X | Y), (2, Y)];
+const PIPELINE: &[(u8, u8)] = &[(0, X), (0, X)];
+const PIPELINE_AND_RIVAL: &[(u8, u8)] = &[(0, X), (0, X), (1, X)];
+const CHAIN: &[(u8, u8)] = &[(0, X), (0, X | Y), (0, Y)];
+const LONE: &[(u8, u8)] = &[(0, X)];
+
+pub fn checks() -> Vec<Check> {
+    [superquorum(), following(), named_witnesses(), reads(), membership()]
+        .into_iter()
+        .flatten()
+        .flatten()
+        .collect()
+}
+
+fn superquorum() -> Vec<Vec<Check>> {
+    let breaks = [
+        WitnessIgnoresConflicts,
+        LeaderIgnoresConflicts,
+        MajorityIsEnough,
+        FastBeforeBarrierCommits,
+        EmptyEntryIsBarrier,
+        ReplayWhatAnyHolds,
+        ReplayWhatAllHold,
+        ReplayWhatIsLogged,
+        DropOnAppend,
+        DropOnNewTerm,
+    ];
+    let topic = "superquorum";
+    vec![
+        shard(5, 2, RIVALS).family(topic, Quick, &breaks),
+        shard(3, 2, RIVALS).overlapping().family(
+            topic,
+            Quick,
+            &[AcceptsOfAnyTerm, AnswerBeforeTermIsSaved, RecoverRecordsOfAnyTerm],
+        ),
+        shard(5, 2, RIVALS).overlapping().family(topic, Large, &[]),
+        shard(3, 3, RIVALS).family(topic, Large, &[]),
+        shard(3, 2, BRIDGED).family(topic, Large, &[]),
+        shard(5, 1, BRIDGED).family(topic, Quick, &[]),
+    ]
+}
+
+fn following() -> Vec<Vec<Check>> {
+    let breaks = [ExecuteBeforeFollowed, CompleteBeforeFollowed, ReplayOutOfSequence, ReplayWithoutFollowed];
+    let topic = "following";
+    vec![
+        shard(3, 2, PIPELINE).overlapping().family(topic, Quick, &breaks),
+        shard(5, 1, PIPELINE_AND_RIVAL).family(topic, Quick, &[]),
+        shard(3, 2, PIPELINE_AND_RIVAL).named().family(topic, Large, &[]),
+        shard(3, 2, PIPELINE_AND_RIVAL).overlapping().family(topic, Large, &[FollowedInLaterTerm]),
+        shard(5, 2, PIPELINE).family(topic, Large, &[]),
+        shard(3, 2, CHAIN).family("following across keys", Large, &[]),
+    ]
+}
+
+fn named_witnesses() -> Vec<Vec<Check>> {
+    let to_other_home = Change::Home { tag: 0, home: 1 };
+    let renamed = Change::Witnesses { home: 1, regions: 0b10011 };
+    let first_home = |shard: Shard| Shard { homes: [None; 2], ..shard.named() }.changing(&[to_other_home]);
+    let two_tags = |shard: Shard| Shard { tag_of_key: [0, 1], ..shard.named() };
+    let second_tag_settles = Change::Home { tag: 1, home: 1 };
+    vec![
+        shard(3, 2, RIVALS).named().changing(&[to_other_home]).family(
+            "move",
+            Quick,
+            &[FastDuringRuleChange, ChangeBeforeReplay],
+        ),
+        shard(5, 1, RIVALS).named().changing(&[to_other_home, renamed]).family(
+            "move, rename",
+            Quick,
+            &[FastDuringRuleChange],
+        ),
+        shard(5, 2, LONE).named().changing(&[to_other_home, renamed]).family("move, rename", Quick, &[]),
+        first_home(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringRuleChange]),
+        first_home(shard(5, 2, RIVALS)).family("first home", Large, &[]),
+        shard(5, 2, RIVALS).named().changing(&[to_other_home]).family("move", Large, &[]),
+        shard(3, 2, PIPELINE).named().changing(&[to_other_home]).family("move while following", Large, &[]),
+        two_tags(shard(5, 1, BRIDGED)).changing(&[second_tag_settles]).family("two tags", Large, &[]),
+    ]
+}
+
+fn reads() -> Vec<Vec<Check>> {
+    vec![
+        shard(3, 2, LONE).named().reading().family("read", Quick, &[ReadWithoutProbes, ReadBeforeFollowed]),
+        shard(3, 1, RIVALS).named().reading().family("read", Quick, &[ReadSeesUncommitted]),
+        shard(3, 2, RIVALS).reading().family("read", Large, &[]),
+        shard(3, 2, LONE).swapping().reading().family("read during a swap", Large, &[]),
+    ]
+}
+
+fn membership() -> Vec<Vec<Check>> {
+    let breaks = [
+        FastWhilePaused,
+        FastBeforeResumeCommits,
+        AcceptsCountedByRegion,
+        ForgetfulWitnessKeepsItsId,
+        ChangeBeforeReplay,
+    ];
+    vec![
+        shard(3, 2, LONE).named().swapping().overlapping().family("swap", Quick, &breaks),
+        shard(5, 1, RIVALS).swapping().family("swap", Quick, &[]),
+        shard(3, 2, RIVALS).named().swapping().family("swap", Large, &[]),
+        shard(5, 2, RIVALS).swapping().family("swap", Large, &[]),
+    ]
+}

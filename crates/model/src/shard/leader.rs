@@ -1,0 +1,82 @@
+//! A leader that has recovered.
+
+use super::log::{Change, Entry, Kind, Log, changes_in, is_paused, writes_in};
+use super::state::{Leader, Read, ReadAnswer, State};
+use super::{Break, Shard, Step, Term, Writes};
+use crate::{has, members};
+
+impl Shard {
+    pub(super) fn leader_steps(&self, state: &State, term: Term, steps: &mut Vec<Step>) {
+        let leader = &state.leaders[term];
+        let logged = writes_in(&leader.log);
+        let is_held = |follows: Writes| follows & !logged != 0;
+        for write in members(state.sent & !logged) {
+            if !is_held(state.follows[write]) || self.breaks(Break::ExecuteBeforeFollowed) {
+                steps.push(Step::Execute { term, write });
+            }
+        }
+        if let Some(change) = self.changes.get(changes_in(&leader.log).count()) {
+            let needs_last_committed = matches!(change, Change::Swap | Change::Resume);
+            if !needs_last_committed || changes_in(leader.tail()).next().is_none() {
+                steps.push(Step::LogChange { term });
+            }
+        }
+        for index in usize::from(leader.committed) + 1..=leader.log.len() {
+            let later_leaders_agree =
+                state.leaders[term + 1..].iter().all(|later| later.log.starts_with(&leader.log[..index]));
+            if usize::from(leader.log[index - 1].term) == term && later_leaders_agree {
+                steps.push(Step::Commit { term, index });
+            }
+        }
+        if let Read::Begun(read) = state.read
+            && read.answer.is_none()
+            && !is_held(read.follows)
+        {
+            steps.push(Step::AnswerRead { term });
+        }
+    }
+
+    pub(super) fn log_next_change(&self, log: &mut Log, term: Term) {
+        let next = self.changes.get(changes_in(log).count());
+        log.extend(next.map(|change| Entry::new(term, Kind::Change(*change))));
+    }
+
+    pub(super) fn execute(&self, state: &mut State, term: Term, write: usize) {
+        let leader = &mut state.leaders[term];
+        let request = self.writes[write];
+        let conflicts = self.meets_uncommitted(leader, request.keys, self.siblings(request))
+            && !self.breaks(Break::LeaderIgnoresConflicts);
+        let rule_is_changing = changes_in(leader.tail())
+            .any(|change| self.touches(&leader.log, change, request))
+            && !self.breaks(Break::FastDuringRuleChange);
+        if self.allows_fast_path(leader) && !conflicts && !rule_is_changing {
+            leader.verdicts[write] = Some(self.rule(&leader.log, request));
+        }
+        leader.log.push(Entry::new(term, Kind::Write(write as u8)));
+    }
+
+    pub(super) fn answer_read(&self, state: &mut State, term: Term) {
+        let (Some(request), Read::Begun(read)) = (self.read, &mut state.read) else { return };
+        let leader = &mut state.leaders[term];
+        let conflicts = self.meets_uncommitted(leader, request.keys, read.own)
+            && !self.breaks(Break::ReadSeesUncommitted);
+        let is_fast = self.allows_fast_path(leader) && !conflicts;
+        read.answer = Some(ReadAnswer { term: term as u8, index: leader.log.len() as u8, is_fast });
+        if !is_fast {
+            leader.log.push(Entry::new(term, Kind::Empty));
+        }
+    }
+
+    /// Only the newest write to each key is looked at. If that is the request's own, the client waits
+    /// for it to complete, which settles whatever lies before it.
+    fn meets_uncommitted(&self, leader: &Leader, keys: u8, own: Writes) -> bool {
+        members(keys).filter_map(|key| self.last_write(leader.tail(), key)).any(|write| !has(own, write))
+    }
+
+    fn allows_fast_path(&self, leader: &Leader) -> bool {
+        let is_pending = |kind| leader.tail().iter().any(|entry| entry.kind == kind);
+        (!is_pending(Kind::Barrier) || self.breaks(Break::FastBeforeBarrierCommits))
+            && (!is_paused(&leader.log) || self.breaks(Break::FastWhilePaused))
+            && (!is_pending(Kind::Change(Change::Resume)) || self.breaks(Break::FastBeforeResumeCommits))
+    }
+}
