@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use onetrip_commands::{Command, shard_of_tag};
+use onetrip_commands::{Command, Placement};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::ClusterMap;
 use onetrip_transport::Endpoint;
@@ -69,18 +69,22 @@ impl Client {
     /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
     /// passes through here.
     pub fn submit_to(&self, stream: StreamId, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
-        match self.only_shard(&command) {
-            Some(shard) => self.shards.submit(shard, stream.0, command, recipient, ticket),
-            None => {
+        let shard = match command.placement(self.shards.count()) {
+            Placement::Shard(shard) => shard,
+            Placement::Anywhere => (stream.0 % u64::from(self.shards.count())) as ShardId,
+            Placement::Several => {
                 let why = "CROSSSLOT these keys live in different shards; give them the same {hash tag}";
-                recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
+                return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
             }
-        }
+        };
+        self.shards.submit(shard, stream.0, command, recipient, ticket);
     }
 
-    fn only_shard(&self, command: &Command) -> Option<ShardId> {
-        let mut shards = command.keys.iter().map(|key| shard_of_tag(key.tag(), self.shards.count()));
-        let first = shards.next().unwrap_or(0);
-        shards.all(|shard| shard == first).then_some(first)
+    /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's choice.
+    pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
+        assert!(command.keys.is_empty() && shard < self.shards.count());
+        let (pending, recipient) = Pending::new();
+        self.shards.submit(shard, StreamId::fresh().0, command, recipient, 0);
+        pending
     }
 }

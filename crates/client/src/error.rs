@@ -14,6 +14,9 @@ pub enum Error {
     /// It is wrong as it stands, and was not applied.
     #[error("{0}")]
     Invalid(String),
+    /// It ran, and answered with this error. As in Redis, a script keeps what it wrote before failing.
+    #[error("{0}")]
+    Failed(String),
 }
 
 impl From<Failure> for Error {

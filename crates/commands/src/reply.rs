@@ -59,7 +59,7 @@ impl Reply {
     }
 
     /// No less than the encoded size.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         match self {
             Reply::Status(bytes) | Reply::Bulk(bytes) => 6 + bytes.len(),
             Reply::Error(text) | Reply::Double(text) => 6 + text.len(),

@@ -135,7 +135,7 @@ impl Endpoint {
 
     /// Starts accepting connections. Call it once.
     pub fn serve(&self, listener: std::net::TcpListener, handler: Arc<dyn Handler>) -> io::Result<()> {
-        listener.set_nonblocking(true)?;
+        crate::prepare_listener(&listener)?;
         assert!(self.0.handler.set(handler.clone()).is_ok(), "an endpoint serves once");
         let early: Vec<ClientId> = self.0.clients.read().keys().copied().collect();
         early.into_iter().for_each(|client| handler.client_connected(client));

@@ -32,6 +32,6 @@ pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION};
 pub use io_pool::{IoPool, IoThread};
 pub use link::Link;
 pub use security::{Access, ClientTls, NodeTls, PasswordHash, Secret, Security, SecurityError, User, Users};
-pub use socket::{Socket, accept_next, host_warnings};
+pub use socket::{Socket, accept_next, host_warnings, prepare_listener};
 pub use stream::Stream;
 pub use traffic::TrafficReport;

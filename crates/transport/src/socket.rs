@@ -48,6 +48,12 @@ impl AsyncWrite for Socket {
     }
 }
 
+/// Makes a listener fit for [`accept_next`], with room for a crowd that connects at once.
+pub fn prepare_listener(listener: &std::net::TcpListener) -> io::Result<()> {
+    SockRef::from(listener).listen(4096)?;
+    listener.set_nonblocking(true)
+}
+
 /// The next connection, tuned, and free to move to another thread's runtime. Failures such as running
 /// out of file descriptors are logged and waited out.
 pub async fn accept_next(listener: &TcpListener) -> (std::net::TcpStream, SocketAddr) {

@@ -1,0 +1,10 @@
+//! RESP2 and RESP3. Requests look the same in both.
+
+mod encode;
+mod inline;
+mod parse;
+#[cfg(test)]
+mod tests;
+
+pub use encode::{Version, encode};
+pub use parse::{Parsed, Parser, ProtocolError};

@@ -1,0 +1,96 @@
+//! Makes a script that was given to any node known to all.
+//!
+//! A request always carries its script's source, so EVALSHA is turned into EVAL here.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Once, Op, Reply, limits};
+use onetrip_transport::Access;
+
+use super::verbs::unknown_subcommand;
+use super::{Handled, Session};
+use crate::replies::{Purpose, reply_of};
+use crate::scripts::Sha;
+
+const MAX_EXISTS_SCRIPTS: usize = 1024;
+
+impl Session {
+    pub(super) fn script(&mut self, args: Vec<Bytes>) -> Handled {
+        match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
+            (b"LOAD", [source]) => {
+                self.require(Access::ReadWrite, "script load")?;
+                let (command, sha) = (Command::store_script(source)?, Sha::of(source));
+                // At once, so that an EVALSHA right behind it need not wait.
+                self.shared.scripts.insert(sha, source);
+                self.submit(command, Purpose::Stored { sha, answers: true });
+                Ok(())
+            }
+            (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
+                let client = self.shared.client.clone();
+                let fetches: Vec<Command> = shas.iter().map(|sha| Command::fetch_script(sha)).collect();
+                self.answer_in_turn(async move {
+                    let mut found = Vec::new();
+                    for fetch in fetches.into_iter().map(|fetch| client.submit(fetch)).collect::<Vec<_>>() {
+                        found.push(Reply::Int(source_of(reply_of(fetch.await))?.is_some().into()));
+                    }
+                    Ok(Reply::Array(found))
+                })
+            }
+            _ => Err(unknown_subcommand("SCRIPT", &args[0], "LOAD and EXISTS")),
+        }
+    }
+
+    /// As in Redis, a script that has been run by EVAL can from then on be run by EVALSHA.
+    pub(super) fn keep_script(&mut self, source: &[u8]) {
+        if self.access < Some(Access::ReadWrite) || source.len() > limits::SCRIPT_BYTES {
+            return;
+        }
+        let sha = Sha::of(source);
+        if self.shared.scripts.insert(sha, source)
+            && let Ok(command) = Command::store_script(source)
+        {
+            self.submit(command, Purpose::Stored { sha, answers: false });
+        }
+    }
+
+    pub(super) fn handle_stored(&mut self, sha: Sha, reply: Reply) -> Reply {
+        if reply.is_error() {
+            self.shared.scripts.remove(sha);
+        }
+        reply
+    }
+
+    pub(super) fn find_script(&mut self, op: Op, once: Option<Once>) -> Handled {
+        let Some(sha) = op.script_sha().and_then(|sha| Sha::parse(sha)) else {
+            return self.run_script(op, once, None);
+        };
+        if let Some(source) = self.shared.scripts.get(sha) {
+            return self.run_script(op, once, Some(source));
+        }
+        let fetch = self.shared.client.submit(Command::fetch_script(sha.as_bytes()));
+        self.after(fetch, move |session, outcome| {
+            // Whatever became of the read, the script has not been sent.
+            let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");
+            let source = source_of(reply_of(outcome)).map_err(unread)?;
+            source.iter().for_each(|source| _ = session.shared.scripts.insert(sha, source));
+            session.run_script(op, once, source)
+        })
+    }
+
+    fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
+        match source {
+            Some(source) => op.supply_script(source),
+            // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL refused.
+            None if self.block.is_none() => return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL.")),
+            None => {}
+        }
+        self.run(op, once)
+    }
+}
+
+fn source_of(reply: Reply) -> Result<Option<Bytes>, Reply> {
+    match reply {
+        Reply::Bulk(source) => Ok(Some(source)),
+        Reply::Nil => Ok(None),
+        error => Err(error),
+    }
+}
