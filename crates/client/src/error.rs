@@ -1,6 +1,6 @@
 //! What can go wrong. Each message of [`Error`] is also the Redis error that a gateway sends.
 
-use crate::unlanded::Failure;
+use onetrip_protocol::client::Failure;
 
 /// Why a command has no reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

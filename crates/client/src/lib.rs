@@ -39,15 +39,14 @@ mod outcome;
 mod pipeline;
 mod shards;
 mod stats;
-mod unlanded;
 
 pub use client::{Client, StreamId};
 pub use connect::Options;
 pub use error::{ConnectError, Error};
 pub use onetrip_commands::Reply;
+pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
 pub use onetrip_transport::Secret;
 pub use outcome::{Outcome, Pending, Recipient};
 pub use pipeline::{Answer, Pipeline, moment};
 pub use stats::{Histogram, Stats};
-pub use unlanded::{Completion, Path};

@@ -16,8 +16,8 @@ use onetrip_transport::{ClientKey, Dialer, Endpoint, Frame, IoPool, Link, LinkEv
 use parking_lot::{Mutex, RwLock};
 
 use crate::stats::LiveStats;
-use crate::unlanded::{Failure, Outbox, ShardClient};
 use crate::{Completion, Recipient, Stats};
+use onetrip_protocol::client::{Failure, Outbox, ShardClient};
 
 /// How to reach the cluster.
 #[derive(Clone)]

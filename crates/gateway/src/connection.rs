@@ -167,7 +167,8 @@ impl Connection {
     }
 
     fn account(&mut self) -> io::Result<()> {
-        let held = self.input.len() + self.parser.held_bytes() + self.session.held_bytes() + self.output.len();
+        let held =
+            self.input.len() + self.parser.held_bytes() + self.session.held_bytes() + self.output.len();
         let (before, now) = (self.charged_bytes, held.saturating_sub(FREE_BYTES));
         self.charged_bytes = now;
         if now < before {

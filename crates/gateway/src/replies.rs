@@ -17,9 +17,16 @@ use crate::scripts::Sha;
 pub enum Purpose {
     Answer,
     /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been unwatched.
-    Mark { key: Bytes, round: u64, last: bool },
+    Mark {
+        key: Bytes,
+        round: u64,
+        last: bool,
+    },
     /// A script has been stored, for a SCRIPT LOAD that `answers`, or for an EVAL's later EVALSHAs.
-    Stored { sha: Sha, answers: bool },
+    Stored {
+        sha: Sha,
+        answers: bool,
+    },
 }
 
 struct Slot {

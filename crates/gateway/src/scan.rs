@@ -48,7 +48,9 @@ pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply>
     let mut step = parse_options(&args[1..])?;
     let shards = shared.client.map().shards();
     let Some((first, from)) = shared.cursors.recall(cursor) else {
-        return Err(Reply::error("ERR invalid cursor: it is too old, or came from another node; start again from 0"));
+        return Err(Reply::error(
+            "ERR invalid cursor: it is too old, or came from another node; start again from 0",
+        ));
     };
     let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
     step.from = from;
@@ -92,11 +94,14 @@ pub async fn dbsize(shared: Arc<Shared>) -> Result<Reply, Reply> {
         let step = Scan { from, limit: u32::MAX, count_only: true, now_ms, ..Scan::default() };
         (shard, shared.client.submit_to_shard(shard, step.command()))
     };
-    let mut walks: VecDeque<_> = (0..shared.client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
+    let mut walks: VecDeque<_> =
+        (0..shared.client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
     let mut count = 0;
     while let Some((shard, asked)) = walks.pop_front() {
         if began.elapsed() > DBSIZE_TIMEOUT {
-            return Err(Reply::error(format!("ERR DBSIZE gave up after counting {count} keys; count with SCAN instead")));
+            return Err(Reply::error(format!(
+                "ERR DBSIZE gave up after counting {count} keys; count with SCAN instead"
+            )));
         }
         let page = page(asked).await?;
         count += page.count;

@@ -11,7 +11,8 @@ pub fn split(mut line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
         if line.is_empty() {
             return Ok(words);
         }
-        let plain = line.iter().take_while(|byte| !byte.is_ascii_whitespace() && !b"\"'".contains(byte)).count();
+        let plain =
+            line.iter().take_while(|byte| !byte.is_ascii_whitespace() && !b"\"'".contains(byte)).count();
         let mut word = line[..plain].to_vec();
         line = match &line[plain..] {
             [quote @ (b'"' | b'\''), rest @ ..] => unquote(*quote, rest, &mut word)?,
@@ -26,7 +27,9 @@ fn unquote<'a>(quote: u8, mut text: &'a [u8], word: &mut Vec<u8>) -> Result<&'a 
     let hex = |digit: &u8| char::from(*digit).to_digit(16).map(|value| value as u8);
     loop {
         let (byte, rest) = match (quote, text) {
-            (b'"', [b'\\', b'x', high, low, rest @ ..]) if let Some((high, low)) = hex(high).zip(hex(low)) => {
+            (b'"', [b'\\', b'x', high, low, rest @ ..])
+                if let Some((high, low)) = hex(high).zip(hex(low)) =>
+            {
                 (high << 4 | low, rest)
             }
             (b'"', [b'\\', escaped, rest @ ..]) => (unescape(*escaped), rest),

@@ -57,7 +57,11 @@ pub struct Parser {
 
 impl Parser {
     /// Takes the next request off `input`, or as much of it as has arrived.
-    pub fn next(&mut self, input: &mut BytesMut, limit_bytes: usize) -> Result<Option<Parsed>, ProtocolError> {
+    pub fn next(
+        &mut self,
+        input: &mut BytesMut,
+        limit_bytes: usize,
+    ) -> Result<Option<Parsed>, ProtocolError> {
         while let Some(&first) = input.first() {
             if self.bytes_left > 0 {
                 if !self.take_word(input)? {
@@ -72,13 +76,18 @@ impl Parser {
                 if first != b'$' {
                     return Err(ProtocolError::NotBulk(first));
                 }
-                let Some(length) = header(input, 0..=MAX_ANNOUNCED_BYTES, ProtocolError::BadLength)? else { break };
+                let Some(length) = header(input, 0..=MAX_ANNOUNCED_BYTES, ProtocolError::BadLength)? else {
+                    break;
+                };
                 self.bytes_left = length + 2;
                 if self.exceeds(length, limit_bytes) {
                     return Ok(Some(Parsed::TooLarge));
                 }
             } else if first == b'*' {
-                let Some(count) = header(input, i64::MIN..=MAX_ANNOUNCED_WORDS, ProtocolError::BadCount)? else { break };
+                let Some(count) = header(input, i64::MIN..=MAX_ANNOUNCED_WORDS, ProtocolError::BadCount)?
+                else {
+                    break;
+                };
                 (self.words_left, self.skipping, self.request_bytes) = (count, false, 0);
                 self.words.reserve_exact(count.min(16));
                 if self.exceeds(count * WORD_OVERHEAD_BYTES, limit_bytes) {
@@ -97,7 +106,8 @@ impl Parser {
 
     /// About how much memory the unfinished request holds.
     pub fn held_bytes(&self) -> usize {
-        let arrived = self.request_bytes.saturating_sub(self.bytes_left + self.words_left * WORD_OVERHEAD_BYTES);
+        let arrived =
+            self.request_bytes.saturating_sub(self.bytes_left + self.words_left * WORD_OVERHEAD_BYTES);
         arrived + self.words.capacity() * size_of::<Bytes>()
     }
 

@@ -70,9 +70,15 @@ fn fuzzed_requests_parse_the_same_however_they_are_cut() {
         let random = &mut StdRng::seed_from_u64(seed);
         let (mut bytes, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..3 {
-            let word = |random: &mut StdRng| (0..random.random_range(0..20)).map(|_| random.random::<u8>()).collect();
+            let word = |random: &mut StdRng| {
+                (0..random.random_range(0..20)).map(|_| random.random::<u8>()).collect()
+            };
             let words: Vec<Bytes> = (0..random.random_range(1..5)).map(|_| word(random)).collect();
-            encode(&Reply::Array(words.iter().cloned().map(Reply::Bulk).collect()), Version::Resp2, &mut bytes);
+            encode(
+                &Reply::Array(words.iter().cloned().map(Reply::Bulk).collect()),
+                Version::Resp2,
+                &mut bytes,
+            );
             expected.push(Ok(Parsed::Command(words)));
         }
         assert_eq!(parse(&bytes, || random.random_range(1..30)), expected, "seed {seed}");
@@ -87,7 +93,10 @@ fn fuzzed_requests_parse_the_same_however_they_are_cut() {
 
 #[test]
 fn replies_take_the_shape_of_their_version() {
-    let reply = Reply::Map(vec![(Reply::Status("a\r\n+b".into()), Reply::Set(vec![Reply::Nil, Reply::Double("1.5".into())]))]);
+    let reply = Reply::Map(vec![(
+        Reply::Status("a\r\n+b".into()),
+        Reply::Set(vec![Reply::Nil, Reply::Double("1.5".into())]),
+    )]);
     for (version, expected) in [
         (Version::Resp2, "*2\r\n+a  +b\r\n*2\r\n$-1\r\n$3\r\n1.5\r\n"),
         (Version::Resp3, "%1\r\n+a  +b\r\n~2\r\n_\r\n,1.5\r\n"),

@@ -27,7 +27,10 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
         ),
         (
             "Clients",
-            vec![("connected_clients", text(&gateway.connections)), ("maxclients", text(&shared.limits.max_connections))],
+            vec![
+                ("connected_clients", text(&gateway.connections)),
+                ("maxclients", text(&shared.limits.max_connections)),
+            ],
         ),
         ("Persistence", vec![("loading", text(&0))]),
         (
@@ -65,7 +68,9 @@ pub fn command(args: &[Bytes]) -> Reply {
         (b"COUNT", 0) => Reply::Int(all_names().count() as i64),
         (b"LIST", 0) => Reply::Array(all_names().map(Reply::bulk).collect()),
         (b"INFO", 0) => Reply::Array(rows().collect()),
-        (b"INFO", ..=MAX_NAMES) => Reply::Array(names.iter().map(|name| row(name).unwrap_or(Reply::Nil)).collect()),
+        (b"INFO", ..=MAX_NAMES) => {
+            Reply::Array(names.iter().map(|name| row(name).unwrap_or(Reply::Nil)).collect())
+        }
         (b"DOCS", _) => Reply::Map(Vec::new()),
         _ => unknown_subcommand("COMMAND", subcommand, "COUNT, LIST, INFO and DOCS"),
     }
@@ -84,7 +89,9 @@ fn rows() -> impl Iterator<Item = Reply> {
 fn row(name: &[u8]) -> Option<Reply> {
     let (name, arity, flags, (first, last, step)) = match Spec::named(name) {
         Some(spec) => (spec.name, spec.arity, spec.flags(), spec.key_positions()),
-        None => Verb::named(name).map(Verb::about).map(|about| (about.name, about.arity, &["noscript"][..], (0, 0, 0)))?,
+        None => Verb::named(name)
+            .map(Verb::about)
+            .map(|about| (about.name, about.arity, &["noscript"][..], (0, 0, 0)))?,
     };
     let flags = flags.iter().map(|&flag| Reply::Status(flag.into())).collect();
     let mut row = vec![Reply::bulk(name), Reply::Int(arity.into()), Reply::Set(flags)];

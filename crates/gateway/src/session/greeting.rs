@@ -117,8 +117,12 @@ impl Session {
         match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
             (b"ID", []) => Reply::Int(self.stream.0 as i64),
             (b"GETNAME", []) => self.name.clone().into(),
-            (b"SETNAME", [name]) => checked_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK),
-            (b"SETINFO", [field, _]) if matches!(&field.to_ascii_uppercase()[..], b"LIB-NAME" | b"LIB-VER") => {
+            (b"SETNAME", [name]) => {
+                checked_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
+            }
+            (b"SETINFO", [field, _])
+                if matches!(&field.to_ascii_uppercase()[..], b"LIB-NAME" | b"LIB-VER") =>
+            {
                 Reply::OK
             }
             (b"INFO", []) => {

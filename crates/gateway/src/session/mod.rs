@@ -74,7 +74,8 @@ impl Session {
     }
 
     pub fn wants_commands(&self) -> bool {
-        let has_room = self.replies.len() < MAX_UNANSWERED && self.replies.held_bytes() < MAX_UNANSWERED_BYTES;
+        let has_room =
+            self.replies.len() < MAX_UNANSWERED && self.replies.held_bytes() < MAX_UNANSWERED_BYTES;
         has_room && !self.closing && self.suspended.is_none()
     }
 
@@ -96,7 +97,9 @@ impl Session {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.replies.held_bytes() + self.watches.held_bytes() + self.block.as_ref().map_or(0, Block::held_bytes)
+        self.replies.held_bytes()
+            + self.watches.held_bytes()
+            + self.block.as_ref().map_or(0, Block::held_bytes)
     }
 
     /// Whether a suspended command was only waiting for its turn, which has come.
@@ -211,9 +214,9 @@ impl Session {
         let once = Once { token: args.remove(0), ttl_ms: self.shared.limits.once_ttl_ms };
         match Verb::named(&args[0]) {
             Some(Verb::Exec) if args.len() == 1 => self.exec(Some(once)),
-            _ if self.block.is_some() => {
-                Err(Reply::error("ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC"))
-            }
+            _ if self.block.is_some() => Err(Reply::error(
+                "ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC",
+            )),
             Some(verb) => Err(Reply::error(format!("ERR ONCE cannot be used with '{}'", verb.about().name))),
             None => self.start(Op::parse(args)?, Some(once)),
         }
@@ -267,7 +270,9 @@ impl Session {
         match self.access {
             None => Err(login_required()),
             Some(access) if access >= needed => Ok(()),
-            Some(_) => Err(Reply::error(format!("NOPERM this user has no permissions to run '{what}' commands"))),
+            Some(_) => {
+                Err(Reply::error(format!("NOPERM this user has no permissions to run '{what}' commands")))
+            }
         }
     }
 
@@ -296,7 +301,10 @@ impl Session {
         Ok(())
     }
 
-    fn answer_in_turn(&mut self, work: impl Future<Output = Result<Reply, Reply>> + Send + 'static) -> Handled {
+    fn answer_in_turn(
+        &mut self,
+        work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
+    ) -> Handled {
         self.after_earlier(work, |session, reply| session.answer(reply?))
     }
 }

@@ -80,7 +80,9 @@ impl Session {
         match source {
             Some(source) => op.supply_script(source),
             // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL refused.
-            None if self.block.is_none() => return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL.")),
+            None if self.block.is_none() => {
+                return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
+            }
             None => {}
         }
         self.run(op, once)

@@ -66,7 +66,10 @@ verbs! {
 
 impl Verb {
     pub fn named(name: &[u8]) -> Option<Verb> {
-        VERBS.iter().find(|(_, about)| name.eq_ignore_ascii_case(about.name.as_bytes())).map(|&(verb, _)| verb)
+        VERBS
+            .iter()
+            .find(|(_, about)| name.eq_ignore_ascii_case(about.name.as_bytes()))
+            .map(|&(verb, _)| verb)
     }
 
     pub fn about(self) -> &'static About {
