@@ -36,6 +36,9 @@ pub struct Node {
     pub pid: Option<u32>,
     #[serde(default)]
     pub state: NodeState,
+    /// How the last process ended, such as "exit status: 1", until the next one starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exit: Option<String>,
     #[serde(default)]
     pub data: PathBuf,
     #[serde(default)]

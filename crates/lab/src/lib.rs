@@ -3,9 +3,13 @@
 
 pub mod check;
 pub mod cluster;
+pub mod histogram;
 pub mod local;
+pub mod poller;
 pub mod process;
+pub mod proxy;
 pub mod resp;
+pub mod status;
 pub mod topology;
 
 pub use cluster::{Cluster, Node, NodeState};

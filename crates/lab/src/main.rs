@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use onetrip_lab::{Fault, check, local, process};
+use onetrip_lab::{Fault, UpOptions, check, local, process, proxy};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "onetrip-lab", version)]
 enum Cli {
+    /// Runs a cluster on this machine, with wide-area delays between its regions, until Ctrl-C
+    Up(UpOptions),
     /// Breaks or mends something in a running lab
     Fault {
         /// The folder given to `up`
@@ -24,11 +26,20 @@ enum Cli {
     },
     /// Starts a cluster, breaks it under load, and checks what clients saw against the promises
     Check(check::Args),
+    /// One node's delay proxy, which `up` starts
+    #[command(hide = true)]
+    Proxy,
 }
 
 fn run(cli: Cli) -> Result<()> {
     match cli {
         Cli::Check(args) => check::run(args),
+        Cli::Up(options) => local::up(&options, |cluster| {
+            local::print_addresses(cluster);
+            println!("Every shard serves. Ctrl-C stops the cluster.");
+            Ok(())
+        }),
+        Cli::Proxy => proxy::serve(),
         Cli::Fault { dir, fault } => local::apply(&dir, fault).map(|done| println!("{done}")),
     }
 }

@@ -145,9 +145,14 @@ impl Client {
         self.receive()
     }
 
-    /// Queues a command, to go out at the next `flush` or `receive`.
+    /// Queues a command, to go out at the next `flush`, or when `receive` has to wait.
     pub fn send<A: AsRef<[u8]>>(&mut self, args: &[A]) {
         encode(&mut self.unsent, args);
+    }
+
+    /// Queues commands that are already encoded.
+    pub fn send_raw(&mut self, commands: &[u8]) {
+        self.unsent.extend_from_slice(commands);
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -157,12 +162,12 @@ impl Client {
     }
 
     pub fn receive(&mut self) -> io::Result<Value> {
-        self.flush()?;
         loop {
             if let Some((value, length)) = parse(&self.received[self.parsed..])? {
                 self.parsed += length;
                 return Ok(value);
             }
+            self.flush()?;
             self.received.drain(..std::mem::take(&mut self.parsed));
             let mut buffer = [0; 16 << 10];
             match self.stream.read(&mut buffer) {

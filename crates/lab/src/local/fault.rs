@@ -19,6 +19,9 @@ pub enum Fault {
     Start {
         #[arg(required = true)]
         nodes: Vec<String>,
+        /// Adds to their environment, for this run only
+        #[arg(long, value_name = "NAME=VALUE")]
+        env: Vec<String>,
     },
     /// SIGSTOP these nodes
     Pause {
@@ -65,7 +68,7 @@ impl Fault {
     }
 
     pub fn start(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
-        Fault::Start { nodes: owned(nodes) }
+        Fault::Start { nodes: owned(nodes), env: Vec::new() }
     }
 
     pub fn pause(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {

@@ -26,6 +26,7 @@ impl Lab {
         command.args(options.nodes_per_region.map(|count| format!("--nodes-per-region={count}")));
         command.args(options.base_port.map(|port| format!("--base-port={port}")));
         command.args(options.set.iter().map(|setting| format!("--set={setting}")));
+        command.args(options.env.iter().map(|pair| format!("--env={pair}")));
 
         let file = options.dir.join(cluster::FILE_NAME);
         _ = std::fs::remove_file(&file); // Left by a lab that was killed.

@@ -3,12 +3,17 @@
 //! `onetrip-lab up` runs a supervisor, which owns one server process and one delay proxy for each
 //! node, and takes faults on a Unix socket in the lab's folder. [`Lab`] drives all that from Rust.
 
+mod config;
 mod control;
 mod fault;
 mod handle;
 mod layout;
+mod member;
+mod supervisor;
+mod up;
 
-pub use control::apply;
+pub use control::{apply, link_stats};
 pub use fault::Fault;
 pub use handle::Lab;
 pub use layout::UpOptions;
+pub use up::{print_addresses, up};

@@ -1,0 +1,123 @@
+//! One node of a lab: its server process, and the proxy in front of it.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+
+use super::config;
+use super::layout::{Layout, Port};
+use crate::cluster::{Node, NodeState};
+use crate::process;
+use crate::proxy::{ProxyConfig, ProxyProcess};
+
+pub(super) struct Member {
+    /// What the cluster file says of it.
+    pub node: Node,
+    pub proxy: ProxyProcess,
+    server: Option<Child>,
+    /// The server was told to end, so its exit is no surprise.
+    ending: bool,
+}
+
+impl Member {
+    /// Writes the node's config and starts its proxy, but not its server.
+    pub fn new(dir: &Path, layout: &Layout, index: usize, settings: &toml::Table) -> Result<Member> {
+        let name = layout.name(index);
+        let node = Node {
+            region: layout.region_name(index).into(),
+            resp: layout.address(index, Port::Resp).to_string(),
+            http: layout.address(index, Port::Http).to_string(),
+            peer: layout.address(index, Port::Proxy).to_string(),
+            pid: None,
+            state: NodeState::Stopped,
+            exit: None,
+            data: dir.join(&name),
+            config: dir.join(format!("{name}.toml")),
+            log: dir.join(format!("{name}.log")),
+            name,
+        };
+        fs::write(&node.config, config::render(layout, index, &node.data, settings)?)
+            .with_context(|| format!("cannot write {}", node.config.display()))?;
+        let proxy = ProxyProcess::start(&ProxyConfig {
+            listen: layout.address(index, Port::Proxy),
+            target: layout.address(index, Port::Peer),
+            region: layout.regions[index],
+            topology: layout.topology.clone(),
+            threads: (process::cores() / (3 * layout.founders)).clamp(1, 4),
+        })?;
+        Ok(Member { node, proxy, server: None, ending: false })
+    }
+
+    /// Starts the server unless it runs. `env` holds NAME=VALUE pairs.
+    pub fn start<'a>(&mut self, server: &Path, env: impl Iterator<Item = &'a String>) -> Result<()> {
+        if self.server.is_some() {
+            return Ok(());
+        }
+        let log = File::options().create(true).append(true).open(&self.node.log)?;
+        let mut command = Command::new(server);
+        command.arg("serve").arg("--config").arg(&self.node.config);
+        command.envs(env.map(|pair| config::split_assignment(pair)).collect::<Result<Vec<_>>>()?);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child =
+            process::spawn_tied(command).with_context(|| format!("cannot run {}", server.display()))?;
+        (self.node.pid, self.node.state, self.node.exit) = (Some(child.id()), NodeState::Running, None);
+        (self.server, self.ending) = (Some(child), false);
+        Ok(())
+    }
+
+    pub fn signal(&mut self, signal: libc::c_int) {
+        let Some(server) = &mut self.server else { return };
+        process::signal(server, signal);
+        match signal {
+            libc::SIGSTOP => self.node.state = NodeState::Paused,
+            libc::SIGCONT => self.node.state = NodeState::Running,
+            _ => {
+                self.ending = true;
+                self.signal(libc::SIGCONT); // A paused process does not act on SIGTERM.
+            }
+        }
+    }
+
+    /// Notices that the server has ended. True if it just did.
+    pub fn reap(&mut self) -> bool {
+        let Some(Ok(Some(status))) = self.server.as_mut().map(Child::try_wait) else { return false };
+        self.server = None;
+        self.node.pid = None;
+        self.node.exit = Some(status.to_string());
+        self.node.state = if self.ending { NodeState::Stopped } else { NodeState::Exited };
+        if !self.ending {
+            eprintln!("{} ended by itself ({status}); see {}", self.node.name, self.node.log.display());
+        }
+        true
+    }
+
+    /// Whether every thread has come to rest after SIGSTOP, which takes effect some time after it is sent.
+    pub fn is_frozen(&self) -> bool {
+        let Some(Ok(threads)) = self.node.pid.map(|pid| fs::read_dir(format!("/proc/{pid}/task"))) else {
+            return true;
+        };
+        threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok()).all(
+            |stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['T', 't', 'Z', 'X'])),
+        )
+    }
+
+    /// An error that quotes the end of the node's log.
+    pub fn failure(&self, what: &str) -> anyhow::Error {
+        let log = fs::read(&self.node.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(8)..].join("\n  ");
+        anyhow::anyhow!("{} {what}. {} ends:\n  {tail}", self.node.name, self.node.log.display())
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        if let Some(server) = &mut self.server {
+            _ = server.kill();
+            _ = server.wait();
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The owner of a lab's processes, which carries out faults.
+
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+
+use super::layout::Layout;
+use super::member::Member;
+use super::{Fault, config};
+use crate::cluster::{self, Cluster, NodeState};
+use crate::process::{self, wait_for};
+use crate::proxy::{LinkStats, Rules};
+
+/// How long a node may take to start, freeze or end.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long nodes get to end by themselves when the lab stops. Killing them loses nothing.
+const GRACE: Duration = Duration::from_secs(1);
+
+pub(super) struct Supervisor {
+    pub dir: PathBuf,
+    server: PathBuf,
+    settings: toml::Table,
+    env: Vec<String>,
+    /// Never held while waiting for a node, so that one slow fault does not delay another.
+    state: Mutex<State>,
+}
+
+struct State {
+    layout: Layout,
+    members: Vec<Member>,
+    rules: Rules,
+    /// The cluster file exists from when every shard first serves until the lab stops.
+    published: bool,
+    stopping: bool,
+}
+
+impl State {
+    fn cluster(&self, dir: &std::path::Path) -> Cluster {
+        let nodes = self.members.iter().map(|member| member.node.clone()).collect();
+        Cluster { nodes, topology: self.layout.topology.clone(), lab: Some(dir.into()) }
+    }
+}
+
+impl Supervisor {
+    /// Starts every proxy, then every server.
+    pub fn launch(
+        dir: PathBuf,
+        layout: Layout,
+        settings: toml::Table,
+        env: Vec<String>,
+    ) -> Result<Supervisor> {
+        let server = process::binary("onetrip")?;
+        let members = (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
+        let mut members = members.collect::<Result<Vec<_>>>()?;
+        members.iter_mut().try_for_each(|member| member.start(&server, env.iter()))?;
+        let state = State { layout, members, rules: Rules::default(), published: false, stopping: false };
+        Ok(Supervisor { dir, server, settings, env, state: Mutex::new(state) })
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        self.state.lock().cluster(&self.dir)
+    }
+
+    /// Runs `change` on the state, with exits noticed before and the cluster file current after.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let mut state = self.state.lock();
+        let before = state.published.then(|| state.cluster(&self.dir));
+        state.members.iter_mut().for_each(|member| _ = member.reap());
+        let result = change(&mut state);
+        let after = state.cluster(&self.dir);
+        if state.published && before.as_ref() != Some(&after) {
+            cluster::save_json(&self.dir.join(cluster::FILE_NAME), &after)?;
+        }
+        result
+    }
+
+    pub fn publish(&self) -> Result<()> {
+        self.update(|state| {
+            state.published = true;
+            Ok(())
+        })
+    }
+
+    /// Notices nodes that have ended. Fails if a proxy has, since that would be a fault nobody asked for.
+    pub fn watch(&self) -> Result<()> {
+        self.update(|state| {
+            state.members.iter_mut().try_for_each(|member| {
+                ensure!(member.proxy.is_alive(), "the delay proxy of {} has ended", member.node.name);
+                Ok(())
+            })
+        })
+    }
+
+    /// Why a node that ended by itself did so, if any has.
+    pub fn first_exit(&self) -> Option<anyhow::Error> {
+        let state = self.state.lock();
+        let exited = state.members.iter().find(|member| member.node.state == NodeState::Exited)?;
+        Some(exited.failure("did not start"))
+    }
+
+    pub fn link_stats(&self) -> Result<LinkStats> {
+        let mut total = LinkStats::default();
+        for member in &mut self.state.lock().members {
+            total.add(&member.proxy.stats()?);
+        }
+        Ok(total)
+    }
+
+    pub fn apply(&self, fault: &Fault) -> Result<String> {
+        let gone = |member: &Member| member.node.pid.is_none();
+        let said = |verb: &str, names: &[String]| format!("{verb} {}", names.join(", "));
+        match fault {
+            Fault::Kill { nodes } => self.signal(nodes, libc::SIGKILL, gone).map(|()| said("killed", nodes)),
+            Fault::Term { nodes } => self.signal(nodes, libc::SIGTERM, gone).map(|()| said("stopped", nodes)),
+            Fault::Pause { nodes } => {
+                self.signal(nodes, libc::SIGSTOP, Member::is_frozen).map(|()| said("paused", nodes))
+            }
+            Fault::Resume { nodes } => {
+                self.signal(nodes, libc::SIGCONT, |_| true).map(|()| said("resumed", nodes))
+            }
+            Fault::Start { nodes, env } => self.start(nodes, env).map(|()| said("started", nodes)),
+            Fault::Wipe { nodes } => {
+                self.signal(nodes, libc::SIGKILL, gone)?;
+                self.for_each(nodes, wipe).map(|_| said("killed and wiped", nodes))
+            }
+            Fault::Add { region } => self.add(region),
+            Fault::Cut { regions, one_way } => {
+                let topology = self.cluster().topology;
+                let inside = regions.iter().map(|name| topology.region(name)).collect::<Result<Vec<_>>>()?;
+                self.change_rules(|rules| rules.cut(&inside, topology.regions.len(), *one_way))?;
+                Ok(said(if *one_way { "nobody else hears" } else { "cut off" }, regions))
+            }
+            Fault::StallLog => {
+                self.change_rules(|rules| rules.stall_log = true).map(|()| "stalled the log".into())
+            }
+            Fault::Heal => {
+                self.change_rules(|rules| *rules = Rules::default()).map(|()| "healed all links".into())
+            }
+        }
+    }
+
+    /// Acts on these nodes, or on none of them if a name is wrong.
+    fn for_each<T>(&self, names: &[String], mut act: impl FnMut(&mut Member) -> Result<T>) -> Result<Vec<T>> {
+        self.update(|state| {
+            ensure!(!state.stopping, "the lab is stopping");
+            let cluster = state.cluster(&self.dir);
+            names.iter().try_for_each(|name| cluster.node(name).map(drop))?;
+            state
+                .members
+                .iter_mut()
+                .filter(|member| names.contains(&member.node.name))
+                .map(&mut act)
+                .collect()
+        })
+    }
+
+    fn wait_until(&self, names: &[String], done: impl Fn(&Member) -> Result<bool>) -> Result<()> {
+        let all_done =
+            || Ok(self.for_each(names, |member| done(member))?.iter().all(|&done| done).then_some(()));
+        if wait_for(PATIENCE, all_done)?.is_none() {
+            let late = format!("did not respond within {} s", PATIENCE.as_secs());
+            self.for_each(names, |member| if done(member)? { Ok(()) } else { Err(member.failure(&late)) })?;
+        }
+        Ok(())
+    }
+
+    fn signal(&self, names: &[String], signal: libc::c_int, done: impl Fn(&Member) -> bool) -> Result<()> {
+        self.for_each(names, |member| {
+            member.signal(signal);
+            Ok(())
+        })?;
+        self.wait_until(names, |member| Ok(done(member)))
+    }
+
+    fn start(&self, names: &[String], env: &[String]) -> Result<()> {
+        env.iter().try_for_each(|pair| config::split_assignment(pair).map(drop))?;
+        self.for_each(names, |member| member.start(&self.server, self.env.iter().chain(env)))?;
+        self.wait_until(names, |member| match member.node.pid {
+            Some(_) => {
+                Ok(TcpStream::connect_timeout(&member.node.resp.parse()?, Duration::from_millis(50)).is_ok())
+            }
+            None => Err(member.failure("did not start")),
+        })
+    }
+
+    fn add(&self, region: &str) -> Result<String> {
+        let node = self.update(|state| {
+            let mut layout = state.layout.clone();
+            let index = layout.regions.len();
+            layout.regions.push(layout.topology.region(region)?);
+            layout.check_ports(index..index + 1)?;
+            let mut member = Member::new(&self.dir, &layout, index, &self.settings)?;
+            member.proxy.set_rules(&state.rules)?;
+            layout.save(&self.dir)?;
+            state.layout = layout;
+            state.members.push(member);
+            Ok(state.members[index].node.clone())
+        })?;
+        self.start(std::slice::from_ref(&node.name), &[])?;
+        Ok(format!("started {} in {region}, with the peer address {}", node.name, node.peer))
+    }
+
+    fn change_rules(&self, change: impl FnOnce(&mut Rules)) -> Result<()> {
+        let State { rules, members, .. } = &mut *self.state.lock();
+        change(rules);
+        members.iter_mut().try_for_each(|member| member.proxy.set_rules(rules))
+    }
+
+    /// Ends every process, and withdraws the cluster file.
+    pub fn stop(&self) {
+        let state = &mut *self.state.lock();
+        (state.published, state.stopping) = (false, true);
+        _ = std::fs::remove_file(self.dir.join(cluster::FILE_NAME));
+        state.members.iter_mut().for_each(|member| member.signal(libc::SIGTERM));
+        _ = wait_for(GRACE, || {
+            state.members.retain_mut(|member| !member.reap() && member.node.pid.is_some());
+            Ok(state.members.is_empty().then_some(()))
+        });
+        state.members.iter_mut().for_each(|member| member.signal(libc::SIGKILL));
+        state.members.clear();
+    }
+}
+
+fn wipe(member: &mut Member) -> Result<()> {
+    let data = &member.node.data;
+    ensure!(member.node.pid.is_none(), "{} was started again before it could be wiped", member.node.name);
+    if data.exists() {
+        std::fs::remove_dir_all(data)?;
+    }
+    Ok(std::fs::create_dir(data)?)
+}
