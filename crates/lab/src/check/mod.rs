@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<()> {
     println!("Checking for {} s with seed {seed}, in {}", args.seconds, dir.display());
 
     let options = UpOptions {
+        env: Vec::new(),
         dir: dir.clone(),
         topology: args.topology.clone(),
         nodes_per_region: args.nodes_per_region,

@@ -12,6 +12,9 @@ pub struct NodeSettings {
     pub id: NodeId,
     pub region: Region,
     pub charter: Charter,
+    /// It has set data aside, so a cluster exists. Even if every node did that at once, they must not
+    /// found an empty one and answer from it.
+    pub has_lost_data: bool,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
     /// The least time between two heartbeats that are sent because the log advanced, and between two
@@ -33,6 +36,7 @@ impl NodeSettings {
             id,
             region,
             charter,
+            has_lost_data: false,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
@@ -110,6 +114,8 @@ pub struct Heartbeat {
     pub(super) region: Region,
     pub(super) boot: Boot,
     pub(super) phase: Phase,
+    /// For all it knows, there has never been a cluster.
+    pub(super) may_found: bool,
     /// How far its log is synced.
     pub(super) stamp: u64,
     pub(super) leaving: bool,

@@ -114,9 +114,25 @@ impl Node {
         peers.chain(self.leaving.then_some(self.settings.id)).collect()
     }
 
-    pub fn is_up(&self, node: NodeId, now_us: u64) -> bool {
+    fn is_up(&self, node: NodeId, now_us: u64) -> bool {
         let recent = |peer: &Peer| now_us < peer.heard_us + self.settings.down_after_us;
         node == self.settings.id || self.peers.get(&node).is_some_and(recent)
+    }
+
+    /// This node and those that it has heard lately.
+    pub fn up(&self, now_us: u64) -> Vec<NodeId> {
+        self.peers
+            .keys()
+            .copied()
+            .chain([self.settings.id])
+            .filter(|&node| self.is_up(node, now_us))
+            .collect()
+    }
+
+    /// It is a voter of every shard that the map gives it, and that is at least one.
+    pub fn is_caught_up(&self) -> bool {
+        let mut owned = self.map().into_iter().flat_map(|map| map.shards_of(self.settings.id)).peekable();
+        owned.peek().is_some() && owned.all(|shard| self.held.get(&shard) == Some(&true))
     }
 
     /// Peers that were last heard running on an old disk. The host drops all but their heartbeats.
@@ -127,27 +143,32 @@ impl Node {
 
     /// Why the node is not running yet, for the operator.
     pub fn waiting_for(&self) -> Option<String> {
+        if matches!(self.phase, Phase::Running | Phase::Stopped) {
+            return None;
+        }
+        let targets = self.targets();
         let names = |wanted: &dyn Fn(Option<&Peer>) -> bool| {
             let members = self.map().map_or(&self.settings.charter.founders, |map| &map.nodes);
-            let others = members.iter().filter(|node| self.targets().contains(&node.id));
+            let others = members.iter().filter(|node| targets.contains(&node.id));
             let found: Vec<_> =
                 others.filter(|node| wanted(self.peers.get(&node.id))).map(|node| &*node.name).collect();
             found.join(", ")
         };
         let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));
         let differing = names(&|peer| peer.is_some_and(|peer| peer.charter != self.charter_hash));
-        match self.phase {
-            Phase::Unformed if !differing.is_empty() => Some(format!(
-                "`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}"
-            )),
-            Phase::Unformed => {
-                Some(format!("a new cluster needs all its founding nodes; no answer from: {silent}"))
-            }
-            Phase::Checking => {
-                Some(format!("peers must confirm that this disk is current; no answer from: {silent}"))
-            }
-            Phase::Running | Phase::Stopped => None,
-        }
+        let lost = names(&|peer| peer.is_some_and(|peer| peer.phase == Phase::Unformed && !peer.may_found));
+        Some(if self.phase == Phase::Checking {
+            format!("peers must confirm that this disk is current; no answer from: {silent}")
+        } else if !differing.is_empty() {
+            format!("`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}")
+        } else if self.settings.has_lost_data || !lost.is_empty() {
+            "data has been set aside, so this is no new cluster, yet no node that knows the old one answers"
+                .into()
+        } else {
+            format!(
+                "it knows of no cluster, and a new one needs every founding node; no answer from: {silent}"
+            )
+        })
     }
 
     /// Call this every `settings::TICK_US` or more often, with the log's synced stamp.
@@ -221,7 +242,7 @@ impl Node {
             return;
         }
         if self.map().zip(heartbeat.knows).is_some_and(|(map, (cluster, _))| cluster != map.cluster) {
-            return self.handle_stranger(region, out);
+            return self.handle_stranger(from, out);
         }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
         let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo.is_some());
@@ -248,7 +269,10 @@ impl Node {
             Some(formed) if self.phase != Phase::Unformed => _ = self.adopt_newer(formed.map, out),
             // A genesis still in flight from a first founder that has since been wiped must die with it:
             // we may have told its successor that there is no cluster.
-            Some(formed) if echo.is_some_and(|echo| echo.sent_us >= self.first_founder_since_us) => {
+            Some(formed)
+                if heartbeat.charter == self.charter_hash
+                    && echo.is_some_and(|echo| echo.sent_us >= self.first_founder_since_us) =>
+            {
                 self.form(*formed, out);
             }
             _ => {}
@@ -259,9 +283,10 @@ impl Node {
         }
     }
 
-    /// A node of another cluster was found at the address of a peer in `region`.
-    pub fn handle_stranger(&mut self, region: crate::ids::Region, out: &mut Vec<Action>) {
-        self.check.foreign = self.check.foreign.with(region);
+    /// A node of another cluster was found at `peer`'s address.
+    pub fn handle_stranger(&mut self, peer: NodeId, out: &mut Vec<Action>) {
+        let Some(peer) = self.map().and_then(|map| map.node(peer)) else { return };
+        self.check.foreign = self.check.foreign.with(peer.region);
         if self.phase == Phase::Checking && self.check.is_foreign(self.regions()) {
             self.stop(
                 Action::Refuse("the data belongs to another cluster than this node's peers".into()),
@@ -285,16 +310,19 @@ impl Node {
         last.is_none_or(|last| last.boot != boot)
     }
 
+    fn may_found(&self) -> bool {
+        self.phase == Phase::Unformed && !self.settings.has_lost_data
+    }
+
     fn regions(&self) -> usize {
         self.settings.charter.regions.len()
     }
 
     /// Moves on to the next phase, if it can.
     fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        if self.phase == Phase::Unformed && self.settings.id == Charter::FIRST {
-            let ready = |peer: &&Peer| {
-                peer.has_answered && peer.phase == Phase::Unformed && peer.charter == self.charter_hash
-            };
+        if self.may_found() && self.settings.id == Charter::FIRST {
+            let ready =
+                |peer: &&Peer| peer.has_answered && peer.may_found && peer.charter == self.charter_hash;
             let others = self.targets().into_iter().map(|id| self.peers.get(&id).filter(ready));
             let disks = std::iter::once(Some(self.boot.disk)).chain(others.map(|peer| Some(peer?.boot.disk)));
             if let Some(disks) = disks.collect() {
@@ -391,6 +419,7 @@ impl Node {
             region: self.settings.region,
             boot: self.boot,
             phase: self.phase,
+            may_found: self.may_found(),
             stamp: self.stamp,
             leaving: self.leaving,
             sent_us: now_us,

@@ -16,6 +16,8 @@ mod machine;
 mod map;
 mod peer;
 mod reconcile;
+#[cfg(test)]
+mod tests;
 
 pub use disks::{Boot, BootId, DiskId};
 pub use founding::Charter;

@@ -9,6 +9,7 @@ pub(super) struct Peer {
     pub boot: Boot,
     pub opinion: Opinion,
     pub phase: Phase,
+    pub may_found: bool,
     pub leaving: bool,
     pub charter: u64,
     /// Zero if it has no map.
@@ -27,6 +28,7 @@ impl Peer {
             boot: heartbeat.boot,
             opinion,
             phase: heartbeat.phase,
+            may_found: heartbeat.may_found,
             leaving: heartbeat.leaving,
             charter: heartbeat.charter,
             map_version: heartbeat.knows.map_or(0, |(_, version)| version),

@@ -1,0 +1,73 @@
+use super::*;
+
+fn add(name: &str) -> MapChange {
+    MapChange::Add { name: name.into(), region: "r0".into(), address: format!("{name}:1") }
+}
+
+fn moved(before: &ClusterMap, after: &ClusterMap) -> usize {
+    (0..before.shards()).filter(|&shard| before.owners(shard) != after.owners(shard)).count()
+}
+
+fn is_even(map: &ClusterMap) -> bool {
+    let active = map.nodes.iter().filter(|node| node.region == 0 && node.state == MemberState::Active);
+    let counts: Vec<_> = active.map(|node| map.shards_of(node.id).count()).collect();
+    counts.iter().sum::<usize>() == usize::from(map.shards())
+        && counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1
+}
+
+#[test]
+fn a_change_moves_only_the_shards_of_the_node_that_comes_or_goes() {
+    for shards in [1, 7, 32, 100] {
+        let mut map = Charter { shards, ..charter(3, 2) }.map(1);
+        for name in ["a", "b", "c", "d", "e"] {
+            let next = map.changed(&add(name)).unwrap();
+            assert_eq!(moved(&map, &next), next.shards_of(next.node_named(name).unwrap().id).count());
+            assert!(is_even(&next));
+            map = next;
+        }
+        for name in ["c", "n0", "e", "a", "n3", "b"] {
+            let next = map.changed(&MapChange::Drain { name: name.into() }).unwrap();
+            assert_eq!(moved(&map, &next), map.shards_of(map.node_named(name).unwrap().id).count());
+            assert!(is_even(&next));
+            map = next;
+        }
+    }
+}
+
+#[test]
+fn asking_again_changes_nothing() {
+    let mut map = charter(3, 2).map(1);
+    let replace = MapChange::Replace { old: "n0".into(), name: "b".into(), address: "b:1".into() };
+    for change in
+        [add("a"), replace, MapChange::Remove { name: "n0".into() }, MapChange::Drain { name: "a".into() }]
+    {
+        let next = map.changed(&change).unwrap();
+        assert_eq!((next.version, next.changed(&change).as_ref()), (map.version + 1, Ok(&next)));
+        map = next;
+    }
+}
+
+#[test]
+fn harmful_changes_are_refused() {
+    let map = charter(3, 1).map(1);
+    let error = |change| map.changed(&change).unwrap_err();
+    assert!(matches!(error(MapChange::Drain { name: "n0".into() }), MapError::LastOfRegion(_)));
+    assert!(matches!(error(MapChange::Remove { name: "n0".into() }), MapError::NotDrained(_)));
+    assert!(matches!(error(add("n1")), MapError::NameTaken(_)));
+    assert!(matches!(error(add("host2")), MapError::AddressTaken(..)));
+}
+
+#[test]
+fn shards_leave_a_live_node_one_by_one_and_a_dead_one_together() {
+    let mut world = World::running(3, 2, 1);
+    let map = world.node(1).map().unwrap().changed(&MapChange::Drain { name: "n0".into() }).unwrap();
+    world.step(1, |node, now_us, out| node.handle_map(now_us, map, out));
+    world.run_ms(5000);
+    assert_eq!(world.joining(3), 1);
+    world.start(3);
+    world.run_ms(5000);
+    assert_eq!(world.joining(3), 1, "a restart resumes the move, and starts no other");
+    world.kill(0);
+    world.run_ms(5000);
+    assert_eq!(world.joining(3), usize::from(SHARDS) / 2);
+}

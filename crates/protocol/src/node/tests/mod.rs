@@ -1,0 +1,188 @@
+//! Nodes on a small simulated network, with no shards behind them.
+
+mod disks;
+mod founding;
+mod maps;
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::ids::{NodeId, Region, ReplicaId, ShardId};
+
+const STEP_US: u64 = 10_000;
+const SHARDS: u16 = 8;
+
+fn charter(regions: usize, nodes_per_region: usize) -> Charter {
+    let member = |id: usize| Member {
+        id: id as NodeId,
+        name: format!("n{id}"),
+        region: (id % regions) as Region,
+        address: format!("host{id}:1"),
+        state: MemberState::Active,
+    };
+    let founders = (0..regions * nodes_per_region).map(member).collect();
+    Charter { regions: (0..regions).map(|region| format!("r{region}")).collect(), shards: SHARDS, founders }
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    record: Option<Record>,
+    stamp: u64,
+    holdings: Vec<Holding>,
+    has_lost_data: bool,
+}
+
+#[derive(Default)]
+struct Host {
+    node: Option<Node>,
+    disk: Disk,
+    /// Since it last started.
+    has_run: bool,
+    refused: bool,
+    saves: usize,
+}
+
+struct World {
+    charter: Charter,
+    hosts: Vec<Host>,
+    now_us: u64,
+    random: u64,
+    in_flight: Vec<(u64, NodeId, Heartbeat)>,
+    /// Each message takes up to this much longer than its distance.
+    jitter_us: u64,
+    /// No replica may ever be founded twice.
+    founded: BTreeSet<(ShardId, ReplicaId)>,
+}
+
+impl World {
+    fn new(charter: Charter, seed: u64) -> World {
+        let hosts = charter.founders.iter().map(|_| Host::default()).collect();
+        World {
+            charter,
+            hosts,
+            now_us: 0,
+            random: seed,
+            in_flight: Vec::new(),
+            jitter_us: 0,
+            founded: BTreeSet::new(),
+        }
+    }
+
+    fn running(regions: usize, nodes_per_region: usize, seed: u64) -> World {
+        let mut world = World::new(charter(regions, nodes_per_region), seed);
+        (0..world.hosts.len()).for_each(|id| world.start(id));
+        world.run_ms(2000);
+        assert!(world.hosts.iter().all(|host| host.has_run));
+        world
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.random = self.random.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.random ^ self.random >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        mixed ^ mixed >> 29
+    }
+
+    fn node(&self, id: usize) -> &Node {
+        self.hosts[id].node.as_ref().expect("it is up")
+    }
+
+    fn start(&mut self, id: usize) {
+        let (random, disk) = ([self.draw(), self.draw()], self.hosts[id].disk.clone());
+        let settings =
+            NodeSettings::new(id as NodeId, self.charter.founders[id].region, self.charter.clone());
+        let settings = NodeSettings { has_lost_data: disk.has_lost_data, ..settings };
+        let mut actions = Vec::new();
+        self.hosts[id].node =
+            Some(Node::open(settings, disk.record, disk.stamp, random, self.now_us, &mut actions));
+        self.hosts[id].has_run = false;
+        self.carry_out(id, actions);
+    }
+
+    fn kill(&mut self, id: usize) {
+        self.hosts[id].node = None;
+    }
+
+    fn restart_with(&mut self, id: usize, disk: Disk) {
+        self.hosts[id].disk = disk;
+        self.start(id);
+    }
+
+    fn step(&mut self, id: usize, call: impl FnOnce(&mut Node, u64, &mut Vec<Action>)) {
+        let mut actions = Vec::new();
+        if let Some(node) = &mut self.hosts[id].node {
+            call(node, self.now_us, &mut actions);
+        }
+        self.carry_out(id, actions);
+    }
+
+    fn carry_out(&mut self, id: usize, actions: Vec<Action>) {
+        for action in actions {
+            let jitter_us = self.draw() % (self.jitter_us + 1);
+            let host = &mut self.hosts[id];
+            match action {
+                Action::Send(to, heartbeat) => {
+                    let apart = heartbeat.region.abs_diff(self.charter.founders[usize::from(to)].region);
+                    self.in_flight.push((self.now_us + u64::from(apart) * 20_000 + jitter_us, to, heartbeat));
+                }
+                Action::Save(record) => (host.disk.record, host.saves) = (Some(record), host.saves + 1),
+                Action::Run => host.has_run = true,
+                Action::Found(replicas) => {
+                    host.disk.stamp += 1;
+                    for (shard, voters) in replicas {
+                        let own = voters[usize::from(self.charter.founders[id].region)];
+                        assert!(self.founded.insert((shard, own)), "{own:?} was founded twice");
+                        host.disk.holdings.push(Holding { shard, is_voter: true });
+                    }
+                }
+                Action::Join(shard) => {
+                    host.disk.stamp += 1;
+                    host.disk.holdings.push(Holding { shard, is_voter: false });
+                }
+                Action::SetAside(_) => self.restart_with(id, Disk { has_lost_data: true, ..Disk::default() }),
+                Action::Refuse(_) => (host.node, host.refused) = (None, true),
+            }
+        }
+    }
+
+    fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms * 1000 / STEP_US {
+            self.now_us += STEP_US;
+            let due: Vec<_> = self.in_flight.extract_if(.., |message| message.0 <= self.now_us).collect();
+            for (arrived_us, to, heartbeat) in due {
+                self.step(to.into(), |node, now_us, out| {
+                    node.handle_heartbeat(now_us, arrived_us, heartbeat, out)
+                });
+            }
+            for id in 0..self.hosts.len() {
+                let stamp = self.hosts[id].disk.stamp;
+                self.step(id, |node, now_us, out| node.tick(now_us, stamp, out));
+                let holdings = self.hosts[id].disk.holdings.clone();
+                self.step(id, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
+            }
+        }
+    }
+
+    fn joining(&self, id: usize) -> usize {
+        self.hosts[id].disk.holdings.iter().filter(|holding| !holding.is_voter).count()
+    }
+}
+
+#[test]
+fn every_node_knows_every_distance_soon_after_the_start() {
+    let world = World::running(5, 2, 1);
+    for (id, a, b) in (0..10).flat_map(|id| (0..5).flat_map(move |a| (0..5).map(move |b| (id, a, b)))) {
+        assert_eq!(world.node(id).geography().rtt_us(a, b), Some(u32::from(a.abs_diff(b)) * 40_000));
+    }
+}
+
+#[test]
+fn a_node_stays_leaving_until_it_is_back() {
+    let mut world = World::running(3, 1, 1);
+    world.step(2, |node, now_us, out| node.leave(now_us, out));
+    world.kill(2);
+    world.run_ms(3000);
+    assert_eq!((world.node(0).leaving(), world.node(0).up(world.now_us)), (vec![2], vec![1, 0]));
+    world.start(2);
+    world.run_ms(200);
+    assert_eq!(world.node(0).leaving(), []);
+}

@@ -1,0 +1,283 @@
+//! The whole cluster, pieced together from its nodes' reports. This is the JSON of `status --json`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use onetrip_client::Histogram;
+use onetrip_protocol::geography::Geography;
+use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};
+use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
+use onetrip_protocol::settings::WritePath;
+use serde::{Deserialize, Serialize};
+
+use super::poll::{Answer, Question, ask_all};
+use super::report::NodeReport;
+use crate::serve::Server;
+use crate::shards::ReplicaStatus;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster: String,
+    pub map_version: u64,
+    pub write_path: WritePath,
+    /// These three hold if they hold for every shard.
+    pub serving: bool,
+    pub whole: bool,
+    pub settled: bool,
+    pub writes: Writes,
+    pub unordered_writes: usize,
+    pub elections: u64,
+    pub regions: Vec<RegionStatus>,
+    pub nodes: Vec<NodeStatus>,
+    pub shards: Vec<ShardStatus>,
+    /// The upper ends of the buckets of `write_latency`, which has one more for the rest.
+    pub latency_bounds_ms: Vec<u64>,
+}
+
+/// By the path that completed them, since each gateway started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Writes {
+    pub fast: u64,
+    pub ordered: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RegionStatus {
+    pub name: String,
+    /// The round trip to the nearest majority, below which no write can be acknowledged.
+    pub floor_ms: Option<f64>,
+    pub round_trips_ms: Vec<Option<f64>>,
+    pub write_latency: Vec<u64>,
+}
+
+/// For a node that is down, the counts are zero.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub region: String,
+    pub peer: String,
+    pub up: bool,
+    /// One of: running, starting, leaving, draining, down.
+    pub state: String,
+    pub version: String,
+    /// The shards that the map gives it, and how many of those it is a voter of by now.
+    pub owns: usize,
+    pub holds: usize,
+    pub leads: usize,
+    pub witness_records: usize,
+    pub witness_bytes: usize,
+    pub unordered_writes: usize,
+    pub elections: u64,
+    pub recovered_writes: u64,
+    pub writes: Writes,
+    pub cpu_seconds: f64,
+    pub rss_bytes: u64,
+    pub disk_bytes_used: u64,
+    pub disk_bytes_written: u64,
+    pub wan_bytes_sent: u64,
+    pub snapshot_bytes_received: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub leader: Option<String>,
+    pub region: Option<String>,
+    pub term: Term,
+    pub serving: bool,
+    /// Its voters are exactly the running replicas of the nodes that the map gives it to.
+    pub whole: bool,
+    /// Its leader has no wish to move, to rename witnesses or to change members.
+    pub settled: bool,
+    /// Entries that the leader has logged and not yet committed.
+    pub lag: Index,
+    pub unordered_writes: usize,
+    pub hot_key: Option<String>,
+    /// As the leader has them.
+    pub voters: Vec<VoterStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VoterStatus {
+    pub node: String,
+    pub replica: ReplicaId,
+    /// Absent unless that very replica is running.
+    pub committed: Option<Index>,
+}
+
+type Reports = BTreeMap<NodeId, Box<NodeReport>>;
+
+pub fn floor_us(geography: &Geography, from: Region, regions: usize) -> Option<u32> {
+    let mut round_trips: Vec<u32> =
+        Regions::all(regions).iter().filter_map(|to| geography.rtt_us(from, to)).collect();
+    round_trips.sort_unstable();
+    round_trips.get(majority(regions) - 1).copied()
+}
+
+impl ClusterStatus {
+    pub async fn gather(server: &Server) -> anyhow::Result<ClusterStatus> {
+        let outlook = server.outlook();
+        let map = outlook.map.as_ref().context("this node has not joined its cluster yet")?;
+        let answers = ask_all(server, Question::Report).await.into_iter();
+        let reports: Reports = answers
+            .filter_map(
+                |(node, answer)| {
+                    if let Answer::Report(report) = answer { Some((node, report)) } else { None }
+                },
+            )
+            .collect();
+        let mut by_shard = vec![Vec::new(); map.shards().into()];
+        for replica in reports.values().flat_map(|report| &report.replicas) {
+            by_shard
+                .get_mut(usize::from(replica.shard))
+                .into_iter()
+                .for_each(|replicas| replicas.push(replica));
+        }
+        let shards: Vec<_> =
+            (0..).zip(by_shard).map(|(shard, all)| ShardStatus::new(map, shard, &all)).collect();
+        let nodes: Vec<_> = map.present().map(|node| NodeStatus::new(map, node, &reports, &shards)).collect();
+        let regions = Regions::all(map.regions.len()).iter();
+        Ok(ClusterStatus {
+            cluster: format!("{:016x}", map.cluster),
+            map_version: map.version,
+            write_path: server.config.write_path,
+            serving: shards.iter().all(|shard| shard.serving),
+            whole: shards.iter().all(|shard| shard.whole),
+            settled: shards.iter().all(|shard| shard.settled),
+            writes: Writes {
+                fast: nodes.iter().map(|node| node.writes.fast).sum(),
+                ordered: nodes.iter().map(|node| node.writes.ordered).sum(),
+            },
+            unordered_writes: shards.iter().map(|shard| shard.unordered_writes).sum(),
+            elections: nodes.iter().map(|node| node.elections).sum(),
+            regions: regions
+                .map(|region| RegionStatus::new(map, region, &outlook.geography, &reports))
+                .collect(),
+            nodes,
+            shards,
+            latency_bounds_ms: Histogram::BOUNDS_MS.into(),
+        })
+    }
+
+    /// Those that have `node` as a voter, or no leader to say otherwise.
+    pub fn shards_that_may_need(&self, node: &str) -> usize {
+        let needs =
+            |shard: &&ShardStatus| !shard.serving || shard.voters.iter().any(|voter| voter.node == node);
+        self.shards.iter().filter(needs).count()
+    }
+}
+
+impl RegionStatus {
+    fn new(map: &ClusterMap, region: Region, geography: &Geography, reports: &Reports) -> RegionStatus {
+        let millis = |us: u32| f64::from(us / 100) / 10.0;
+        let mut write_latency = vec![0; Histogram::BOUNDS_MS.len() + 1];
+        for report in
+            map.present().filter(|node| node.region == region).filter_map(|node| reports.get(&node.id))
+        {
+            for histogram in [&report.gateway.fast_writes, &report.gateway.ordered_writes] {
+                write_latency.iter_mut().zip(&histogram.buckets).for_each(|(total, count)| *total += count);
+            }
+        }
+        let others = Regions::all(map.regions.len()).iter();
+        RegionStatus {
+            name: map.regions[usize::from(region)].clone(),
+            floor_ms: floor_us(geography, region, map.regions.len()).map(millis),
+            round_trips_ms: others.map(|other| geography.rtt_us(region, other).map(millis)).collect(),
+            write_latency,
+        }
+    }
+}
+
+impl NodeStatus {
+    fn new(map: &ClusterMap, member: &Member, reports: &Reports, shards: &[ShardStatus]) -> NodeStatus {
+        let holds = |shard: &ShardId| {
+            let mut voters = shards[usize::from(*shard)].voters.iter();
+            voters.any(|voter| voter.replica.node() == member.id && voter.committed.is_some())
+        };
+        let listed = NodeStatus {
+            name: member.name.clone(),
+            region: map.regions[usize::from(member.region)].clone(),
+            peer: member.address.clone(),
+            state: "down".into(),
+            owns: map.shards_of(member.id).count(),
+            ..NodeStatus::default()
+        };
+        let Some(report) = reports.get(&member.id) else { return listed };
+        let statuses = || report.replicas.iter().map(|replica| &replica.status);
+        let state = match (report.phase, member.state) {
+            _ if report.leaving => "leaving",
+            (Phase::Running, MemberState::Active) => "running",
+            (Phase::Running, _) => "draining",
+            _ => "starting",
+        };
+        NodeStatus {
+            up: true,
+            state: state.into(),
+            version: report.version.clone(),
+            holds: map.shards_of(member.id).filter(holds).count(),
+            leads: shards.iter().filter(|shard| shard.leader.as_ref() == Some(&member.name)).count(),
+            witness_records: statuses().map(|status| status.witness_records).sum(),
+            witness_bytes: statuses().map(|status| status.witness_bytes).sum(),
+            unordered_writes: statuses().map(|status| status.unordered_writes).sum(),
+            elections: statuses().map(|status| status.counters.elections_won).sum(),
+            recovered_writes: statuses().map(|status| status.counters.recovered_writes).sum(),
+            writes: Writes {
+                fast: report.gateway.fast_writes.count(),
+                ordered: report.gateway.ordered_writes.count(),
+            },
+            cpu_seconds: report.usage.cpu_seconds,
+            rss_bytes: report.usage.rss_bytes,
+            disk_bytes_used: report.disk.log_bytes + report.disk.store_bytes,
+            disk_bytes_written: report.disk.log_bytes_written + report.disk.store_bytes_written,
+            wan_bytes_sent: report.traffic.wan_sent_bytes,
+            snapshot_bytes_received: report
+                .replicas
+                .iter()
+                .map(|replica| replica.snapshot_bytes_received)
+                .sum(),
+            ..listed
+        }
+    }
+}
+
+impl ShardStatus {
+    fn new(map: &ClusterMap, shard: ShardId, replicas: &[&ReplicaStatus]) -> ShardStatus {
+        let leaders = replicas.iter().filter(|replica| replica.status.is_leader);
+        let Some(leader) = leaders.max_by_key(|replica| replica.status.term) else {
+            return ShardStatus { shard, ..ShardStatus::default() };
+        };
+        // The leader may have a newer map than this node.
+        let name = |id: ReplicaId| {
+            map.node(id.node()).map_or(format!("node {}", id.node()), |node| node.name.clone())
+        };
+        let voter = |&replica: &ReplicaId| {
+            let running = replicas.iter().find(|other| other.id == replica && other.status.is_voter);
+            VoterStatus {
+                node: name(replica),
+                replica,
+                committed: running.map(|other| other.status.committed),
+            }
+        };
+        let status = &leader.status;
+        let voters: Vec<_> = status.voters.iter().map(voter).collect();
+        let is_in_place = |voter: &VoterStatus| {
+            voter.committed.is_some() && map.owners(shard).contains(&voter.replica.node())
+        };
+        ShardStatus {
+            shard,
+            leader: Some(name(leader.id)),
+            region: map.regions.get(usize::from(leader.id.region())).cloned(),
+            term: status.term,
+            serving: status.serving,
+            whole: status.serving
+                && status.learners.is_empty()
+                && voters.len() == map.regions.len()
+                && voters.iter().all(is_in_place),
+            settled: status.settled,
+            lag: status.last_index.saturating_sub(status.committed),
+            unordered_writes: status.unordered_writes,
+            hot_key: status.hot_key.clone(),
+            voters,
+        }
+    }
+}

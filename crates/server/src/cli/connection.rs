@@ -1,0 +1,100 @@
+//! Sending `ONETRIP` commands to a node's Redis port.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use serde::de::DeserializeOwned;
+
+use crate::admin::ClusterStatus;
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+/// A node answers a poll within its longest round trip and a second or so, whoever else is down.
+const POLL_WITHIN: Duration = Duration::from_secs(8);
+const CHANGE_WITHIN: Duration = Duration::from_secs(60);
+const MOST_REPLY_BYTES: u64 = 256 << 20;
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Any node's Redis address
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        env = "ONETRIP_AT",
+        default_value = "127.0.0.1:7001",
+        global = true
+    )]
+    pub at: String,
+}
+
+pub struct Connection {
+    address: String,
+    stream: BufReader<TcpStream>,
+}
+
+impl Target {
+    pub fn connect(&self) -> anyhow::Result<Connection> {
+        let connect = || {
+            let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+            for address in self.at.to_socket_addrs()? {
+                outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_WITHIN));
+            }
+            outcome
+        };
+        let stream = connect().with_context(|| {
+            format!("cannot reach {}; pass --at with the Redis address of a running node", self.at)
+        })?;
+        Ok(Connection { address: self.at.clone(), stream: BufReader::new(stream) })
+    }
+}
+
+impl Connection {
+    pub fn status(&mut self) -> anyhow::Result<ClusterStatus> {
+        self.poll(&["STATUS"])
+    }
+
+    pub fn poll<T: DeserializeOwned>(&mut self, args: &[&str]) -> anyhow::Result<T> {
+        let reply = self.call(&[&["ONETRIP"], args].concat(), POLL_WITHIN)?;
+        serde_json::from_slice(&reply).context("cannot read the node's answer; does it run another version?")
+    }
+
+    pub fn change_map(&mut self, args: &[&str]) -> anyhow::Result<()> {
+        self.call(&[&["ONETRIP", "NODE"], args].concat(), CHANGE_WITHIN).map(drop)
+    }
+
+    /// The text of a status, integer or bulk reply.
+    fn call(&mut self, args: &[&str], within: Duration) -> anyhow::Result<Vec<u8>> {
+        let (kind, text) = self.exchange(args, within).map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
+                anyhow::anyhow!("{} did not answer within {within:?}; try another node", self.address)
+            }
+            _ => anyhow::anyhow!("lost the connection to {}: {error}", self.address),
+        })?;
+        match kind {
+            b'+' | b':' | b'$' => Ok(text),
+            b'-' => bail!("{}", String::from_utf8_lossy(text.strip_prefix(b"ERR ").unwrap_or(&text))),
+            _ => bail!("{} does not speak the Redis protocol; check the port", self.address),
+        }
+    }
+
+    fn exchange(&mut self, args: &[&str], within: Duration) -> io::Result<(u8, Vec<u8>)> {
+        let words: String = args.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+        self.stream.get_ref().set_read_timeout(Some(within))?;
+        self.stream.get_mut().write_all(format!("*{}\r\n{words}", args.len()).as_bytes())?;
+        let mut reply = (&mut self.stream).take(MOST_REPLY_BYTES);
+        let mut line = Vec::new();
+        reply.read_until(b'\n', &mut line)?;
+        let Some((&kind, text)) = line.trim_ascii_end().split_first() else {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        };
+        let length = str::from_utf8(text).ok().and_then(|text| text.parse::<u64>().ok());
+        let Some(length) = length.filter(|&length| kind == b'$' && length < MOST_REPLY_BYTES) else {
+            return Ok((kind, text.to_vec()));
+        };
+        let mut bulk = vec![0; length as usize + 2];
+        reply.read_exact(&mut bulk)?;
+        bulk.truncate(length as usize);
+        Ok((kind, bulk))
+    }
+}

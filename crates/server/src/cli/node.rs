@@ -1,0 +1,108 @@
+//! `onetrip node add|remove|replace`.
+//!
+//! The cluster does the moving by itself once the map has changed. This only asks and watches, so it
+//! can be interrupted, and run again to carry on.
+
+use std::time::{Duration, Instant};
+
+use indicatif::HumanBytes;
+
+use super::{Connection, Target, progress_bar};
+use crate::admin::ClusterStatus;
+
+const POLL_EVERY: Duration = Duration::from_millis(300);
+/// Between lines of progress when there is no terminal for a bar.
+const PRINT_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    change: Change,
+    #[command(flatten)]
+    target: Target,
+    /// Returns once the change is decided. A node that is leaving stays listed until `node remove` is run again
+    #[arg(long, global = true)]
+    no_wait: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Gives a new node its share of its region's shards
+    Add {
+        name: String,
+        #[arg(long)]
+        region: String,
+        /// The address at which the other nodes reach its peer port
+        #[arg(long, value_name = "HOST:PORT")]
+        peer: String,
+    },
+    /// Moves a node's shards to the others of its region. The node may be dead
+    Remove { name: String },
+    /// Moves all of a node's shards to a new node, and removes the old one. The old one may be dead
+    Replace {
+        old: String,
+        /// The new node's name
+        #[arg(long, value_name = "NAME")]
+        with: String,
+        /// The address at which the other nodes reach its peer port
+        #[arg(long, value_name = "HOST:PORT")]
+        peer: String,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut connection = args.target.connect()?;
+    let (request, coming, going): (&[&str], _, _) = match &args.change {
+        Change::Add { name, region, peer } => (&["ADD", name, region, peer], Some(name), None),
+        Change::Remove { name } => (&["DRAIN", name], None, Some(name)),
+        Change::Replace { old, with, peer } => (&["REPLACE", old, with, peer], Some(with), Some(old)),
+    };
+    connection.change_map(request)?;
+    if args.no_wait {
+        println!("the shards are moving; `onetrip status` shows how far they have got");
+        return Ok(());
+    }
+    if let Some(name) = coming {
+        let owns = |status: &ClusterStatus| {
+            status.nodes.iter().find(|node| node.name == *name).map(|node| node.owns - node.holds)
+        };
+        watch(&mut connection, &format!("to {name}"), |status| owns(status).unwrap_or(0))?;
+        println!("{name} has all its shards");
+    }
+    if let Some(name) = going {
+        watch(&mut connection, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
+        connection.change_map(&["REMOVE", name])?;
+        println!("{name} is no longer in the cluster; stop it, and delete its data folder when you like");
+    }
+    Ok(())
+}
+
+/// Shows progress until no shards are `left`.
+fn watch(
+    connection: &mut Connection,
+    way: &str,
+    left: impl Fn(&ClusterStatus) -> usize,
+) -> anyhow::Result<()> {
+    let copied =
+        |status: &ClusterStatus| status.nodes.iter().map(|node| node.snapshot_bytes_received).sum::<u64>();
+    let mut status = connection.status()?;
+    let (total, copied_before) = (left(&status), copied(&status));
+    let bar = progress_bar(total, &format!("shards moved {way}"));
+    let mut next_print = Instant::now();
+    while left(&status) > 0 {
+        let done = total.saturating_sub(left(&status));
+        let down = status.nodes.iter().filter(|node| !node.up && node.owns > 0);
+        let down: String = down.map(|node| format!("; {} is down", node.name)).collect();
+        let note = format!("{} copied{down}", HumanBytes(copied(&status).saturating_sub(copied_before)));
+        if bar.is_hidden() && Instant::now() >= next_print {
+            next_print = Instant::now() + PRINT_EVERY;
+            eprintln!("{done}/{total} shards moved {way}, {note}");
+        }
+        bar.set_position(done as u64);
+        bar.set_message(note);
+        std::thread::sleep(POLL_EVERY);
+        status = connection.status()?;
+    }
+    bar.finish_and_clear();
+    Ok(())
+}

@@ -1,0 +1,126 @@
+//! `onetrip status`.
+
+use std::io::{self, Write};
+
+use indicatif::HumanBytes;
+
+use super::Target;
+use crate::admin::{ClusterStatus, NodeStatus, ShardStatus};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Prints everything, for programs
+    #[arg(long)]
+    json: bool,
+    /// Lists every shard, not only those that need attention
+    #[arg(long)]
+    shards: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let status = args.target.connect()?.status()?;
+    let text =
+        if args.json { serde_json::to_string_pretty(&status)? + "\n" } else { render(&status, args.shards) };
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn render(status: &ClusterStatus, all_shards: bool) -> String {
+    let count = |test: fn(&ShardStatus) -> bool| status.shards.iter().filter(|shard| test(shard)).count();
+    let mut text = format!(
+        "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
+         writes: {} fast, {} ordered ({} fast); {} logged and not yet committed\n\n",
+        status.cluster,
+        status.nodes.iter().filter(|node| node.up).count(),
+        status.nodes.len(),
+        count(|shard| shard.serving),
+        status.shards.len(),
+        count(|shard| shard.whole),
+        status.writes.fast,
+        status.writes.ordered,
+        share(status.writes.fast, status.writes.ordered),
+        status.unordered_writes,
+    );
+    let header = [
+        "NODE",
+        "REGION",
+        "FLOOR",
+        "STATE",
+        "SHARDS",
+        "LEADS",
+        "LAG",
+        "WITNESS RECORDS",
+        "FAST",
+        "MEMORY",
+        "DISK",
+    ];
+    text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
+    let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
+    let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();
+    if !rows.is_empty() {
+        text += "\n";
+        text += &table(&["SHARD", "LEADER", "TERM", "LAG", "CONDITION"], rows.into_iter());
+    }
+    text
+}
+
+fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
+    let floor_ms =
+        status.regions.iter().find(|region| region.name == node.region).and_then(|region| region.floor_ms);
+    let floor = floor_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
+    let mut row = vec![node.name.clone(), node.region.clone(), floor, node.state.clone()];
+    if node.up {
+        let led = status.shards.iter().filter(|shard| shard.leader.as_ref() == Some(&node.name));
+        row.extend([
+            format!("{}/{}", node.holds, node.owns),
+            node.leads.to_string(),
+            led.map(|shard| shard.lag).max().map_or("-".into(), |lag| lag.to_string()),
+            node.witness_records.to_string(),
+            share(node.writes.fast, node.writes.ordered),
+            HumanBytes(node.rss_bytes).to_string(),
+            HumanBytes(node.disk_bytes_used).to_string(),
+        ]);
+    }
+    row
+}
+
+fn shard_row(shard: &ShardStatus) -> Vec<String> {
+    let absent = shard.voters.iter().filter(|voter| voter.committed.is_none());
+    let absent: Vec<&str> = absent.map(|voter| &*voter.node).collect();
+    let mut condition = match &shard.leader {
+        None => "no leader".into(),
+        Some(_) if !shard.serving => "recovering".into(),
+        Some(_) if !absent.is_empty() => format!("serving without {}", absent.join(", ")),
+        Some(_) if !shard.whole => "moving".into(),
+        Some(_) => "serving".to_string(),
+    };
+    if let Some(key) = &shard.hot_key {
+        condition += &format!("; hot key {key:?}");
+    }
+    let leader = shard.leader.clone().unwrap_or("-".into());
+    vec![shard.shard.to_string(), leader, shard.term.to_string(), shard.lag.to_string(), condition]
+}
+
+fn share(part: u64, rest: u64) -> String {
+    match part + rest {
+        0 => "-".into(),
+        total => format!("{:.1}%", 100.0 * part as f64 / total as f64),
+    }
+}
+
+fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rows: Vec<Vec<String>> =
+        [header.iter().map(|&name| name.into()).collect()].into_iter().chain(rows).collect();
+    let width =
+        |column: usize| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..header.len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    rows.iter().map(line).collect()
+}

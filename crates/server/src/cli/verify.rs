@@ -1,0 +1,192 @@
+//! `onetrip verify`.
+//!
+//! Each leader logs an entry at which every replica hashes its cells, so writes need not stop.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use onetrip_protocol::ids::ShardId;
+
+use super::{Target, progress_bar};
+use crate::admin::{DigestReport, ShardStatus};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How long a shard may lack a leader or a replica before it is given up. Long enough for an election.
+const ABSENT_PATIENCE: Duration = Duration::from_secs(5);
+/// A replica that restarts or takes a snapshot skips the entry, so after this long without news a new one
+/// is logged. It doubles each time, since silence may also mean that there is much to hash.
+const FIRST_RETRY: Duration = Duration::from_secs(8);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Gives up when no replica has finished hashing for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    patience: u64,
+}
+
+#[derive(Debug, PartialEq)]
+enum Finding {
+    Alike {
+        cells: u64,
+    },
+    Differ(String),
+    /// Running replicas have yet to answer.
+    Hashing(String),
+    /// All that run have answered, but that is not all.
+    Absent(String),
+}
+
+/// Returns the exit code.
+pub fn run(args: Args) -> anyhow::Result<u8> {
+    let mut connection = args.target.connect()?;
+    let mut status = connection.status()?;
+    let mut open: Vec<ShardId> = status.shards.iter().map(|shard| shard.shard).collect();
+    let mut findings = BTreeMap::new();
+    let bar = progress_bar(open.len(), "shards compared");
+    let (mut id, mut most_answers, mut retry_after) = (rand::random::<u64>(), 0, FIRST_RETRY);
+    let (mut last_news, mut last_retry) = (Instant::now(), Instant::now());
+    loop {
+        let words: Vec<String> = ["DIGESTS".into(), id.to_string()]
+            .into_iter()
+            .chain(open.iter().map(ToString::to_string))
+            .collect();
+        let digests: Vec<DigestReport> =
+            connection.poll(&words.iter().map(String::as_str).collect::<Vec<_>>())?;
+        if digests.len() > most_answers {
+            most_answers = digests.len();
+            last_retry = Instant::now();
+            last_news = if retry_after == FIRST_RETRY { last_retry } else { last_news };
+        }
+        let before = open.len();
+        open.retain(|&shard| {
+            let finding = compare(&status.shards[usize::from(shard)], &digests);
+            let is_open = matches!(finding, Finding::Hashing(_) | Finding::Absent(_));
+            findings.insert(shard, finding);
+            is_open
+        });
+        last_news = if open.len() < before { Instant::now() } else { last_news };
+        bar.set_position((findings.len() - open.len()) as u64);
+        let is_hashing = findings.values().any(|finding| matches!(finding, Finding::Hashing(_)));
+        let patience = if is_hashing { Duration::from_secs(args.patience) } else { ABSENT_PATIENCE };
+        if open.is_empty() || last_news.elapsed() > patience {
+            break;
+        }
+        if last_retry.elapsed() > retry_after {
+            (id, most_answers, retry_after, last_retry) =
+                (rand::random(), 0, retry_after * 2, Instant::now());
+        }
+        std::thread::sleep(POLL_EVERY);
+        status = connection.status()?;
+    }
+    bar.finish_and_clear();
+    Ok(conclude(&findings))
+}
+
+fn compare(shard: &ShardStatus, digests: &[DigestReport]) -> Finding {
+    if shard.leader.is_none() {
+        return Finding::Absent("it has no leader".into());
+    }
+    let answers = shard.voters.iter().filter_map(|voter| {
+        Some((
+            voter,
+            digests.iter().find(|digest| (digest.shard, digest.replica) == (shard.shard, voter.replica))?,
+        ))
+    });
+    // A new leader logs the request again, and only hashes of one index can be compared.
+    let newest = answers.clone().map(|(_, digest)| digest.index).max();
+    let answers: Vec<_> = answers.filter(|(_, digest)| Some(digest.index) == newest).collect();
+    if answers.iter().any(|(_, digest)| digest.hash != answers[0].1.hash) {
+        let lines = answers
+            .iter()
+            .map(|(voter, digest)| format!("\n  {} {:>10} cells  {}", digest.hash, digest.cells, voter.node));
+        return Finding::Differ(format!("at index {}{}", answers[0].1.index, lines.collect::<String>()));
+    }
+    let silent: Vec<_> = shard
+        .voters
+        .iter()
+        .filter(|voter| answers.iter().all(|(other, _)| other.replica != voter.replica))
+        .collect();
+    let why =
+        format!("no hash from {}", silent.iter().map(|voter| &*voter.node).collect::<Vec<_>>().join(", "));
+    let running = shard.voters.iter().filter(|voter| voter.committed.is_some()).count();
+    match answers.first() {
+        Some((_, digest)) if silent.is_empty() => Finding::Alike { cells: digest.cells },
+        _ if running * 2 > shard.voters.len() && silent.iter().any(|voter| voter.committed.is_some()) => {
+            Finding::Hashing(why)
+        }
+        _ => Finding::Absent(why),
+    }
+}
+
+fn conclude(findings: &BTreeMap<ShardId, Finding>) -> u8 {
+    let (mut alike, mut differing, mut all_cells) = (0, 0, 0);
+    let mut uncompared: BTreeMap<&str, Vec<ShardId>> = BTreeMap::new();
+    for (&shard, finding) in findings {
+        match finding {
+            Finding::Alike { cells } => (alike, all_cells) = (alike + 1, all_cells + cells),
+            Finding::Differ(how) => {
+                differing += 1;
+                println!("shard {shard} DIFFERS {how}");
+            }
+            Finding::Hashing(why) | Finding::Absent(why) => uncompared.entry(why).or_default().push(shard),
+        }
+    }
+    for (why, shards) in &uncompared {
+        println!("could not compare shards {shards:?}: {why}");
+    }
+    println!("{alike} of {} shards are alike on all their replicas ({all_cells} cells)", findings.len());
+    if differing > 0 {
+        println!(
+            "{differing} differ. Stop each node that is the odd one out, and start it with an empty data folder"
+        );
+        return 1;
+    }
+    if uncompared.is_empty() { 0 } else { 2 }
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_protocol::ids::ReplicaId;
+
+    use super::*;
+    use crate::admin::VoterStatus;
+
+    /// Each of three voters is running or not, and has answered (index, hash) or not.
+    fn finding(voters: [(bool, Option<(u64, &str)>); 3]) -> Finding {
+        let mut shard = ShardStatus { leader: Some("n0".into()), ..ShardStatus::default() };
+        let mut digests = Vec::new();
+        for (node, (running, answer)) in (0..).zip(voters) {
+            let replica = ReplicaId::new(node, node as u8, 1);
+            shard.voters.push(VoterStatus {
+                node: format!("n{node}"),
+                replica,
+                committed: running.then_some(9),
+            });
+            digests.extend(answer.map(|(index, hash)| DigestReport {
+                shard: 0,
+                replica,
+                index,
+                hash: hash.into(),
+                cells: 4,
+            }));
+        }
+        compare(&shard, &digests)
+    }
+
+    #[test]
+    fn alike_needs_every_voter_at_one_index() {
+        let same = (true, Some((7, "a")));
+        assert_eq!(finding([same, same, same]), Finding::Alike { cells: 4 });
+        assert!(matches!(finding([same, same, (true, None)]), Finding::Hashing(_)));
+        assert!(matches!(finding([same, same, (true, Some((5, "b")))]), Finding::Hashing(_)));
+        assert!(matches!(finding([same, same, (false, None)]), Finding::Absent(_)));
+    }
+
+    #[test]
+    fn a_difference_is_reported_even_with_a_voter_down() {
+        let found = finding([(true, Some((7, "a"))), (true, Some((7, "b"))), (false, None)]);
+        assert!(matches!(found, Finding::Differ(_)));
+    }
+}

@@ -1,0 +1,83 @@
+//! Dividing the machine's cores and memory, first between nodes and then within one.
+
+use std::net::SocketAddr;
+
+use onetrip_storage::DiskSettings;
+
+use super::Config;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Resources {
+    pub workers: usize,
+    pub io_threads: usize,
+    /// The whole budget. The shares below add up to less, which leaves room for stacks and fragmentation.
+    pub memory_bytes: usize,
+    pub disk: DiskSettings,
+    pub retained_log_bytes_per_shard: u64,
+    /// Input that waits for the shards' threads.
+    pub inbox_bytes: usize,
+    /// The buffers of all Redis connections. Never too small for one request of the largest size.
+    pub connection_bytes: usize,
+    pub tail_bytes_per_shard: usize,
+    pub witness_bytes_per_shard: usize,
+    /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
+    pub pending_bytes_per_shard: usize,
+}
+
+impl Resources {
+    pub fn of_this_machine(config: &Config) -> Resources {
+        let cores = std::thread::available_parallelism().map_or(1, Into::into);
+        Resources::new(config, cores, machine_memory_bytes())
+    }
+
+    pub fn new(config: &Config, cores: usize, machine_bytes: usize) -> Resources {
+        let sharing = nodes_on_this_machine(config);
+        let cores = cores / sharing;
+        // The other half is left to the page cache.
+        let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
+        let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
+        let neighbours = config.nodes.iter().filter(|node| node.region == config.region_name()).count();
+        let own_shards = usize::from(config.shards).div_ceil(neighbours);
+        let percent = |percent: usize| memory_bytes / 100 * percent;
+        let workers = config.workers.unwrap_or((cores / 2).clamp(1, 32)).min(config.shards.into());
+        let mut disk = DiskSettings::new(percent(35));
+        disk.store_threads = (workers / 4).max(1);
+        disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
+        Resources {
+            workers,
+            io_threads: config.io_threads.unwrap_or((cores / 3).clamp(1, 16)),
+            memory_bytes,
+            retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
+            disk,
+            inbox_bytes: percent(5).min(256 * MIB),
+            connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
+            tail_bytes_per_shard: (percent(15) / own_shards).clamp(MIB, 256 * MIB),
+            witness_bytes_per_shard: (percent(20) / own_shards).clamp(MIB, 1024 * MIB),
+            pending_bytes_per_shard: (percent(10) / usize::from(config.shards)).clamp(MIB, 64 * MIB),
+        }
+    }
+}
+
+/// Founders with this node's host in their address. All loopback addresses are one host.
+fn nodes_on_this_machine(config: &Config) -> usize {
+    fn host(address: &str) -> &str {
+        let is_loopback = address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        if is_loopback { "localhost" } else { address.rsplit_once(':').map_or(address, |(host, _)| host) }
+    }
+    let own = config.founder_id().map_or("localhost", |id| host(&config.nodes[usize::from(id)].peer));
+    config.nodes.iter().filter(|node| host(&node.peer) == own).count().max(1)
+}
+
+/// Physical memory, or the limit of this process's control group if that is lower.
+fn machine_memory_bytes() -> usize {
+    // SAFETY: `sysconf` has no preconditions.
+    let physical = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) * libc::sysconf(libc::_SC_PAGESIZE) };
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+    let files =
+        [format!("/sys/fs/cgroup{group}/memory.max"), "/sys/fs/cgroup/memory/memory.limit_in_bytes".into()];
+    let limits = files.iter().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
+    limits.fold(usize::try_from(physical).unwrap_or(0), usize::min)
+}

@@ -1,0 +1,129 @@
+//! Refusing a config before it can do harm, in words that say what to change.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, bail, ensure};
+use onetrip_protocol::ids::MAX_REGIONS;
+
+use super::{Config, comma_list};
+
+pub fn check_name(name: &str) -> anyhow::Result<()> {
+    let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    ensure!(
+        (1..=63).contains(&name.len()) && name.chars().all(allowed),
+        "{name:?} is not a valid name: use 1 to 63 letters, digits, dots, dashes and underscores"
+    );
+    Ok(())
+}
+
+pub fn check_address(address: &str) -> anyhow::Result<()> {
+    let valid =
+        |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0);
+    ensure!(
+        address.rsplit_once(':').is_some_and(valid),
+        "{address:?} is not an address: write it as host:port"
+    );
+    Ok(())
+}
+
+fn check_distinct<T: PartialEq + Display>(
+    what: &str,
+    items: impl IntoIterator<Item = T>,
+) -> anyhow::Result<()> {
+    let items: Vec<T> = items.into_iter().collect();
+    match items.iter().enumerate().find(|(position, item)| items[..*position].contains(item)) {
+        Some((_, item)) => bail!("the {what} {item} appears twice; each must be different"),
+        None => Ok(()),
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> anyhow::Result<()> {
+    match value {
+        Some(value) if !range.contains(&value) => {
+            bail!("`{key}` is {value}, but must be from {} to {}", range.start(), range.end())
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check(config: &Config) -> anyhow::Result<()> {
+    ensure!(!config.name.is_empty(), "`name` is missing: give this node a name, such as \"us-east-1\"");
+    check_name(&config.name).context("in `name`")?;
+    ensure!(
+        !config.data_dir.as_os_str().is_empty(),
+        "`data_dir` is missing: name a folder for this node's data"
+    );
+    check_distinct("listen address", [config.resp_listen, config.peer_listen, config.http_listen])?;
+    check_cluster(config)?;
+    check_range("shards", Some(config.shards), 1..=4096)?;
+    check_range("election_timeout_ms", Some(config.election_timeout_ms), 200..=60_000)?;
+    check_range("batch_delay_us", Some(config.batch_delay_us), 0..=100_000)?;
+    check_range("request_timeout_ms", Some(config.request_timeout_ms), 100..=300_000)?;
+    check_range("once_ttl_s", Some(config.once_ttl_s), 1..=30 * 86_400)?;
+    check_range("max_connections", Some(config.max_connections), 1..=1_000_000)?;
+    check_range("memory_mb", config.memory_mb, 64..=1 << 24)?;
+    check_range("log_mb", config.log_mb, 16..=1 << 24)?;
+    check_range("workers", config.workers, 1..=256)?;
+    check_range("io_threads", config.io_threads, 1..=256)?;
+    check_range("io_pace_us", Some(config.io_pace_us), 0..=5_000)?;
+    check_range("moves_at_once", Some(config.moves_at_once), 1..=64)?;
+    check_range("snapshot_mb_per_s", Some(config.snapshot_mb_per_s), 1..=100_000)?;
+    ensure!(
+        config.log_level.parse::<tracing::Level>().is_ok(),
+        "`log_level` is {:?}, but must be error, warn, info, debug or trace",
+        config.log_level
+    );
+    Ok(())
+}
+
+fn check_cluster(config: &Config) -> anyhow::Result<()> {
+    let count = config.regions.len();
+    ensure!(
+        count % 2 == 1 && count <= MAX_REGIONS,
+        "`regions` lists {count}, but must list 1, 3, 5 or 7: an even number survives no more failures than \
+         one fewer"
+    );
+    check_distinct("region", &config.regions)?;
+    let known = |region: &str, place: &str| {
+        let regions = config.regions.join(", ");
+        config
+            .region_named(region)
+            .with_context(|| format!("{place} names {region:?}, but `regions` has {regions}"))
+    };
+    for region in &config.regions {
+        check_name(region).context("in `regions`")?;
+        ensure!(
+            config.nodes.iter().any(|node| node.region == *region),
+            "region {region} has no node: add a [[nodes]] entry for it"
+        );
+    }
+    ensure!(config.nodes.len() <= 1024, "[[nodes]] lists more than 1024 nodes");
+    for node in &config.nodes {
+        check_name(&node.name).context("in [[nodes]]")?;
+        check_address(&node.peer).with_context(|| format!("in `peer` of node {}", node.name))?;
+        known(&node.region, &format!("node {}", node.name))?;
+    }
+    check_distinct("node name", config.nodes.iter().map(|node| &node.name))?;
+    check_distinct("peer address", config.nodes.iter().map(|node| &node.peer))?;
+    for region in comma_list(&config.leader_regions) {
+        known(region, "`leader_regions`")?;
+    }
+    comma_list(&config.join).try_for_each(check_address).context("in `join`")?;
+    match (config.nodes.iter().find(|node| node.name == config.name), &config.region) {
+        (Some(node), Some(region)) if node.region != *region => {
+            bail!("`region` is {region}, but [[nodes]] puts {} in {}", node.name, node.region)
+        }
+        (Some(_), _) => Ok(()),
+        (None, Some(region)) => known(region, "`region`").map(drop),
+        (None, None) => bail!(
+            "{} is not in [[nodes]]. Correct its `name` or, if it is being added to a running cluster, set its \
+             `region`",
+            config.name
+        ),
+    }
+}

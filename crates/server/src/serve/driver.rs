@@ -1,0 +1,188 @@
+//! The thread that runs the node's state machine, and does what it asks.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::{Action, ClusterMap, Heartbeat, Holding, Node, Phase};
+use onetrip_storage::StorageError;
+
+use super::folder::DataFolder;
+use super::switchboard::NodeMessage;
+use super::{Fate, Outlook, Server};
+
+/// Short, because it is part of the time for which peers don't know that the log has advanced.
+const TICK: Duration = Duration::from_millis(20);
+const HOLDINGS_EVERY: Duration = Duration::from_millis(200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+pub enum Event {
+    Heartbeat(Box<Heartbeat>, Instant),
+    Connected(NodeId),
+    /// A node of another cluster is at this peer's address.
+    Stranger(NodeId),
+    Map(ClusterMap),
+    Leave,
+}
+
+pub struct Driver {
+    pub server: Arc<Server>,
+    pub folder: Arc<DataFolder>,
+    pub fate: Arc<Fate>,
+    pub node: Node,
+    /// Asked for and not yet done.
+    pub actions: Vec<Action>,
+    /// Zero on the state machine's clock.
+    pub started: Instant,
+}
+
+impl Driver {
+    pub fn run(mut self, events: Receiver<Event>) {
+        self.publish();
+        self.act();
+        let (mut next_tick, mut next_holdings) = (Instant::now(), Instant::now());
+        let mut next_complaint = Instant::now() + COMPLAIN_EVERY;
+        let mut has_copies_to_prune = self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
+        loop {
+            let now = Instant::now();
+            if now >= next_tick {
+                next_tick = now + TICK;
+                let now_us = self.micros(now);
+                self.node.tick(now_us, self.server.disk.stamp(), &mut self.actions);
+                self.act();
+                if now >= next_holdings && self.node.phase() == Phase::Running {
+                    next_holdings = now + HOLDINGS_EVERY;
+                    let holdings = self.holdings();
+                    self.node.handle_holdings(now_us, &holdings, &mut self.actions);
+                    has_copies_to_prune = has_copies_to_prune && !self.prune_if_caught_up();
+                }
+                if now >= next_complaint {
+                    next_complaint = now + COMPLAIN_EVERY;
+                    self.node.waiting_for().inspect(|why| tracing::warn!("not running yet: {why}"));
+                }
+                self.publish();
+            } else if let Ok(event) = events.recv_timeout(next_tick - now) {
+                self.handle(event);
+            }
+            self.act();
+        }
+    }
+
+    fn micros(&self, time: Instant) -> u64 {
+        time.duration_since(self.started).as_micros() as u64
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now_us = self.micros(Instant::now());
+        match event {
+            Event::Heartbeat(heartbeat, arrived) => {
+                let arrived_us = self.micros(arrived);
+                self.node.handle_heartbeat(now_us, arrived_us, *heartbeat, &mut self.actions);
+                // Before its votes are counted, rather than at the next tick.
+                self.server.endpoint.set_refused(self.node.stale_peers().collect());
+            }
+            Event::Connected(peer) => self.node.handle_connected(now_us, peer, &mut self.actions),
+            Event::Stranger(peer) => self.node.handle_stranger(peer, &mut self.actions),
+            Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
+            Event::Leave => self.node.leave(now_us, &mut self.actions),
+        }
+    }
+
+    fn act(&mut self) {
+        for action in std::mem::take(&mut self.actions) {
+            if let Err(error) = self.carry_out(action) {
+                self.fate.storage_failed(error);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) -> Result<(), StorageError> {
+        match action {
+            Action::Send(to, heartbeat) => self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat))),
+            Action::Save(record) => {
+                let saved = self.folder.save(self.server.id, &record);
+                saved.map_err(|error| StorageError::Io(format!("saving the node file: {error}")))?;
+                // A new map may name nodes that the next actions send to.
+                self.publish();
+            }
+            Action::Run => {
+                self.publish();
+                self.server.shards.open_saved()?;
+                tracing::info!(replicas = self.server.disk.replicas().len(), "running");
+            }
+            Action::Found(replicas) => {
+                tracing::info!(replicas = replicas.len(), "founding the cluster");
+                self.server.shards.found(replicas)?;
+            }
+            Action::Join(shard) => {
+                self.server.shards.join(shard)?.inspect(|replica| tracing::info!(shard, ?replica, "joining a shard"));
+            }
+            Action::SetAside(why) => self.fate.set_aside(why),
+            Action::Refuse(why) => self.fate.fail(format_args!(
+                "{why}; nothing in {} was changed. Point `data_dir` at this node's own folder, or at an empty one",
+                self.folder
+            )),
+        }
+        Ok(())
+    }
+
+    fn holdings(&self) -> Vec<Holding> {
+        let statuses = self.server.shards.statuses();
+        let is_voter = |id| statuses.iter().any(|replica| replica.id == id && replica.status.is_voter);
+        let replicas = self.server.disk.replicas().into_iter();
+        replicas.map(|(shard, id)| Holding { shard, is_voter: is_voter(id) }).collect()
+    }
+
+    /// True if it did.
+    fn prune_if_caught_up(&self) -> bool {
+        let caught_up = self.node.is_caught_up();
+        if caught_up {
+            let folder = self.folder.clone();
+            std::thread::spawn(move || {
+                folder
+                    .prune_copies_aside()
+                    .inspect_err(|error| tracing::warn!(%error, "cannot delete old copies"))
+            });
+        }
+        caught_up
+    }
+
+    /// Tells the rest of the process of whatever has changed.
+    fn publish(&self) {
+        let Driver { server, node, .. } = self;
+        let old = server.outlook();
+        let now_us = self.micros(Instant::now());
+        let map_is_new = old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
+        let new = Outlook {
+            phase: node.phase(),
+            waiting_for: node.waiting_for(),
+            map: match node.map() {
+                Some(map) if map_is_new => Some(Arc::new(server.config.with_listed_addresses(map))),
+                _ => old.map.clone(),
+            },
+            geography: node.geography().clone(),
+            leaving: node.leaving(),
+            up: node.up(now_us),
+        };
+        if new == *old {
+            return;
+        }
+        if let Some(map) = &new.map {
+            if map_is_new {
+                tracing::info!(
+                    cluster = format_args!("{:016x}", map.cluster),
+                    version = map.version,
+                    "cluster map"
+                );
+                server.take_map(map);
+            }
+            let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
+            server.shards.set_surroundings(new.geography.clone(), owners, new.leaving.clone());
+            for peer in map.present().filter(|peer| old.up.contains(&peer.id) && !new.up.contains(&peer.id)) {
+                tracing::warn!(peer = peer.name, "no heartbeats");
+            }
+        }
+        server.outlook.send_replace(Arc::new(new));
+    }
+}

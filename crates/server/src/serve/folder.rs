@@ -1,0 +1,213 @@
+//! The node's own part of the data folder. The rest belongs to `onetrip-storage`.
+//!
+//! ```text
+//! node               whose folder this is, the cluster map, and how far the peers' logs have got
+//! set-aside/<time>/  earlier contents that could not be trusted, and a file WHY
+//! set-aside/next/    exists while contents are being moved there
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, bail, ensure};
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::Record;
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+
+const NODE_FILE: &str = "node";
+const NODE_DRAFT: &str = "node.new";
+const NODE_FILE_VERSION: u8 = 1;
+const SET_ASIDE: &str = "set-aside";
+/// A disk that fails this often without once catching up needs an operator.
+const MOST_COPIES_ASIDE: usize = 8;
+
+/// The parts of a config that can't change once there is data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Identity {
+    name: String,
+    region: String,
+    regions: Vec<String>,
+    shards: u16,
+    founders: Vec<String>,
+}
+
+pub enum Found {
+    Nothing,
+    Saved(NodeId, Box<Record>),
+    Damaged,
+}
+
+pub struct DataFolder {
+    path: PathBuf,
+    identity: Identity,
+    /// The folder itself, locked for as long as this process lives.
+    handle: File,
+}
+
+impl DataFolder {
+    /// Locks the folder, and finishes setting its contents aside if that was begun.
+    pub fn open(config: &Config) -> anyhow::Result<DataFolder> {
+        let path = config.data_dir.clone();
+        let handle = fs::create_dir_all(&path)
+            .and_then(|()| File::open(&path))
+            .with_context(|| format!("cannot use {} as the data folder", path.display()))?;
+        match handle.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("{} is in use by another process; stop it, or change `data_dir`", path.display())
+            }
+            outcome => outcome.with_context(|| format!("cannot lock {}", path.display()))?,
+        }
+        let identity = Identity {
+            name: config.name.clone(),
+            region: config.region_name().into(),
+            regions: config.regions.clone(),
+            shards: config.shards,
+            founders: config.nodes.iter().map(|node| format!("{} in {}", node.name, node.region)).collect(),
+        };
+        let folder = DataFolder { path, identity, handle };
+        if folder.next_aside().exists() {
+            folder.move_aside().with_context(|| format!("cannot set aside the contents of {folder}"))?;
+        }
+        let names = folder.contents()?;
+        let ours = [NODE_FILE, NODE_DRAFT, "FORMAT", "log", "store"];
+        ensure!(
+            names.is_empty() || names.iter().any(|name| ours.iter().any(|ours| name == Path::new(ours))),
+            "{folder} holds other files and no Onetrip data; nothing was changed. Point `data_dir` at an empty folder"
+        );
+        Ok(folder)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails if the folder belongs to another node, or to a cluster of another shape.
+    pub fn load(&self) -> anyhow::Result<Found> {
+        let bytes = match fs::read(self.path.join(NODE_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
+            bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
+        };
+        let intact =
+            bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+        let Some(([version, body @ ..], _)) = intact else { return Ok(Found::Damaged) };
+        ensure!(
+            *version == NODE_FILE_VERSION,
+            "{self} has a node file of version {version}, but this program understands only {NODE_FILE_VERSION}; \
+             nothing was changed. Run the version of onetrip that wrote it, or a newer one"
+        );
+        let (found, id, record): (Identity, NodeId, Record) = codec::decode(body)?;
+        let wanted = &self.identity;
+        ensure!(
+            found.name == wanted.name,
+            "{self} holds the data of node {}, but this is node {}; nothing was changed. Correct `name`, or point \
+             `data_dir` at this node's own folder",
+            found.name,
+            wanted.name
+        );
+        // Until there is a cluster, the operator may still be getting the configs to agree.
+        if record.map().is_some() {
+            self.check_same("`region`", &found.region, &wanted.region)?;
+            self.check_same("`regions`", &found.regions, &wanted.regions)?;
+            self.check_same("`shards`", &found.shards, &wanted.shards)?;
+            self.check_same("[[nodes]]", &found.founders, &wanted.founders)?;
+        }
+        Ok(Found::Saved(id, Box::new(record)))
+    }
+
+    fn check_same<T: PartialEq + std::fmt::Debug>(
+        &self,
+        key: &str,
+        found: &T,
+        wanted: &T,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            found == wanted,
+            "{self} belongs to a cluster with {key} = {found:?}, but the config says {wanted:?}; nothing was \
+             changed. This is fixed when a cluster is founded: put it back, or use another `data_dir`"
+        );
+        Ok(())
+    }
+
+    pub fn save(&self, id: NodeId, record: &Record) -> io::Result<()> {
+        let mut bytes = vec![NODE_FILE_VERSION];
+        codec::encode_into(&(&self.identity, id, record), &mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write_synced(&self.path.join(NODE_DRAFT), &bytes)?;
+        fs::rename(self.path.join(NODE_DRAFT), self.path.join(NODE_FILE))?;
+        self.handle.sync_all()
+    }
+
+    /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to them.
+    pub fn condemn(&self, why: &str) -> anyhow::Result<()> {
+        ensure!(
+            self.copies_aside()?.len() < MOST_COPIES_ASIDE,
+            "{self} has been set aside {MOST_COPIES_ASIDE} times in a row; check the disk, then clear out {SET_ASIDE}/"
+        );
+        fs::create_dir_all(self.next_aside())?;
+        sync_dir(&self.path.join(SET_ASIDE))?;
+        self.handle.sync_all()?;
+        Ok(write_synced(&self.next_aside().join("WHY"), format!("{why}\n").as_bytes())?)
+    }
+
+    /// Oldest first.
+    pub fn copies_aside(&self) -> io::Result<Vec<PathBuf>> {
+        let entries = match fs::read_dir(self.path.join(SET_ASIDE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut copies = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        copies.retain(|copy| *copy != self.next_aside());
+        copies.sort();
+        Ok(copies)
+    }
+
+    /// Deletes all but the latest copy. Only for a node that has caught up: until then, what was set
+    /// aside might be all that is left of some shard.
+    pub fn prune_copies_aside(&self) -> io::Result<()> {
+        self.copies_aside()?.iter().rev().skip(1).try_for_each(fs::remove_dir_all)
+    }
+
+    fn next_aside(&self) -> PathBuf {
+        self.path.join(SET_ASIDE).join("next")
+    }
+
+    fn move_aside(&self) -> io::Result<()> {
+        let next = self.next_aside();
+        for name in self.contents()? {
+            fs::rename(self.path.join(&name), next.join(&name))?;
+        }
+        sync_dir(&next)?;
+        self.handle.sync_all()?;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        fs::rename(&next, next.with_file_name(format!("{:013}", now.as_millis())))?;
+        sync_dir(&self.path.join(SET_ASIDE))
+    }
+
+    fn contents(&self) -> io::Result<Vec<PathBuf>> {
+        let names = fs::read_dir(&self.path)?.map(|entry| Ok(PathBuf::from(entry?.file_name())));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != Path::new(SET_ASIDE) && name != Path::new("lost+found"));
+        Ok(names)
+    }
+}
+
+impl std::fmt::Display for DataFolder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.path.display().fmt(f)
+    }
+}
+
+fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(bytes)?;
+    file.sync_data()
+}
+
+fn sync_dir(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
