@@ -1,1 +1,21 @@
 //! The deterministic simulator.
+//!
+//! It runs the real node, replica, client and command code over a simulated network, disk and clock,
+//! on one thread, so that a seed replays a failure exactly.
+//!
+//! - [`world`]: the machines and links. It keeps the host's contract to the letter and no further.
+//! - [`schedule`]: one seed's run, with a [`setup`], a `workload` and `faults` drawn from it.
+//! - [`check`]: the promises, checked against the [`history`] that clients saw.
+//! - [`campaign`]: many seeds, and the [`coverage`] that they reached.
+
+pub mod campaign;
+pub mod check;
+pub mod coverage;
+pub mod dice;
+mod faults;
+pub mod history;
+mod panics;
+pub mod schedule;
+pub mod setup;
+mod workload;
+pub mod world;

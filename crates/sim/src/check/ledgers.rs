@@ -1,0 +1,190 @@
+//! Strict serializability of everything that touched a ledger.
+//!
+//! A ledger's last value lists its writes in order, and each reply says how many of them an operation
+//! saw. That fixes the order of any two conflicting operations. Add real time and each pipeline's
+//! order: one serial order explains it all exactly if these leave no cycle.
+
+use std::collections::BTreeMap;
+
+use super::order::Order;
+use super::{Promise, Violation};
+use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
+
+const REAL_TIME: &str = "was answered before the sending of";
+
+pub fn check(history: &History) -> Result<(), Violation> {
+    let mut checker = Checker {
+        history,
+        ledgers: last_values(history),
+        applied: vec![false; history.operations.len()],
+        order: Order::new(history.operations.len()),
+    };
+    checker.check_entries()?;
+    for operation in 0..history.operations.len() {
+        checker.check_reply(operation)?;
+        checker.check_atomic(operation)?;
+        checker.check_watch(operation)?;
+    }
+    checker.require_real_time();
+    checker.require_pipelines();
+    let Some(cycle) = checker.order.contradiction() else { return Ok(()) };
+    let links = cycle.iter().filter(|(node, _)| *node < history.operations.len());
+    let links: Vec<_> = links.map(|&(node, reason)| format!("{} {reason}", history.describe(node))).collect();
+    Err(Promise::Serializable.broken(format!("no order fits: {} the first", links.join(" "))))
+}
+
+/// By key: what the last read found.
+fn last_values(history: &History) -> Vec<&[OpId]> {
+    let mut ledgers = vec![&[][..]; history.keys.len()];
+    for send in &history.sends {
+        let Some((_, seen)) = send.acknowledgement() else { continue };
+        for (step, seen) in history.operations[send.operation].steps.iter().zip(seen) {
+            if let Seen::Ledger(entries) = seen {
+                ledgers[step.key] = entries;
+            }
+        }
+    }
+    ledgers
+}
+
+struct Checker<'a> {
+    history: &'a History,
+    ledgers: Vec<&'a [OpId]>,
+    /// By operation: whether some ledger has it.
+    applied: Vec<bool>,
+    order: Order,
+}
+
+impl Checker<'_> {
+    fn blame(&self, promise: Promise, operation: OpId, key: usize, what: &str) -> Violation {
+        let (operation, name) = (self.history.describe(operation), &self.history.keys[key].name);
+        promise.broken(format!("{operation} {what}; {name} ended as {:?}", self.ledgers[key]))
+    }
+
+    fn position(&self, operation: OpId, key: usize) -> Option<usize> {
+        self.ledgers[key].iter().position(|&entry| entry == operation)
+    }
+
+    fn check_entries(&mut self) -> Result<(), Violation> {
+        for key in 0..self.ledgers.len() {
+            let ledger = self.ledgers[key];
+            for (position, &operation) in ledger.iter().enumerate() {
+                let steps = self.history.operations.get(operation).map_or(&[][..], |found| &found.steps);
+                if !steps.iter().any(|step| step.key == key && step.action.writes()) {
+                    return Err(
+                        Promise::Serializable.broken(format!("nobody wrote {operation} in {ledger:?}"))
+                    );
+                } else if ledger[..position].contains(&operation) {
+                    return Err(self.blame(Promise::AtMostOnce, operation, key, "was applied twice"));
+                } else if self.history.began(operation).is_none() {
+                    return Err(self.blame(Promise::RefusalIsFinal, operation, key, "was told to try again"));
+                } else if position > 0 {
+                    self.order.require(ledger[position - 1], operation, "is in a ledger before");
+                }
+                self.applied[operation] = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_reply(&mut self, operation: OpId) -> Result<(), Violation> {
+        let Some((_, replies)) = self.history.acknowledged(operation) else { return Ok(()) };
+        for (&Step { key, .. }, seen) in self.history.operations[operation].steps.iter().zip(replies) {
+            let (ledger, position) = (self.ledgers[key], self.position(operation, key));
+            let (fits, at_least, at_most) = match *seen {
+                Seen::Holder(_) => continue,
+                Seen::AppendedAt(at) => (position == Some(at), at, Some(at)),
+                Seen::Ledger(ref found) => (ledger.starts_with(found), found.len(), Some(found.len())),
+                Seen::Length(length) => (position.is_none(), length, Some(length)),
+                Seen::NotEmpty => (position.is_none(), 1, None),
+            };
+            if !fits || at_least > ledger.len() {
+                return Err(self.blame(Promise::Durable, operation, key, &format!("was answered {seen:?}")));
+            }
+            if at_least > 0 {
+                self.order.require(ledger[at_least - 1], operation, "was seen by");
+            }
+            if let Some(&next) = at_most.and_then(|length| ledger.get(length)) {
+                self.order.require(operation, next, "did not see");
+            }
+        }
+        Ok(())
+    }
+
+    fn check_atomic(&self, operation: OpId) -> Result<(), Violation> {
+        let mut steps = self.history.operations[operation].steps.iter();
+        match steps.find(|step| step.action == Action::Append && self.position(operation, step.key).is_none())
+        {
+            Some(step) if self.applied[operation] => {
+                Err(self.blame(Promise::Atomic, operation, step.key, "was applied to other keys only"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_watch(&self, operation: OpId) -> Result<(), Violation> {
+        let Some(watched) = self.history.operations[operation].watched else { return Ok(()) };
+        let key = self.history.operations[operation].steps[0].key;
+        let blame = |what| Err(self.blame(Promise::Serializable, operation, key, what));
+        let may_be_since = |&write: &OpId| {
+            self.history.acknowledged(write).is_none_or(|(answer, _)| answer.at > watched.since)
+        };
+        let ran_at = match self.history.acknowledged(operation) {
+            Some((_, [])) if self.applied[operation] => return blame("was applied though EXEC said no"),
+            Some((_, [])) if !self.ledgers[key].iter().any(may_be_since) => {
+                return blame("was refused though its watched key had not changed");
+            }
+            Some((_, [Seen::Length(length), ..])) => Some(*length),
+            _ => self.position(operation, key),
+        };
+        if ran_at.is_some_and(|length| length != watched.length) {
+            return blame("ran though its watched key had changed");
+        }
+        Ok(())
+    }
+
+    /// Each answer gets a node on a time line, which keeps the edges linear in number.
+    fn require_real_time(&mut self) {
+        let mut moments = Vec::new();
+        for operation in 0..self.history.operations.len() {
+            moments.extend(self.history.began(operation).map(|at| (at, operation, false)));
+            moments
+                .extend(self.history.acknowledged(operation).map(|(answer, _)| (answer.at, operation, true)));
+        }
+        moments.sort_unstable();
+        let mut latest = self.order.add_node();
+        for (_, operation, is_answer) in moments {
+            if is_answer {
+                let next = self.order.add_node();
+                self.order.require(latest, next, REAL_TIME);
+                self.order.require(operation, next, REAL_TIME);
+                latest = next;
+            } else {
+                self.order.require(latest, operation, REAL_TIME);
+            }
+        }
+    }
+
+    fn require_pipelines(&mut self) {
+        let mut earlier: BTreeMap<(u64, usize), Vec<OpId>> = BTreeMap::new();
+        for send in &self.history.sends {
+            let operation = &self.history.operations[send.operation];
+            // Of several sends with one token, nobody can tell which took effect.
+            let alone = operation.sends.len() == 1;
+            if send.acknowledgement().is_none() && !(alone && self.applied[send.operation]) {
+                continue;
+            }
+            for step in
+                operation.steps.iter().filter(|step| self.history.keys[step.key].kind != KeyKind::Lease)
+            {
+                let earlier = earlier.entry((send.stream, step.key)).or_default();
+                if alone {
+                    for before in earlier.drain(..) {
+                        self.order.require(before, send.operation, "was pipelined before");
+                    }
+                }
+                earlier.push(send.operation);
+            }
+        }
+    }
+}

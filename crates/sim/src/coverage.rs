@@ -1,0 +1,98 @@
+//! Counts of what the schedules reached. A check that never meets a hard case proves nothing about it.
+
+use std::fmt;
+
+use onetrip_protocol::replica::Status;
+
+use crate::world::Kind;
+
+macro_rules! stats {
+    ($($stat:ident)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Stat { $($stat),* }
+
+        impl Stat {
+            pub const ALL: &[Stat] = &[$(Stat::$stat),*];
+        }
+    };
+}
+
+stats! {
+    Events SimulatedMs
+    FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
+    Scripts OnceRepeats WatchesFailed
+    Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
+    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers
+    LeaderConflicts WitnessConflicts WitnessFull LeaderFull RuleChanging Paused ColdRequests
+    LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage {
+    totals: [u64; Stat::ALL.len()],
+    /// In how many of the merged schedules each was met.
+    schedules_with: [u64; Stat::ALL.len()],
+    schedules: u64,
+}
+
+impl Default for Coverage {
+    fn default() -> Coverage {
+        Coverage { totals: [0; _], schedules_with: [0; _], schedules: 0 }
+    }
+}
+
+impl Coverage {
+    pub fn total(&self, stat: Stat) -> u64 {
+        self.totals[stat as usize]
+    }
+
+    pub fn count(&mut self, stat: Stat) {
+        self.add(stat, 1);
+    }
+
+    pub fn add(&mut self, stat: Stat, amount: u64) {
+        self.totals[stat as usize] += amount;
+    }
+
+    pub fn count_message(&mut self, kind: Kind) {
+        match kind {
+            Kind::ListRecords => self.count(Stat::RecoveryQuestions),
+            Kind::Orphans => self.count(Stat::OrphanOffers),
+            Kind::HandOver => self.count(Stat::HandOvers),
+            _ => {}
+        }
+    }
+
+    /// Once for each replica, when it stops.
+    pub fn add_replica(&mut self, Status { counters, .. }: &Status) {
+        self.add(Stat::Elections, counters.elections_won);
+        self.add(Stat::RecoveredWrites, counters.recovered_writes);
+        self.add(Stat::RepeatedWrites, counters.repeated_writes);
+        self.add(Stat::LeaderConflicts, counters.slow_conflict);
+        self.add(Stat::WitnessConflicts, counters.witness_conflicts);
+        self.add(Stat::WitnessFull, counters.witness_full);
+        self.add(Stat::LeaderFull, counters.refused_full);
+        self.add(Stat::RuleChanging, counters.slow_rule_changing);
+        self.add(Stat::Paused, counters.slow_paused);
+        self.add(Stat::ColdRequests, counters.cold_requests);
+        self.add(Stat::SnapshotsInstalled, counters.snapshots_installed);
+    }
+
+    pub fn add_schedule(&mut self, schedule: &Coverage) {
+        self.schedules += 1;
+        for (stat, &total) in schedule.totals.iter().enumerate() {
+            self.totals[stat] += total;
+            self.schedules_with[stat] += u64::from(total > 0);
+        }
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<22}{:>14}  in schedules", "", "total")?;
+        Stat::ALL.iter().try_for_each(|&stat| {
+            let share = 100.0 * self.schedules_with[stat as usize] as f64 / self.schedules.max(1) as f64;
+            writeln!(f, "{:<22}{:>14}  {share:>5.1}%", format!("{stat:?}"), self.total(stat))
+        })
+    }
+}

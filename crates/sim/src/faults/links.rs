@@ -1,0 +1,85 @@
+//! Cuts and stalls.
+
+use onetrip_protocol::ids::{NodeId, Regions};
+
+use super::{Faults, Plan};
+use crate::world::{Filter, Host, Hosts, Kind, World};
+
+/// Each is a step of the protocol that the others must be right without.
+const CENSORED: &[(&[Kind], u64)] = &[
+    (&[Kind::Record], 6),
+    (&[Kind::Execute], 4),
+    (&[Kind::Record, Kind::Execute], 2),
+    (&[Kind::Append], 4),
+    (&[Kind::Append, Kind::Heartbeat], 3),
+    (&[Kind::Appended], 2),
+    (&[Kind::Vote, Kind::Voted], 2),
+    (&[Kind::RecordIds], 3),
+    (&[Kind::Records], 2),
+    (&[Kind::Executed, Kind::ReadValue], 2),
+    (&[Kind::Recorded], 2),
+    (&[Kind::Matched, Kind::Committed], 2),
+    (&[Kind::Probe, Kind::Read], 1),
+    (&[Kind::View], 2),
+    (&[Kind::Snapshot], 1),
+    (&[Kind::NodeHeartbeat], 1),
+];
+
+impl Faults {
+    /// Cuts a node off, from the other nodes alone or from clients too, in one direction or both.
+    pub(super) fn isolate(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
+        let inside = Hosts::from_iter([Host::Node(victim)]);
+        let nodes = (0..Host::MAX as NodeId).filter(|&node| node != victim).map(Host::Node).collect();
+        let outside = self.dice.pick(&[nodes, inside.others()]);
+        self.cut(world, inside, outside, end_us);
+    }
+
+    /// Splits the regions in two. Clients go with their region, or reach both sides.
+    pub(super) fn partition(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
+        let some = Regions((self.dice.bits() & self.dice.bits()) as u8);
+        let side = some.with(world.machines[usize::from(victim)].region);
+        let with_clients = self.dice.chance(0.5);
+        let hosts = |inside: bool| {
+            let cut = world.hosts().filter(|&(host, _)| with_clients || matches!(host, Host::Node(_)));
+            cut.filter(|&(_, region)| side.contains(region) == inside).map(|(host, _)| host).collect()
+        };
+        let (inside, outside) = (hosts(true), hosts(false));
+        self.cut(world, inside, outside, end_us);
+    }
+
+    pub(super) fn censor(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
+        let kinds = self.dice.weighted(CENSORED).to_vec();
+        let (victim, some, others) =
+            ([Host::Node(victim)].into_iter().collect(), self.some(world), self.some(world));
+        let (from, to) =
+            self.dice.pick(&[(Hosts::ALL, victim), (victim, Hosts::ALL), (Hosts::ALL, some), (some, others)]);
+        let holds = self.dice.chance(0.4);
+        self.filter(world, Filter { kinds, from, to, holds }, end_us);
+    }
+
+    /// Holds entries back from all followers, or from most.
+    pub(super) fn stall_log(&mut self, world: &mut World, end_us: u64) {
+        let spared = Hosts::from_iter([Host::Node(self.dice.below(world.machines.len()) as NodeId)]);
+        let to = self.dice.pick(&[Hosts::ALL, Hosts::ALL, spared.others()]);
+        let holds = self.dice.chance(0.5);
+        self.filter(world, Filter { kinds: vec![Kind::Append], from: Hosts::ALL, to, holds }, end_us);
+    }
+
+    fn some(&mut self, world: &World) -> Hosts {
+        world.hosts().map(|(host, _)| host).filter(|_| self.dice.chance(0.5)).collect()
+    }
+
+    fn cut(&mut self, world: &mut World, inside: Hosts, outside: Hosts, end_us: u64) {
+        let holds = self.dice.chance(0.3);
+        let (outwards, inwards) = ((inside, outside), (outside, inside));
+        let directions: [&[_]; 4] = [&[outwards, inwards], &[outwards, inwards], &[outwards], &[inwards]];
+        for &(from, to) in self.dice.pick(&directions) {
+            self.filter(world, Filter { kinds: Vec::new(), from, to, holds }, end_us);
+        }
+    }
+
+    fn filter(&mut self, world: &mut World, filter: Filter, end_us: u64) {
+        world.env.note(format_args!("FILTER {filter:?} until {end_us}"));
+        self.agenda.plan(end_us, Plan::Lift(world.env.network.add_filter(filter)));
+    }
+}

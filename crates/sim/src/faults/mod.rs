@@ -1,0 +1,269 @@
+//! Decides what goes wrong, and when.
+//!
+//! Some faults come at random times. The others lie in ambush for a [`Cue`], such as a write completing
+//! by the fast path or a new leader asking for records, because the windows that matter are short.
+
+mod disks;
+mod links;
+
+use onetrip_protocol::ids::NodeId;
+
+use self::disks::Disks;
+use crate::coverage::Stat;
+use crate::dice::Dice;
+use crate::world::{Agenda, Cue, FilterId, Host, Kind, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    CrashSeveral,
+    CrashAll,
+    Pause,
+    AskToStop,
+    Isolate,
+    Partition,
+    /// Cuts some kinds of message between some hosts.
+    Censor,
+    StallLog,
+    /// Stalls the log, lets fast writes pile up, and then takes the leader away.
+    Backlog,
+    StallSync,
+    StallStore,
+    ClockJump,
+    KillClient,
+    Wipe,
+    RollBack,
+    MoveShards,
+}
+
+const RANDOM_FAULTS: &[(Fault, u64)] = &[
+    (Fault::Crash, 6),
+    (Fault::CrashSeveral, 2),
+    (Fault::CrashAll, 1),
+    (Fault::Pause, 2),
+    (Fault::AskToStop, 1),
+    (Fault::Isolate, 5),
+    (Fault::Partition, 4),
+    (Fault::Censor, 6),
+    (Fault::StallLog, 2),
+    (Fault::Backlog, 10),
+    (Fault::StallSync, 3),
+    (Fault::StallStore, 1),
+    (Fault::ClockJump, 2),
+    (Fault::KillClient, 3),
+    (Fault::Wipe, 3),
+    (Fault::RollBack, 2),
+    (Fault::MoveShards, 3),
+];
+
+const AMBUSH_FAULTS: &[(Fault, u64)] = &[
+    (Fault::Crash, 8),
+    (Fault::CrashSeveral, 3),
+    (Fault::CrashAll, 2),
+    (Fault::Pause, 2),
+    (Fault::Isolate, 8),
+    (Fault::Partition, 4),
+    (Fault::Backlog, 3),
+    (Fault::StallSync, 1),
+    (Fault::Wipe, 2),
+];
+
+const CUES: &[(Cue, u64)] = &[
+    (Cue::FastWrite, 6),
+    (Cue::VotersChanging, 4),
+    (Cue::SnapshotStaged, 3),
+    (Cue::Checkpointed, 1),
+    (Cue::Sent(Kind::Voted), 2),
+    (Cue::Sent(Kind::HandOver), 2),
+    (Cue::Sent(Kind::ListRecords), 3),
+    (Cue::Sent(Kind::RecordIds), 2),
+    (Cue::Sent(Kind::FetchRecords), 3),
+    (Cue::Sent(Kind::Records), 2),
+    (Cue::Sent(Kind::View), 4),
+    (Cue::Sent(Kind::Recorded), 2),
+    (Cue::Sent(Kind::Matched), 2),
+    (Cue::Sent(Kind::Orphans), 1),
+    (Cue::Sent(Kind::Snapshot), 1),
+];
+
+enum Plan {
+    /// Also plans the next one.
+    RandomFault,
+    Strike(Fault, NodeId),
+    Ambush(Cue),
+    Start(NodeId),
+    Resume(NodeId),
+    Lift(FilterId),
+    ShowMap,
+}
+
+pub struct Faults {
+    dice: Dice,
+    agenda: Agenda<Plan>,
+    random_faults: Vec<(Fault, u64)>,
+    ambush_faults: Vec<(Fault, u64)>,
+    cues: Vec<(Cue, u64)>,
+    ambush_chance: f64,
+    longest_gap_us: u64,
+    longest_outage_us: u64,
+    disks: Disks,
+    is_over: bool,
+}
+
+impl Faults {
+    pub fn new(mut dice: Dice, start_us: u64) -> Faults {
+        let mut agenda = Agenda::default();
+        agenda.plan(start_us, Plan::RandomFault);
+        Faults {
+            agenda,
+            random_faults: dice.swarm(RANDOM_FAULTS),
+            ambush_faults: dice.swarm(AMBUSH_FAULTS),
+            cues: dice.swarm(CUES),
+            ambush_chance: dice.pick(&[0.0, 0.3, 0.7]),
+            longest_gap_us: dice.pick(&[600_000, 1_500_000, 2_500_000]),
+            longest_outage_us: dice.pick(&[400_000, 1_500_000, 3_000_000]),
+            disks: Disks::default(),
+            is_over: false,
+            dice,
+        }
+    }
+
+    pub fn next_us(&self) -> Option<u64> {
+        self.agenda.next_us()
+    }
+
+    /// True if a fault began.
+    pub fn act(&mut self, world: &mut World) -> bool {
+        let mut struck = false;
+        while let Some((now_us, plan)) = self.agenda.take_due(world.env.now_us) {
+            match plan {
+                Plan::RandomFault | Plan::Strike(..) | Plan::Ambush(_) if self.is_over => {}
+                Plan::RandomFault => {
+                    let next_us = now_us + self.dice.between(0..=self.longest_gap_us);
+                    self.agenda.plan(next_us, Plan::RandomFault);
+                    let (fault, victim) = (self.dice.weighted(&self.random_faults), self.draw_victim(world));
+                    self.strike(world, fault, victim);
+                    struck = true;
+                }
+                Plan::Strike(fault, victim) => {
+                    self.strike(world, fault, victim);
+                    struck = true;
+                }
+                Plan::Ambush(cue) => world.env.awaited.push(cue),
+                Plan::Start(node) if self.disks.is_destroyed(node) => {}
+                Plan::Start(node) => world.start(node),
+                Plan::Resume(node) => world.resume(node),
+                Plan::Lift(filter) => world.lift_filters(|id, _| id == filter),
+                Plan::ShowMap => {
+                    world.show_map(self.dice.below(world.machines.len()) as NodeId);
+                    if world
+                        .machines
+                        .iter()
+                        .filter_map(|node| node.map())
+                        .all(|map| map.version < world.map.version)
+                        || !self.is_over
+                    {
+                        self.agenda.plan(now_us + 200_000, Plan::ShowMap);
+                    }
+                }
+            }
+        }
+        struck
+    }
+
+    pub fn handle_cue(&mut self, world: &mut World, cue: Cue, node: NodeId) {
+        world.env.coverage.count(Stat::Ambushes);
+        world.env.note(format_args!("AMBUSH at {cue:?} of n{node}"));
+        let victim = if self.dice.chance(0.8) { node } else { self.draw_victim(world) };
+        let delay_us = if self.dice.chance(0.5) { 0 } else { self.dice.spread(100..=200_000) };
+        let fault = self.dice.weighted(&self.ambush_faults);
+        self.agenda.plan(world.env.now_us + delay_us, Plan::Strike(fault, victim));
+    }
+
+    /// A supervisor starts the node again.
+    pub fn handle_exit(&mut self, world: &World, node: NodeId) {
+        self.agenda.plan(world.env.now_us + self.dice.spread(1_000..=500_000), Plan::Start(node));
+    }
+
+    /// Ends every fault. Wrong clocks stay wrong.
+    pub fn heal(&mut self, world: &mut World) {
+        world.env.note(format_args!("HEAL"));
+        self.is_over = true;
+        world.env.awaited.clear();
+        world.heal();
+        for node in 0..world.machines.len() as NodeId {
+            self.agenda.plan(world.env.now_us, Plan::Start(node));
+        }
+        self.agenda.plan(world.env.now_us, Plan::ShowMap);
+    }
+
+    fn draw_victim(&mut self, world: &World) -> NodeId {
+        let leader = world.leader(self.dice.below(world.env.setup.shards.into()) as u16);
+        match leader.filter(|_| self.dice.chance(0.55)) {
+            Some((node, _)) => node,
+            None => self.dice.below(world.machines.len()) as NodeId,
+        }
+    }
+
+    fn draw_end_us(&mut self, world: &World) -> u64 {
+        let shortest_us = self.dice.pick(&[1_000, self.longest_outage_us / 4]);
+        world.env.now_us + self.dice.spread(shortest_us..=self.longest_outage_us)
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault, victim: NodeId) {
+        world.env.note(format_args!("FAULT {fault:?} n{victim}"));
+        let (now_us, end_us) = (world.env.now_us, self.draw_end_us(world));
+        match fault {
+            Fault::Crash => self.crash(world, victim),
+            Fault::CrashSeveral | Fault::CrashAll => {
+                for node in 0..world.machines.len() as NodeId {
+                    if fault == Fault::CrashAll || node == victim || self.dice.chance(0.35) {
+                        self.crash(world, node);
+                    }
+                }
+            }
+            Fault::Pause => {
+                world.pause(victim);
+                self.agenda.plan(end_us, Plan::Resume(victim));
+            }
+            Fault::AskToStop => world.ask_to_stop(victim),
+            Fault::Isolate => self.isolate(world, victim, end_us),
+            Fault::Partition => self.partition(world, victim, end_us),
+            Fault::Censor => self.censor(world, victim, end_us),
+            Fault::StallLog => self.stall_log(world, end_us),
+            Fault::Backlog => {
+                let ambush_us = now_us + self.dice.spread(20_000..=600_000);
+                self.stall_log(world, end_us.max(ambush_us + 400_000));
+                self.agenda.plan(ambush_us, Plan::Ambush(Cue::FastWrite));
+            }
+            Fault::StallSync => world.machines[usize::from(victim)].log_stalled_until_us = end_us,
+            Fault::StallStore => world.machines[usize::from(victim)].store_stalled_until_us = end_us,
+            Fault::ClockJump => {
+                let gateway = Host::Gateway(self.dice.below(world.gateways.len()));
+                let error_ms = self.dice.spread(10..=1_000_000) as i64 * self.dice.pick(&[-1, 0, 1]);
+                world.set_wall_error(self.dice.pick(&[Host::Node(victim), gateway]), error_ms);
+            }
+            Fault::KillClient => self.kill_client(world),
+            Fault::Wipe => self.wipe(world, victim, end_us),
+            Fault::RollBack => self.roll_back(world, victim, end_us),
+            Fault::MoveShards => self.move_shards(world, victim),
+        }
+        if self.dice.chance(self.ambush_chance) {
+            world.env.awaited.push(self.dice.weighted(&self.cues));
+        }
+    }
+
+    fn crash(&mut self, world: &mut World, node: NodeId) {
+        world.crash(node);
+        let end_us = self.draw_end_us(world);
+        self.agenda.plan(end_us, Plan::Start(node));
+    }
+
+    /// The gateway that is owed the most, since its orphans are the ones that matter.
+    fn kill_client(&mut self, world: &mut World) {
+        let busiest =
+            world.gateways.iter().max_by_key(|gateway| gateway.pending()).map(|gateway| gateway.number);
+        let any = self.dice.below(world.gateways.len());
+        world.restart_gateway(self.dice.pick(&[busiest.unwrap_or(any), any]));
+    }
+}

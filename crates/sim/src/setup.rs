@@ -1,0 +1,203 @@
+//! The cluster that a schedule runs on. Each seed draws its own, mostly with tiny bounds, so that
+//! what is rare in production is common here.
+
+use onetrip_protocol::ids::{NodeId, Region, Regions};
+use onetrip_protocol::node::{Charter, Member, MemberState, NodeSettings};
+use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, WritePath};
+
+use crate::dice::Dice;
+
+/// us-east, us-west, eu, asia and sa, as in the reference topology.
+const FIVE_REGIONS_RTT_MS: [[u64; 5]; 5] = [
+    [0, 70, 90, 150, 115],
+    [70, 0, 140, 100, 175],
+    [90, 140, 0, 220, 200],
+    [150, 100, 220, 0, 220],
+    [115, 175, 200, 220, 0],
+];
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// By region, twice.
+    pub rtt_ms: Vec<Vec<u64>>,
+    pub shards: u16,
+    /// The region of each.
+    pub founders: Vec<Region>,
+    pub gateways: Vec<Region>,
+    /// How many hash tags there are. The fewer, the more conflicts.
+    pub players: usize,
+    pub replica: ReplicaSettings,
+    pub client: ClientSettings,
+    pub start_grace_us: u64,
+    /// How far a monotonic clock's speed may be off, in thousandths.
+    pub clock_drift: u64,
+    pub clock_skew_ms: u64,
+    pub weather: Weather,
+}
+
+/// The small troubles that go on all the time. Each duration is the longest that is drawn.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub loss_chance: f64,
+    pub repeat_chance: f64,
+    pub jitter_us: u64,
+    pub late_chance: f64,
+    pub late_us: u64,
+    pub sync_us: u64,
+    /// From a disk thread's work being done to the replica's hearing of it.
+    pub report_us: u64,
+    pub store_us: u64,
+    pub durable_us: u64,
+    pub miss_chance: f64,
+    pub snapshot_us: u64,
+    pub snapshot_failure_chance: f64,
+    /// That a replica gets more input before its next flush.
+    pub batching_chance: f64,
+    pub batching_us: u64,
+    pub overload_chance: f64,
+    /// That a node dies between two of the steps of founding, starting or joining.
+    pub torn_start_chance: f64,
+}
+
+impl Weather {
+    pub const CALM: Weather = Weather {
+        loss_chance: 0.0,
+        repeat_chance: 0.0,
+        jitter_us: 0,
+        late_chance: 0.0,
+        late_us: 1_000,
+        sync_us: 1_000,
+        report_us: 10,
+        store_us: 1_000,
+        durable_us: 10_000,
+        miss_chance: 0.0,
+        snapshot_us: 10_000,
+        snapshot_failure_chance: 0.0,
+        batching_chance: 0.0,
+        batching_us: 10,
+        overload_chance: 0.0,
+        torn_start_chance: 0.0,
+    };
+
+    fn random(dice: &mut Dice) -> Weather {
+        Weather {
+            loss_chance: dice.pick(&[0.0, 0.0, 0.0, 0.005, 0.02, 0.08]),
+            repeat_chance: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+            jitter_us: dice.pick(&[0, 300, 5_000, 40_000]),
+            late_chance: dice.pick(&[0.0, 0.0, 0.01, 0.05, 0.15]),
+            late_us: dice.pick(&[100_000, 1_000_000, 3_000_000]),
+            sync_us: dice.pick(&[1_000, 1_000, 20_000, 200_000]),
+            report_us: dice.pick(&[10, 10, 1_000, 30_000]),
+            store_us: dice.pick(&[1_000, 30_000, 500_000]),
+            durable_us: dice.pick(&[1_000, 300_000, 5_000_000]),
+            miss_chance: dice.pick(&[0.0, 0.0, 0.03, 0.3]),
+            snapshot_us: dice.pick(&[5_000, 100_000, 1_000_000]),
+            snapshot_failure_chance: dice.pick(&[0.0, 0.0, 0.3]),
+            batching_chance: dice.pick(&[0.0, 0.0, 0.2, 1.0]),
+            batching_us: dice.pick(&[100, 3_000, 30_000]),
+            overload_chance: dice.pick(&[0.0, 0.0, 0.0, 0.1]),
+            torn_start_chance: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.08]),
+        }
+    }
+}
+
+impl Setup {
+    /// One shard, a node and a client in each region of the reference topology, and no trouble.
+    pub fn calm(regions: usize) -> Setup {
+        let everywhere: Vec<Region> = Regions::all(regions).iter().collect();
+        Setup {
+            rtt_ms: FIVE_REGIONS_RTT_MS[..regions].iter().map(|row| row[..regions].to_vec()).collect(),
+            shards: 1,
+            founders: everywhere.clone(),
+            gateways: everywhere,
+            players: 1,
+            replica: ReplicaSettings::new(regions),
+            client: ClientSettings { hint_slots: 256, ..ClientSettings::default() },
+            start_grace_us: 1_000_000,
+            clock_drift: 0,
+            clock_skew_ms: 0,
+            weather: Weather::CALM,
+        }
+    }
+
+    pub fn random(dice: &mut Dice) -> Setup {
+        let regions = dice.weighted(&[(5, 12), (3, 7), (1, 1)]);
+        let mut setup = Setup::calm(regions);
+        let region = |dice: &mut Dice| dice.below(regions) as Region;
+        if dice.chance(0.8) {
+            let longest_ms = dice.pick(&[5, 20, 20, 60, 150]);
+            for (a, b) in (0..regions).flat_map(|a| (0..a).map(move |b| (a, b))) {
+                setup.rtt_ms[a][b] = dice.between(1..=longest_ms);
+                setup.rtt_ms[b][a] = setup.rtt_ms[a][b];
+            }
+        }
+        setup.shards = dice.weighted(&[(1, 7), (2, 2), (3, 1)]);
+        setup.founders.extend(dice.chance(0.1).then(|| region(dice)));
+        setup.gateways = (0..dice.between(2..=5)).map(|_| region(dice)).collect();
+        setup.players = dice.pick(&[1, 2, 4, 4, 8, 16]);
+        setup.start_grace_us = dice.pick(&[50_000, 200_000, 1_000_000]);
+        setup.clock_drift = dice.pick(&[0, 0, 10, 200]);
+        setup.clock_skew_ms = dice.pick(&[0, 0, 20, 2_000]);
+        setup.weather = Weather::random(dice);
+        setup.draw_settings(dice);
+        setup
+    }
+
+    fn draw_settings(&mut self, dice: &mut Dice) {
+        let longest_rtt_us = self.rtt_ms.iter().flatten().max().map_or(0, |ms| ms * 1000);
+        let paths =
+            [(WritePath::Best, 14), (WritePath::Textbook, 4), (WritePath::Direct, 1), (WritePath::Raft, 1)];
+        let write_path = dice.weighted(&paths);
+        let pinned = Regions(dice.bits() as u8 & Regions::all(self.regions()).0);
+        self.replica = ReplicaSettings {
+            write_path,
+            leader_regions: dice.pick(&[Regions::NONE, Regions::NONE, pinned]),
+            election_timeout_us: dice.pick(&[300_000, 300_000, 600_000]).max(longest_rtt_us * 5 / 2),
+            batch_delay_us: dice.pick(&[0, 5_000, 5_000, 100_000]),
+            batch_bytes: dice.pick(&[1, 300, 256 << 10]),
+            checkpoint_delay_us: dice.pick(&[0, 50_000, 250_000, 1_000_000]),
+            checkpoint_bytes: dice.pick(&[1, 1_000, 1 << 20, 1 << 20]),
+            tail_bytes: dice.pick(&[1_500, 6_000, 32 << 20, 32 << 20]),
+            witness_bytes: dice.pick(&[1_000, 4_000, 32 << 20, 32 << 20]),
+            retained_log_bytes: dice.pick(&[0, 0, 1_000, 32 << 20]),
+            orphan_after_us: dice.pick(&[100_000, 500_000, 2_000_000]),
+            hold_timeout_us: dice.pick(&[200_000, 1_000_000, 2_000_000]),
+            session_ttl_ms: dice.pick(&[1_500, 5_000, 600_000, 600_000]),
+            placement_delay_us: dice.pick(&[200_000, 1_000_000]),
+            ..self.replica.clone()
+        };
+        self.client = ClientSettings {
+            // Settings are changed one node at a time, so they may disagree.
+            write_path: if dice.chance(0.05) { dice.weighted(&paths) } else { write_path },
+            retry_after_us: dice.pick(&[100_000, 300_000, 700_000]).max(longest_rtt_us),
+            give_up_after_us: dice.pick(&[800_000, 3_000_000, 10_000_000]),
+            max_pending: dice.pick(&[6, 32_768, 32_768, 32_768]),
+            rotate_idle_us: dice.pick(&[100_000, 600_000, 60_000_000]),
+            hint_slots: dice.pick(&[2, 256, 256]),
+            ..self.client.clone()
+        };
+    }
+
+    pub fn regions(&self) -> usize {
+        self.rtt_ms.len()
+    }
+
+    pub fn charter(&self) -> Charter {
+        let founder = |(id, &region): (NodeId, &Region)| Member {
+            id,
+            name: format!("n{id}"),
+            region,
+            address: format!("n{id}"),
+            state: MemberState::Active,
+        };
+        Charter {
+            regions: (0..self.regions()).map(|region| region.to_string()).collect(),
+            shards: self.shards,
+            founders: (0..).zip(&self.founders).map(founder).collect(),
+        }
+    }
+
+    pub fn node_settings(&self, id: NodeId, region: Region) -> NodeSettings {
+        NodeSettings { grace_us: self.start_grace_us, ..NodeSettings::new(id, region, self.charter()) }
+    }
+}

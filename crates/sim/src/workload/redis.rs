@@ -1,0 +1,137 @@
+//! Operations as Redis commands, and their replies as what each step saw.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Moment, Once, Op, Reply, Watch};
+
+use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
+
+/// The digits of an operation's number in a value.
+const WIDTH: usize = 4;
+/// Beyond the reach of any clock fault.
+const TOKEN_TTL_MS: u64 = 86_400_000;
+
+/// Answers as APPEND does.
+const APPEND_TO_HASH: &str = "local n = redis.call('HLEN', KEYS[1]) \
+    redis.call('HSET', KEYS[1], n, ARGV[1]) return (n + 1) * #ARGV[1]";
+
+/// Appends to all its keys or to none, by a coin and the first key's length. So a replay gives another
+/// reply if it meets another state or other random numbers. A length that it left alone is negative.
+const MAYBE_APPEND: &str = "local go = (redis.call('STRLEN', KEYS[1]) / #ARGV[1] + math.random(0, 1)) % 2 == 0 \
+    local lengths = {} \
+    for i, key in ipairs(KEYS) do \
+      lengths[i] = go and redis.call('APPEND', key, ARGV[1]) or -1 - redis.call('STRLEN', key) \
+    end return lengths";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// Of one step.
+    Plain,
+    Block,
+    /// A block whose first key is watched.
+    Watched {
+        mark: Bytes,
+    },
+    /// Of appends to text.
+    Script,
+    /// Of reads of text.
+    Mget,
+}
+
+pub fn command(history: &History, operation: OpId, form: &Form, once: bool, moment: Moment) -> Command {
+    let steps = &history.operations[operation].steps;
+    let value = format!("{operation:0WIDTH$}");
+    let once = once.then(|| Once { token: value.clone().into(), ttl_ms: TOKEN_TTL_MS });
+    let names = || steps.iter().map(|step| &*history.keys[step.key].name);
+    let ops = || steps.iter().map(|&step| step_op(history, step, &value)).collect::<Vec<_>>();
+    let command = match form {
+        Form::Plain => Command::single(&ops()[0], once.as_ref(), moment),
+        Form::Block => Command::block(&ops(), &[], once.as_ref(), moment),
+        Form::Watched { mark } => {
+            let key = history.keys[steps[0].key].name.clone().into();
+            Command::block(&ops(), &[Watch { key, mark: mark.clone() }], None, moment)
+        }
+        Form::Script => {
+            let count = steps.len().to_string();
+            let words: Vec<_> =
+                ["EVAL", MAYBE_APPEND, &count].into_iter().chain(names()).chain([&*value]).collect();
+            Command::single(&op(&words), once.as_ref(), moment)
+        }
+        Form::Mget => Command::single(
+            &op(&["MGET"].into_iter().chain(names()).collect::<Vec<_>>()),
+            once.as_ref(),
+            moment,
+        ),
+    };
+    command.expect("the workload stays within the limits")
+}
+
+fn step_op(history: &History, step: Step, value: &str) -> Op {
+    let key = &*history.keys[step.key].name;
+    match (history.keys[step.key].kind, step.action) {
+        (KeyKind::Hash, Action::Read) => op(&["HGETALL", key]),
+        (KeyKind::Hash, Action::Length) => op(&["HLEN", key]),
+        (KeyKind::Hash, Action::Append) => op(&["EVAL", APPEND_TO_HASH, "1", key, value]),
+        (KeyKind::Hash, Action::Create) => op(&["HSETNX", key, "0", value]),
+        (_, Action::Read) => op(&["GET", key]),
+        (_, Action::Length) => op(&["STRLEN", key]),
+        (_, Action::Append) => op(&["APPEND", key, value]),
+        (_, Action::Create) => op(&["SETNX", key, value]),
+        (_, Action::Swap { until_ms: None }) => op(&["GETSET", key, value]),
+        (_, Action::Swap { until_ms: Some(ms) }) => op(&["SET", key, value, "GET", "PXAT", &ms.to_string()]),
+        (_, Action::Take) => op(&["GETDEL", key]),
+    }
+}
+
+fn op(words: &[&str]) -> Op {
+    let argv = words.iter().map(|word| Bytes::copy_from_slice(word.as_bytes())).collect();
+    Op::parse(argv).expect("the workload's commands are well formed")
+}
+
+/// None if no run of the operation could have given that reply.
+pub fn read_reply(history: &History, operation: OpId, form: &Form, reply: &Reply) -> Option<Vec<Seen>> {
+    let steps = &history.operations[operation].steps;
+    let replies = match (form, reply) {
+        (Form::Plain, reply) => std::slice::from_ref(reply),
+        (Form::Watched { .. }, Reply::NilArray) => return Some(Vec::new()),
+        (_, Reply::Array(replies)) if replies.len() == steps.len() => replies,
+        _ => return None,
+    };
+    steps
+        .iter()
+        .zip(replies)
+        .map(|(step, reply)| seen(history.keys[step.key].kind, step.action, reply))
+        .collect()
+}
+
+fn seen(kind: KeyKind, action: Action, reply: &Reply) -> Option<Seen> {
+    let entries = |bytes: i64| {
+        usize::try_from(bytes).ok().filter(|bytes| bytes % WIDTH == 0).map(|bytes| bytes / WIDTH)
+    };
+    Some(match (kind, action, reply) {
+        (KeyKind::Lease, _, Reply::Nil) => Seen::Holder(None),
+        (KeyKind::Lease, _, Reply::Bulk(value)) => Seen::Holder(Some(number(value)?)),
+        (_, Action::Read, Reply::Nil) => Seen::Ledger(Vec::new()),
+        (_, Action::Read, Reply::Bulk(text)) => {
+            Seen::Ledger(text.chunks(WIDTH).map(number).collect::<Option<_>>()?)
+        }
+        (_, Action::Read, Reply::Map(fields)) => {
+            let mut ledger = vec![None; fields.len()];
+            for field in fields {
+                let (Reply::Bulk(position), Reply::Bulk(value)) = field else { return None };
+                *ledger.get_mut(number(position)?)? = number(value);
+            }
+            Seen::Ledger(ledger.into_iter().collect::<Option<_>>()?)
+        }
+        (KeyKind::Hash, Action::Length, &Reply::Int(fields)) => Seen::Length(fields.try_into().ok()?),
+        (_, Action::Length, &Reply::Int(bytes)) => Seen::Length(entries(bytes)?),
+        (_, Action::Append, &Reply::Int(bytes @ 1..)) => Seen::AppendedAt(entries(bytes)? - 1),
+        (_, Action::Append, &Reply::Int(bytes)) => Seen::Length(entries(-1 - bytes)?),
+        (_, Action::Create, Reply::Int(1)) => Seen::AppendedAt(0),
+        (_, Action::Create, Reply::Int(0)) => Seen::NotEmpty,
+        _ => return None,
+    })
+}
+
+fn number(digits: &[u8]) -> Option<usize> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}

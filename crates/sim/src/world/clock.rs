@@ -1,0 +1,29 @@
+//! One machine's idea of the time.
+
+use onetrip_protocol::ids::Now;
+
+/// The true date at which every schedule starts.
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// Monotonic microseconds for each true millisecond.
+    pub speed: u64,
+    /// The true time at which the process started. Its monotonic clock counts from then.
+    pub started_us: u64,
+    pub wall_error_ms: i64,
+}
+
+impl Clock {
+    pub fn read(&self, true_us: u64) -> Now {
+        Now {
+            mono_us: (true_us - self.started_us) * self.speed / 1000,
+            wall_ms: (EPOCH_MS + true_us / 1000).saturating_add_signed(self.wall_error_ms),
+        }
+    }
+
+    /// The true time by which the monotonic clock has reached `mono_us`.
+    pub fn true_us(&self, mono_us: u64) -> u64 {
+        self.started_us + (mono_us * 1000).div_ceil(self.speed)
+    }
+}

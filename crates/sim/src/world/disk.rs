@@ -1,0 +1,207 @@
+//! A node's data folder: one write-ahead log for all its replicas, and a store for each.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId};
+use onetrip_protocol::node::{DiskId, Record};
+use onetrip_protocol::replica::{LogReader, Save, Saved};
+use onetrip_protocol::state::STATE_CELL;
+use parking_lot::Mutex;
+use raft::eraftpb::{Entry, HardState};
+
+use super::store::{Contents, Store};
+use crate::dice::Dice;
+
+/// How far one disk's log had got.
+pub type Progress = (DiskId, u64);
+
+#[derive(Default)]
+pub struct Disk {
+    pub record: Option<Record>,
+    /// What the node had heard of its peers' disks when it saved `record`. The simulator's own note,
+    /// from which it tells whether an old copy of a peer's disk ought to be found out.
+    pub heard: BTreeMap<NodeId, Progress>,
+    /// Rises with every sync.
+    pub stamp: u64,
+    pub replicas: BTreeMap<ShardId, ReplicaFiles>,
+    unsynced: VecDeque<(ShardId, Save)>,
+}
+
+impl Disk {
+    pub fn create(&mut self, shard: ShardId, id: ReplicaId, contents: Contents) {
+        let files = ReplicaFiles {
+            id,
+            log: Log::default(),
+            hard_state: HardState::default(),
+            records: VecDeque::new(),
+            stores: VecDeque::from([Store::new(contents)]),
+            stores_replaced: 0,
+        };
+        assert!(self.replicas.insert(shard, files).is_none(), "a second replica of shard {shard}");
+        self.stamp += 1;
+    }
+
+    pub fn delete(&mut self, shard: ShardId) {
+        self.replicas.remove(&shard);
+        self.unsynced.retain(|(owner, _)| *owner != shard);
+        self.stamp += 1;
+    }
+
+    pub fn append(&mut self, shard: ShardId, save: Save) {
+        self.unsynced.push_back((shard, save));
+    }
+
+    pub fn unsynced(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// Makes the oldest saves durable, and returns each shard's newest number among them.
+    pub fn sync(&mut self, saves: usize) -> BTreeMap<ShardId, u64> {
+        let mut numbers = BTreeMap::new();
+        for (shard, save) in self.unsynced.drain(..saves.min(self.unsynced.len())) {
+            numbers.insert(shard, save.number);
+            self.replicas.get_mut(&shard).expect("its saves go with a deleted replica").apply(save);
+        }
+        self.stamp += u64::from(!numbers.is_empty());
+        numbers
+    }
+
+    /// The log and each store lose their unsynced tails independently, as separate files do.
+    pub fn crash(&mut self, dice: &mut Dice) {
+        let any = dice.below(self.unsynced.len() + 1);
+        self.sync(dice.pick(&[0, 0, any, self.unsynced.len()]));
+        *self = self.copy(dice);
+    }
+
+    /// What a backup of the running node would hold.
+    pub fn copy(&self, dice: &mut Dice) -> Disk {
+        Disk {
+            record: self.record.clone(),
+            heard: self.heard.clone(),
+            stamp: self.stamp,
+            replicas: self.replicas.iter().map(|(&shard, files)| (shard, files.copy(dice))).collect(),
+            unsynced: VecDeque::new(),
+        }
+    }
+}
+
+pub struct ReplicaFiles {
+    pub id: ReplicaId,
+    pub log: Log,
+    pub hard_state: HardState,
+    records: VecDeque<(u64, Bytes)>,
+    /// The first is the one that a restart finds. The others are snapshots whose install is not synced
+    /// yet, and the running replica uses the last.
+    stores: VecDeque<Store>,
+    stores_replaced: usize,
+}
+
+impl ReplicaFiles {
+    pub fn saved(&self) -> Saved {
+        let log = self.log.0.lock();
+        Saved {
+            state: self.stores[0].contents.get(STATE_CELL),
+            hard_state: self.hard_state.clone(),
+            log: log.front().zip(log.back()).map(|(first, last)| (first.index, last.index)),
+            records: self.records.iter().cloned().collect(),
+        }
+    }
+
+    /// The number of the store in use.
+    pub fn generation(&self) -> usize {
+        self.stores_replaced + self.stores.len() - 1
+    }
+
+    pub fn store(&mut self, generation: usize) -> Option<&mut Store> {
+        self.stores.get_mut(generation.checked_sub(self.stores_replaced)?)
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.stores[self.stores.len() - 1].contents
+    }
+
+    pub fn stage(&mut self, snapshot: Contents) {
+        self.stores.push_back(Store::new(snapshot));
+    }
+
+    fn apply(&mut self, save: Save) {
+        let mut log = self.log.0.lock();
+        if save.install_snapshot.is_some() {
+            assert!(self.stores.len() > 1, "told to install a snapshot that was not staged");
+            self.stores.pop_front();
+            self.stores_replaced += 1;
+            log.clear();
+        }
+        if let Some(first) = save.entries.first() {
+            while log.pop_back_if(|last| last.index >= first.index).is_some() {}
+            assert!(log.back().is_none_or(|last| last.index + 1 == first.index), "a gap in the saved log");
+            log.extend(save.entries);
+        }
+        if let Some(hard_state) = save.hard_state {
+            self.hard_state = hard_state;
+        }
+        if let Some(below) = save.compact_log_below {
+            while log.pop_front_if(|first| first.index < below).is_some() {}
+        }
+        if let Some((number, batch)) = save.records {
+            assert!(self.records.back().is_none_or(|last| last.0 + 1 == number), "a gap in record batches");
+            self.records.push_back((number, batch));
+        }
+        if let Some(below) = save.drop_records_below {
+            while self.records.pop_front_if(|first| first.0 < below).is_some() {}
+        }
+    }
+
+    fn copy(&self, dice: &mut Dice) -> ReplicaFiles {
+        ReplicaFiles {
+            id: self.id,
+            log: Log(Arc::new(Mutex::new(self.log.0.lock().clone()))),
+            hard_state: self.hard_state.clone(),
+            records: self.records.clone(),
+            stores: VecDeque::from([self.stores[0].after_crash(dice)]),
+            stores_replaced: 0,
+        }
+    }
+}
+
+/// The synced entries, shared with the replica that reads them back.
+#[derive(Clone, Default)]
+pub struct Log(Arc<Mutex<VecDeque<Entry>>>);
+
+impl LogReader for Log {
+    fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+        let log = self.0.lock();
+        let first = log.front().map_or(Index::MAX, |first| first.index);
+        assert!(
+            first <= from && from < until && until <= first + log.len() as u64,
+            "read entries {from}..{until} of a log that has {} from {first}",
+            log.len()
+        );
+        let mut bytes = 0;
+        let wanted = log.range((from - first) as usize..(until - first) as usize);
+        let fitting = wanted.take_while(|entry| {
+            bytes += entry.data.len() as u64;
+            entry.index == from || bytes <= max_bytes
+        });
+        fitting.cloned().collect()
+    }
+}
+
+pub fn describe(save: &Save) -> impl fmt::Display {
+    fmt::from_fn(move |f| {
+        write!(f, "{}:", save.number)?;
+        save.install_snapshot.iter().try_for_each(|index| write!(f, " snapshot={index}"))?;
+        if let Some((first, last)) = save.entries.first().zip(save.entries.last()) {
+            write!(f, " entries={}..={} of term {}", first.index, last.index, last.term)?;
+        }
+        save.hard_state
+            .iter()
+            .try_for_each(|state| write!(f, " term={} commit={}", state.term, state.commit))?;
+        save.compact_log_below.iter().try_for_each(|index| write!(f, " compact<{index}"))?;
+        save.records.iter().try_for_each(|(batch, _)| write!(f, " records={batch}"))?;
+        save.drop_records_below.iter().try_for_each(|batch| write!(f, " drop_records<{batch}"))
+    })
+}

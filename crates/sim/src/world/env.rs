@@ -1,0 +1,147 @@
+//! All that the simulated machines share: time, chance, the network, and the simulator's notebook.
+
+use std::fmt::{self, Write};
+
+use foldhash::HashMap;
+use onetrip_commands::Executor;
+use onetrip_protocol::client::{Completion, Failure};
+use onetrip_protocol::ids::{Index, NodeId, ShardId};
+
+use super::agenda::Agenda;
+use super::gateway::Ticket;
+use super::machine::Local;
+use super::message::{Host, Kind, Message};
+use super::network::{Network, Packet};
+use super::store::Cache;
+use crate::check::{Promise, Violation};
+use crate::coverage::{Coverage, Stat};
+use crate::dice::Dice;
+use crate::setup::{Setup, Weather};
+
+pub enum Event {
+    Arrival(Box<Packet>),
+    /// Dropped if the process that it was meant for has ended.
+    Node {
+        node: NodeId,
+        life: u32,
+        local: Local,
+    },
+    GatewayTick {
+        gateway: usize,
+        life: u32,
+    },
+}
+
+/// A moment at which a fault is likely to hurt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cue {
+    Sent(Kind),
+    /// A client has completed a write of this leader by the fast path.
+    FastWrite,
+    VotersChanging,
+    SnapshotStaged,
+    Checkpointed,
+}
+
+/// News for whoever drives the world.
+pub enum Notice {
+    Answered(Ticket, Result<Completion, Failure>),
+    Cued(Cue, NodeId),
+    /// The process has ended without being told to.
+    Exited(NodeId),
+    Broken(Violation),
+}
+
+pub struct Env<'a> {
+    pub setup: &'a Setup,
+    pub weather: Weather,
+    pub now_us: u64,
+    pub dice: Dice,
+    pub agenda: Agenda<Event>,
+    pub network: Network,
+    pub cache: Cache,
+    /// One for all nodes: results never depend on what it ran before.
+    pub executor: &'a mut Executor,
+    /// Each is reported once, and then taken off this list.
+    pub awaited: Vec<Cue>,
+    /// By shard: the node that last answered a write as its leader.
+    pub executed_by: Vec<NodeId>,
+    pub notices: Vec<Notice>,
+    pub coverage: Coverage,
+    pub trace: Option<String>,
+    /// The first store to reach each index, and the digest of its cells there.
+    digests: HashMap<(ShardId, Index), (NodeId, u64)>,
+}
+
+impl<'a> Env<'a> {
+    pub fn new(setup: &'a Setup, mut dice: Dice, executor: &'a mut Executor) -> Env<'a> {
+        Env {
+            setup,
+            weather: setup.weather,
+            now_us: 0,
+            cache: Cache::new(dice.fork()),
+            dice,
+            agenda: Agenda::default(),
+            network: Network::new(&setup.rtt_ms),
+            executor,
+            awaited: Vec::new(),
+            executed_by: vec![0; setup.shards.into()],
+            notices: Vec::new(),
+            coverage: Coverage::default(),
+            trace: None,
+            digests: HashMap::default(),
+        }
+    }
+
+    pub fn note(&mut self, line: fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            let _ = writeln!(trace, "{:>3}.{:06} {line}", self.now_us / 1_000_000, self.now_us % 1_000_000);
+        }
+    }
+
+    pub fn cue(&mut self, cue: Cue, node: NodeId) {
+        if let Some(position) = self.awaited.iter().position(|&awaited| awaited == cue) {
+            self.awaited.remove(position);
+            self.notices.push(Notice::Cued(cue, node));
+        }
+    }
+
+    pub fn send(&mut self, from: Host, to: Host, message: Message) {
+        let kind = message.kind();
+        self.coverage.count_message(kind);
+        if let Host::Node(node) = from {
+            self.cue(Cue::Sent(kind), node);
+            if let (Kind::Executed, Message::Answer(shard, ..)) = (kind, &message) {
+                self.executed_by[usize::from(*shard)] = node;
+            }
+        }
+        self.transmit(Box::new(Packet { from, to, message }));
+    }
+
+    pub fn transmit(&mut self, packet: Box<Packet>) {
+        let kind = packet.message.kind();
+        let Some(packet) = self.network.filter(packet, kind) else { return };
+        if self.dice.chance(self.weather.loss_chance) {
+            return;
+        }
+        if self.dice.chance(self.weather.repeat_chance) {
+            self.launch(Box::new(Packet { message: packet.message.clone(), ..*packet }));
+        }
+        self.launch(packet);
+    }
+
+    fn launch(&mut self, packet: Box<Packet>) {
+        let at_us = self.network.arrival_us(&packet, self.now_us, &self.weather, &mut self.dice);
+        self.agenda.plan(at_us, Event::Arrival(packet));
+    }
+
+    pub fn compare_cells(&mut self, shard: ShardId, index: Index, node: NodeId, digest: u64) {
+        let (first, expected) = *self.digests.entry((shard, index)).or_insert((node, digest));
+        self.coverage.add(Stat::StoresCompared, u64::from(first != node));
+        if digest != expected {
+            let detail =
+                format!("n{node} and n{first} have different cells at index {index} of shard {shard}");
+            self.notices.push(Notice::Broken(Promise::ReplicasAgree.broken(detail)));
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The host's side of the contract in `replica::io`, kept to the letter and no further.
+
+use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
+use onetrip_protocol::message::{ClientBody, ToClient};
+use onetrip_protocol::replica::{Context, Outbox, Replica, Task, Warm};
+use onetrip_protocol::state::STATE_CELL;
+use raft::eraftpb::EntryType;
+
+use super::env::{Cue, Env};
+use super::machine::{Local, Machine};
+use super::message::{Host, Message, Snapshot};
+use super::store::Reader;
+use crate::coverage::Stat;
+
+const SNAPSHOT_TIMEOUT_US: u64 = 1_500_000;
+
+pub struct Hosted {
+    pub replica: Replica,
+    /// The earliest flush that is planned.
+    flush_at_us: Option<u64>,
+    /// Snapshots on their way, and to whom.
+    transfers: Vec<(u64, ReplicaId)>,
+}
+
+/// Work that the host's other threads do for one replica, and their reports.
+pub enum Chore {
+    Flush,
+    Synced(u64),
+    Apply { generation: usize },
+    Stored(Index),
+    MakeDurable { generation: usize, index: Index },
+    Warm(Box<Warm>),
+    CopyCells { transfer: u64, to: ReplicaId, term: Term },
+    SnapshotEnded { transfer: u64, ok: bool },
+}
+
+impl Machine {
+    pub(super) fn open(&mut self, env: &mut Env, shard: ShardId) {
+        let Some(process) = &mut self.process else { return };
+        let files = &self.disk.replicas[&shard];
+        let (settings, log) = (env.setup.replica.clone(), Box::new(files.log.clone()));
+        let now = self.clock.read(env.now_us);
+        env.note(format_args!("n{} opens {:?} of s{shard}", self.id, files.id));
+        match Replica::open(files.id, shard, settings, files.saved(), log, env.dice.bits(), now) {
+            Ok(replica) => {
+                process.replicas.insert(shard, Hosted { replica, flush_at_us: None, transfers: Vec::new() });
+            }
+            Err(damage) => self.give_up_disk(env, &damage.to_string()),
+        }
+    }
+
+    pub(super) fn deliver(&mut self, env: &mut Env, from: Host, message: Message) {
+        match message {
+            Message::Peer(shard, message) => {
+                self.step(env, shard, |replica, cx| replica.handle_peer(cx, message));
+            }
+            Message::Request(shard, client, request) => {
+                self.step(env, shard, |replica, cx| replica.handle_client(cx, client, request));
+            }
+            Message::Snapshot(shard, snapshot) => {
+                let transfer = snapshot.transfer;
+                let ok = self.receive_snapshot(env, shard, snapshot);
+                env.send(Host::Node(self.id), from, Message::SnapshotReceived { shard, transfer, ok });
+            }
+            Message::SnapshotReceived { shard, transfer, ok } => self.end_snapshot(env, shard, transfer, ok),
+            Message::Connect | Message::Heartbeat(..) | Message::Answer(..) => {}
+        }
+    }
+
+    pub(super) fn do_chore(&mut self, env: &mut Env, shard: ShardId, id: ReplicaId, chore: Chore) {
+        let Some(files) = self.disk.replicas.get_mut(&shard).filter(|files| files.id == id) else { return };
+        let now_us = env.now_us;
+        match chore {
+            Chore::Flush => {
+                if let Some(hosted) = self.hosted(shard)
+                    && hosted.flush_at_us.take_if(|at_us| *at_us <= now_us).is_some()
+                {
+                    self.flush(env, shard);
+                }
+            }
+            Chore::Synced(number) => {
+                env.note(format_args!("n{} s{shard} synced {number}", self.id));
+                self.step(env, shard, |replica, cx| replica.handle_synced(cx, number));
+            }
+            Chore::Apply { .. } if now_us < self.store_stalled_until_us => {
+                self.plan_chore(env, self.store_stalled_until_us.min(now_us + 100_000), shard, chore);
+            }
+            Chore::Apply { generation } => {
+                let Some(store) = files.store(generation) else { return };
+                let index = store.apply_next().expect("each queued checkpoint has one chore");
+                env.compare_cells(shard, index, self.id, store.contents.digest());
+                env.cue(Cue::Checkpointed, self.id);
+                let stored_us = self.report_at_us(now_us, &mut env.dice, env.weather.report_us);
+                self.plan_chore(env, stored_us, shard, Chore::Stored(index));
+                let durable_us = stored_us + env.dice.spread(100..=env.weather.durable_us);
+                self.plan_chore(env, durable_us, shard, Chore::MakeDurable { generation, index });
+            }
+            Chore::Stored(index) => self.step(env, shard, |replica, cx| replica.handle_stored(cx, index)),
+            Chore::MakeDurable { generation, index } => {
+                if let Some(store) = files.store(generation) {
+                    store.make_durable(index);
+                    self.step(env, shard, |replica, _| replica.handle_durable(index));
+                }
+            }
+            Chore::Warm(warm) => {
+                warm.run(
+                    env.executor,
+                    &Reader { contents: files.contents(), cache: &env.cache, miss_chance: 0.0 },
+                );
+                self.step(env, shard, |replica, cx| replica.handle_warmed(cx, warm.token));
+            }
+            Chore::CopyCells { transfer, .. } if env.dice.chance(env.weather.snapshot_failure_chance) => {
+                self.end_snapshot(env, shard, transfer, false);
+            }
+            Chore::CopyCells { transfer, to, term } => {
+                let snapshot = Snapshot { transfer, from: id, to, term, contents: files.contents().clone() };
+                env.send(Host::Node(self.id), Host::Node(to.node()), Message::Snapshot(shard, snapshot));
+                let timeout = Chore::SnapshotEnded { transfer, ok: false };
+                self.plan_chore(env, now_us + SNAPSHOT_TIMEOUT_US, shard, timeout);
+            }
+            Chore::SnapshotEnded { transfer, ok } => self.end_snapshot(env, shard, transfer, ok),
+        }
+    }
+
+    /// One input, and the flush that must follow it: at once, or after whatever else arrives soon.
+    pub fn step(&mut self, env: &mut Env, shard: ShardId, input: impl FnOnce(&mut Replica, &mut Context)) {
+        if let Some(out) = self.call(env, shard, input) {
+            self.finish_step(env, shard, out);
+        }
+    }
+
+    fn finish_step(&mut self, env: &mut Env, shard: ShardId, out: Outbox) {
+        self.carry_out(env, shard, out);
+        if env.dice.chance(env.weather.batching_chance) {
+            let at_us = env.now_us + env.dice.spread(10..=env.weather.batching_us);
+            self.plan_flush(env, shard, at_us);
+        } else {
+            self.flush(env, shard);
+        }
+    }
+
+    fn flush(&mut self, env: &mut Env, shard: ShardId) {
+        let Some(out) = self.call(env, shard, |replica, cx| replica.flush(cx)) else { return };
+        self.carry_out(env, shard, out);
+        if let Some(due_us) = self.hosted(shard).and_then(|hosted| hosted.replica.flush_due_us()) {
+            self.plan_flush(env, shard, self.clock.true_us(due_us).max(env.now_us + 1));
+        }
+    }
+
+    fn plan_flush(&mut self, env: &mut Env, shard: ShardId, at_us: u64) {
+        let Some(hosted) = self.hosted(shard) else { return };
+        if hosted.flush_at_us.is_none_or(|planned_us| at_us < planned_us) {
+            hosted.flush_at_us = Some(at_us);
+            self.plan_chore(env, at_us, shard, Chore::Flush);
+        }
+    }
+
+    fn hosted(&mut self, shard: ShardId) -> Option<&mut Hosted> {
+        self.process.as_mut()?.replicas.get_mut(&shard)
+    }
+
+    fn plan_chore(&self, env: &mut Env, at_us: u64, shard: ShardId, chore: Chore) {
+        self.plan(env, at_us, Local::Replica(shard, self.disk.replicas[&shard].id, chore));
+    }
+
+    fn call(
+        &mut self,
+        env: &mut Env,
+        shard: ShardId,
+        call: impl FnOnce(&mut Replica, &mut Context),
+    ) -> Option<Outbox> {
+        let process = self.process.as_mut()?;
+        let hosted = process.replicas.get_mut(&shard)?;
+        let contents = self.disk.replicas[&shard].contents();
+        let mut out = Outbox::default();
+        let mut cx = Context {
+            now: self.clock.read(env.now_us),
+            store: &Reader { contents, cache: &env.cache, miss_chance: env.weather.miss_chance },
+            executor: env.executor,
+            surroundings: &process.surroundings[usize::from(shard)],
+            out: &mut out,
+        };
+        call(&mut hosted.replica, &mut cx);
+        Some(out)
+    }
+
+    fn carry_out(&mut self, env: &mut Env, shard: ShardId, out: Outbox) {
+        let here = Host::Node(self.id);
+        for message in out.to_peers {
+            env.send(here, Host::Node(message.to.node()), Message::Peer(shard, message));
+        }
+        for (client, message) in out.to_clients {
+            env.send(here, Host::of_client(client), Message::Answer(shard, Some(client), message));
+        }
+        for task in out.tasks {
+            if self.hosted(shard).is_some() {
+                self.start_task(env, shard, task);
+            }
+        }
+    }
+
+    fn start_task(&mut self, env: &mut Env, shard: ShardId, task: Task) {
+        let files = self.disk.replicas.get_mut(&shard).expect("a running replica has files");
+        let id = files.id;
+        match task {
+            Task::Save(save) => {
+                env.note(format_args!("n{} s{shard} saves {}", self.id, super::disk::describe(&save)));
+                if save.entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal) {
+                    env.coverage.count(Stat::VoterChangesSaved);
+                    env.cue(Cue::VotersChanging, self.id);
+                }
+                env.coverage.add(Stat::LogsCompacted, save.compact_log_below.is_some().into());
+                self.disk.append(shard, save);
+                self.begin_sync(env);
+            }
+            Task::Checkpoint(checkpoint) => {
+                env.note(format_args!("n{} s{shard} checkpoints {}", self.id, checkpoint.index));
+                let generation = files.generation();
+                files.store(generation).expect("the store in use exists").queue(checkpoint);
+                let at_us = env.now_us + env.dice.spread(50..=env.weather.store_us);
+                self.plan_chore(env, at_us, shard, Chore::Apply { generation });
+            }
+            Task::Announce(view) => {
+                for gateway in 0..env.setup.gateways.len() {
+                    let message = ToClient { from: id, body: ClientBody::View(view.clone()) };
+                    env.send(
+                        Host::Node(self.id),
+                        Host::Gateway(gateway),
+                        Message::Answer(shard, None, message),
+                    );
+                }
+            }
+            Task::Warm(warm) => {
+                let at_us = env.now_us + env.dice.spread(50..=env.weather.store_us);
+                self.plan_chore(env, at_us, shard, Chore::Warm(Box::new(warm)));
+            }
+            Task::SendSnapshot { to, term } => {
+                let transfer = env.dice.bits();
+                self.hosted(shard).expect("it is running").transfers.push((transfer, to));
+                let at_us = env.now_us + env.dice.spread(500..=env.weather.snapshot_us);
+                self.plan_chore(env, at_us, shard, Chore::CopyCells { transfer, to, term });
+            }
+            Task::Retire => {
+                env.note(format_args!("n{} retires {id:?} of s{shard}", self.id));
+                env.coverage.count(Stat::ReplicasRetired);
+                let retired = self.process.as_mut().and_then(|process| process.replicas.remove(&shard));
+                env.coverage.add_replica(&retired.expect("it was running").replica.status());
+                self.disk.delete(shard);
+            }
+            Task::DiskIsStale => self.give_up_disk(env, "a leader knows of entries that it confirmed"),
+        }
+    }
+
+    fn receive_snapshot(&mut self, env: &mut Env, shard: ShardId, snapshot: Snapshot) -> bool {
+        if self.hosted(shard).is_none_or(|hosted| hosted.replica.id() != snapshot.to) {
+            return false;
+        }
+        let state = snapshot.contents.get(STATE_CELL).expect("a leader's store has the state cell");
+        let mut wanted = false;
+        let out = self.call(env, shard, |replica, cx| {
+            wanted = replica.handle_snapshot(cx, snapshot.from, snapshot.term, state);
+        });
+        let mut out = out.expect("the replica is running");
+        if wanted {
+            // Checkpoints that were issued before the install belong to the old cells.
+            let is_install =
+                |task: &Task| matches!(task, Task::Save(save) if save.install_snapshot.is_some());
+            let install = out.tasks.iter().position(is_install).expect("a wanted snapshot is installed");
+            let earlier = Outbox { tasks: out.tasks.drain(..install).collect(), ..Outbox::default() };
+            self.carry_out(env, shard, earlier);
+            self.disk.replicas.get_mut(&shard).expect("it has files").stage(snapshot.contents);
+            env.cue(Cue::SnapshotStaged, self.id);
+        }
+        self.finish_step(env, shard, out);
+        true
+    }
+
+    fn end_snapshot(&mut self, env: &mut Env, shard: ShardId, transfer: u64, ok: bool) {
+        let Some(hosted) = self.hosted(shard) else { return };
+        let Some(position) = hosted.transfers.iter().position(|(id, _)| *id == transfer) else { return };
+        let (_, to) = hosted.transfers.swap_remove(position);
+        env.coverage.add(Stat::SnapshotsFailed, (!ok).into());
+        self.step(env, shard, |replica, cx| replica.handle_snapshot_sent(cx, to, ok));
+    }
+}

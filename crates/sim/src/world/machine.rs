@@ -1,0 +1,299 @@
+//! A server: its disk, its clock, and the process that drives the node's state machine.
+
+use std::collections::BTreeMap;
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
+use onetrip_protocol::node::{Action, ClusterMap, Holding, Node, Phase};
+use onetrip_protocol::replica::{Status, Surroundings};
+use onetrip_protocol::settings::TICK_US;
+use onetrip_protocol::state::{STATE_CELL, State};
+
+use super::clock::Clock;
+use super::disk::{Disk, Progress};
+use super::env::{Env, Event, Notice};
+use super::hosting::{Chore, Hosted};
+use super::message::{Host, Message};
+use super::network::Packet;
+use super::store::Contents;
+use crate::check::Promise;
+use crate::coverage::Stat;
+use crate::dice::Dice;
+
+/// Ticks between two looks at which replicas the node should create.
+const HOLDINGS_EVERY: u64 = 4;
+
+pub enum Local {
+    Tick,
+    /// An fsync that covers this many saves has ended.
+    Synced(usize),
+    Replica(ShardId, ReplicaId, Chore),
+}
+
+pub struct Machine {
+    pub id: NodeId,
+    pub region: Region,
+    pub clock: Clock,
+    pub disk: Disk,
+    /// The disk is an old copy, so the node is right to give it up.
+    pub rolled_back: bool,
+    pub process: Option<Process>,
+    /// Counts the processes started.
+    pub life: u32,
+    /// While the process is paused: all that awaits it.
+    pub backlog: Option<Vec<Event>>,
+    pub log_stalled_until_us: u64,
+    pub store_stalled_until_us: u64,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub replicas: BTreeMap<ShardId, Hosted>,
+    /// By shard.
+    pub surroundings: Vec<Surroundings>,
+    pub is_syncing: bool,
+    pub is_leaving: bool,
+    /// The disk's threads report late, but in order.
+    reports_until_us: u64,
+    ticks: u64,
+    /// What the node's heartbeats say of its log, and what its peers' have said.
+    told_stamp: u64,
+    heard: BTreeMap<NodeId, Progress>,
+}
+
+impl Machine {
+    pub fn new(id: NodeId, region: Region, clock: Clock) -> Machine {
+        Machine {
+            id,
+            region,
+            clock,
+            disk: Disk::default(),
+            rolled_back: false,
+            process: None,
+            life: 0,
+            backlog: None,
+            log_stalled_until_us: 0,
+            store_stalled_until_us: 0,
+        }
+    }
+
+    pub fn start(&mut self, env: &mut Env) {
+        if self.process.is_some() {
+            return;
+        }
+        env.note(format_args!("n{} starts", self.id));
+        self.life += 1;
+        self.clock.started_us = env.now_us;
+        let mut actions = Vec::new();
+        let settings = env.setup.node_settings(self.id, self.region);
+        let random = [env.dice.bits(), env.dice.bits()];
+        self.process = Some(Process {
+            node: Node::open(settings, self.disk.record.clone(), self.disk.stamp, random, 0, &mut actions),
+            replicas: BTreeMap::new(),
+            surroundings: vec![Surroundings::default(); env.setup.shards.into()],
+            is_syncing: false,
+            is_leaving: false,
+            reports_until_us: 0,
+            ticks: 0,
+            told_stamp: self.disk.stamp,
+            heard: self.disk.heard.clone(),
+        });
+        let first_tick_us = env.now_us + env.dice.between(0..=TICK_US);
+        self.plan(env, first_tick_us, Local::Tick);
+        self.act(env, actions);
+    }
+
+    pub fn crash(&mut self, env: &mut Env) {
+        let Some(process) = self.process.take() else { return };
+        env.note(format_args!("n{} crashes with {} saves unsynced", self.id, self.disk.unsynced()));
+        env.coverage.count(Stat::Crashes);
+        process.replicas.values().for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
+        self.backlog = None;
+        self.disk.crash(&mut env.dice);
+    }
+
+    pub fn map(&self) -> Option<&ClusterMap> {
+        self.process.as_ref()?.node.map()
+    }
+
+    pub fn status(&self, shard: ShardId) -> Option<Status> {
+        Some(self.process.as_ref()?.replicas.get(&shard)?.replica.status())
+    }
+
+    /// Calls the node's state machine, if the process can run, and does what it asks.
+    pub fn drive_node(&mut self, env: &mut Env, call: impl FnOnce(&mut Node, u64, &mut Vec<Action>)) {
+        let Some(process) = self.process.as_mut().filter(|_| self.backlog.is_none()) else { return };
+        let mut actions = Vec::new();
+        call(&mut process.node, self.clock.read(env.now_us).mono_us, &mut actions);
+        self.act(env, actions);
+    }
+
+    pub fn handle(&mut self, env: &mut Env, event: Event) {
+        if let Some(backlog) = &mut self.backlog {
+            return backlog.push(event);
+        }
+        match event {
+            _ if self.process.is_none() => {}
+            Event::Arrival(packet) => self.receive(env, *packet),
+            Event::Node { life, local, .. } if life == self.life => match local {
+                Local::Tick => self.tick(env),
+                Local::Synced(saves) => self.finish_sync(env, saves),
+                Local::Replica(shard, id, chore) => self.do_chore(env, shard, id, chore),
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn plan(&self, env: &mut Env, at_us: u64, local: Local) {
+        env.agenda.plan(at_us, Event::Node { node: self.id, life: self.life, local });
+    }
+
+    pub(super) fn report_at_us(&mut self, now_us: u64, dice: &mut Dice, late_us: u64) -> u64 {
+        let process = self.process.as_mut().expect("only a process reports");
+        process.reports_until_us = process.reports_until_us.max(now_us + dice.spread(1..=late_us));
+        process.reports_until_us
+    }
+
+    pub(super) fn begin_sync(&mut self, env: &mut Env) {
+        let Some(process) = &mut self.process else { return };
+        if self.disk.unsynced() > 0 && !std::mem::replace(&mut process.is_syncing, true) {
+            let at_us = env.now_us + env.dice.spread(200..=env.weather.sync_us);
+            self.plan(env, at_us, Local::Synced(self.disk.unsynced()));
+        }
+    }
+
+    fn finish_sync(&mut self, env: &mut Env, saves: usize) {
+        if env.now_us < self.log_stalled_until_us {
+            return self.plan(env, self.log_stalled_until_us.min(env.now_us + TICK_US), Local::Synced(saves));
+        }
+        for (shard, number) in self.disk.sync(saves) {
+            let at_us = self.report_at_us(env.now_us, &mut env.dice, env.weather.report_us);
+            self.plan(
+                env,
+                at_us,
+                Local::Replica(shard, self.disk.replicas[&shard].id, Chore::Synced(number)),
+            );
+        }
+        self.process.as_mut().expect("only a process syncs").is_syncing = false;
+        self.begin_sync(env);
+    }
+
+    fn receive(&mut self, env: &mut Env, Packet { from, message, .. }: Packet) {
+        let (Message::Heartbeat(..), Host::Node(peer)) = (&message, from) else {
+            env.note(format_args!("n{} <- {from} {message}", self.id));
+            return self.deliver(env, from, message);
+        };
+        let Message::Heartbeat(heartbeat, progress) = message else { return };
+        if let (Some(process), Some(progress)) = (&mut self.process, progress) {
+            let heard = process.heard.entry(peer).or_insert(progress);
+            *heard = if heard.0 == progress.0 { progress.max(*heard) } else { progress };
+        }
+        self.drive_node(env, |node, now_us, out| node.handle_heartbeat(now_us, now_us, heartbeat, out));
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        self.plan(env, env.now_us + TICK_US * 1000 / self.clock.speed, Local::Tick);
+        let stamp = self.disk.stamp;
+        let Some(process) = &mut self.process else { return };
+        process.ticks += 1;
+        process.told_stamp = stamp;
+        if process.ticks % HOLDINGS_EVERY == 0 {
+            let holding = |(&shard, hosted): (&ShardId, &Hosted)| Holding {
+                shard,
+                is_voter: hosted.replica.status().is_voter,
+            };
+            let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
+            self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
+        }
+        self.drive_node(env, |node, now_us, out| node.tick(now_us, stamp, out));
+        self.look_around(env);
+        for shard in 0..env.setup.shards {
+            self.step(env, shard, |replica, cx| replica.tick(cx));
+        }
+        // A node that was asked to stop does so once it leads nothing.
+        let leads =
+            |process: &Process| process.replicas.values().any(|hosted| hosted.replica.status().is_leader);
+        if self.process.as_ref().is_some_and(|process| process.is_leaving && !leads(process)) {
+            env.coverage.count(Stat::GracefulStops);
+            self.exit(env);
+        }
+    }
+
+    fn look_around(&mut self, env: &mut Env) {
+        let Some(Process { node, surroundings, .. }) = &mut self.process else { return };
+        let Some(map) = node.map() else { return };
+        let overloaded = env.dice.chance(env.weather.overload_chance);
+        for (shard, surroundings) in (0..).zip(surroundings) {
+            surroundings.geography.clone_from(node.geography());
+            map.owners(shard).clone_into(&mut surroundings.owners);
+            surroundings.leaving = node.leaving();
+            surroundings.overloaded = overloaded;
+        }
+    }
+
+    fn act(&mut self, env: &mut Env, actions: Vec<Action>) {
+        for action in actions {
+            let Some(process) = &mut self.process else { return };
+            let is_rare = matches!(action, Action::Run | Action::Found(_) | Action::Join(_))
+                || matches!(action, Action::Save(_)) && process.node.phase() != Phase::Running;
+            match action {
+                Action::Send(to, heartbeat) => {
+                    let progress = (process.node.boot().disk, process.told_stamp);
+                    let progress = (process.node.phase() == Phase::Running).then_some(progress);
+                    env.send(Host::Node(self.id), Host::Node(to), Message::Heartbeat(heartbeat, progress));
+                }
+                Action::Save(record) => {
+                    self.disk.record = Some(record);
+                    self.disk.heard.clone_from(&process.heard);
+                }
+                Action::Run => self.run(env),
+                Action::Found(replicas) => {
+                    for (shard, voters) in replicas {
+                        let id = voters[usize::from(self.region)];
+                        let mut contents = Contents::default();
+                        contents.write(STATE_CELL.into(), Some(codec::encode(&State::founding(voters))));
+                        self.disk.create(shard, id, contents);
+                        self.open(env, shard);
+                    }
+                }
+                Action::Join(shard) => {
+                    env.coverage.count(Stat::Joins);
+                    let id = ReplicaId::new(self.id, self.region, env.dice.bits());
+                    self.disk.create(shard, id, Contents::default());
+                    self.open(env, shard);
+                }
+                Action::SetAside(why) | Action::Refuse(why) => self.give_up_disk(env, &why),
+            }
+            if is_rare && env.dice.chance(env.weather.torn_start_chance) {
+                self.exit(env);
+            }
+        }
+    }
+
+    fn run(&mut self, env: &mut Env) {
+        env.note(format_args!("n{} runs", self.id));
+        self.look_around(env);
+        for shard in self.disk.replicas.keys().copied().collect::<Vec<_>>() {
+            self.open(env, shard);
+        }
+        for gateway in 0..env.setup.gateways.len() {
+            env.send(Host::Node(self.id), Host::Gateway(gateway), Message::Connect);
+        }
+    }
+
+    pub(super) fn give_up_disk(&mut self, env: &mut Env, why: &str) {
+        env.note(format_args!("n{} gives up its disk: {why}", self.id));
+        env.coverage.count(Stat::OldDisksFoundOut);
+        if !std::mem::take(&mut self.rolled_back) {
+            let detail = format!("n{} gave up a sound disk: {why}", self.id);
+            env.notices.push(Notice::Broken(Promise::Durable.broken(detail)));
+        }
+        self.exit(env);
+        self.disk = Disk::default();
+    }
+
+    fn exit(&mut self, env: &mut Env) {
+        self.crash(env);
+        env.notices.push(Notice::Exited(self.id));
+    }
+}

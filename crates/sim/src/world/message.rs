@@ -1,0 +1,172 @@
+//! What travels between simulated machines, and how faults and traces name it.
+
+use std::fmt;
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
+use onetrip_protocol::message::{ClientBody, PeerBody, PeerMessage, Request, ToClient, ToReplica};
+use onetrip_protocol::node::Heartbeat;
+use raft::eraftpb::MessageType;
+
+use super::disk::Progress;
+use super::store::Contents;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Host {
+    Node(NodeId),
+    Gateway(usize),
+}
+
+impl Host {
+    /// Of each sort.
+    pub const MAX: usize = 16;
+
+    pub fn number(self) -> usize {
+        match self {
+            Host::Node(node) => usize::from(node),
+            Host::Gateway(gateway) => Host::MAX + gateway,
+        }
+    }
+
+    /// A client's id ends in its gateway's number, which is how answers find their way.
+    pub fn of_client(client: ClientId) -> Host {
+        Host::Gateway(client as usize % Host::MAX)
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Host::Node(node) => write!(f, "n{node}"),
+            Host::Gateway(gateway) => write!(f, "c{gateway}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    /// With what it says of the sender's disk, if that is running.
+    Heartbeat(Heartbeat, Option<Progress>),
+    Peer(ShardId, PeerMessage),
+    Snapshot(ShardId, Snapshot),
+    SnapshotReceived {
+        shard: ShardId,
+        transfer: u64,
+        ok: bool,
+    },
+    /// Tells a gateway that its link to the sender has come up.
+    Connect,
+    Request(ShardId, ClientId, ToReplica),
+    /// For one client, or for whichever is at that gateway.
+    Answer(ShardId, Option<ClientId>, ToClient),
+}
+
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub transfer: u64,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: Term,
+    pub contents: Contents,
+}
+
+macro_rules! kinds {
+    ($($kind:ident)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Kind { $($kind),* }
+
+        impl Kind {
+            pub const ALL: &[Kind] = &[$(Kind::$kind),*];
+        }
+    };
+}
+
+kinds! {
+    NodeHeartbeat Append Appended Heartbeat Vote Voted HandOver
+    ListRecords RecordIds FetchRecords Records Orphans Knock Snapshot
+    Connect Execute Record Read Probe AskView
+    Executed ReadValue Recorded Matched Committed Probed View Full
+}
+
+impl Message {
+    /// A write to the leader counts as `Execute`, even if it also asks for a record.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Message::Heartbeat(..) => Kind::NodeHeartbeat,
+            Message::Peer(_, message) => match &message.body {
+                PeerBody::Raft(raft) => match raft.msg_type {
+                    MessageType::MsgAppend => Kind::Append,
+                    MessageType::MsgAppendResponse => Kind::Appended,
+                    MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Kind::Vote,
+                    MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                        Kind::Voted
+                    }
+                    MessageType::MsgTimeoutNow => Kind::HandOver,
+                    _ => Kind::Heartbeat,
+                },
+                PeerBody::ListRecords { .. } => Kind::ListRecords,
+                PeerBody::RecordIds { .. } => Kind::RecordIds,
+                PeerBody::FetchRecords { .. } => Kind::FetchRecords,
+                PeerBody::Records { .. } => Kind::Records,
+                PeerBody::Orphans { .. } => Kind::Orphans,
+                PeerBody::Knock | PeerBody::NotMember { .. } => Kind::Knock,
+            },
+            Message::Snapshot(..) | Message::SnapshotReceived { .. } => Kind::Snapshot,
+            Message::Connect => Kind::Connect,
+            Message::Request(_, _, request) => match request {
+                ToReplica::Write { execute: Some(_), .. } => Kind::Execute,
+                ToReplica::Write { .. } => Kind::Record,
+                ToReplica::Read { .. } => Kind::Read,
+                ToReplica::Probe { .. } => Kind::Probe,
+                ToReplica::AskView => Kind::AskView,
+            },
+            Message::Answer(_, _, answer) => match answer.body {
+                ClientBody::Executed { .. } => Kind::Executed,
+                ClientBody::ReadValue { .. } => Kind::ReadValue,
+                ClientBody::Recorded { .. } => Kind::Recorded,
+                ClientBody::Matched { .. } => Kind::Matched,
+                ClientBody::Committed { .. } => Kind::Committed,
+                ClientBody::Probed { .. } => Kind::Probed,
+                ClientBody::View(_) => Kind::View,
+                ClientBody::Full => Kind::Full,
+            },
+        }
+    }
+}
+
+impl fmt::Display for Message {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Message::Peer(shard, PeerMessage { body: PeerBody::Raft(raft), to, .. }) => {
+                let rejected = if raft.reject { " rejected" } else { "" };
+                write!(f, "s{shard} {to:?} {:?}{rejected} term={}", raft.msg_type, raft.term)?;
+                write!(f, " index={} entries={} commit={}", raft.index, raft.entries.len(), raft.commit)
+            }
+            Message::Peer(shard, PeerMessage { body: PeerBody::Records { term, requests }, .. }) => {
+                write!(f, "s{shard} Records term={term} count={}", requests.len())
+            }
+            Message::Peer(shard, message) => write!(f, "s{shard} {:?}", message.body),
+            Message::Request(shard, _, ToReplica::Write { request, record, execute }) => {
+                let Ok(request) = codec::decode::<Request>(request) else {
+                    return write!(f, "a malformed write");
+                };
+                let Request { id, follows, completed_below, command, .. } = request;
+                write!(f, "s{shard} Write {id:?} follows={follows:?} completed_below={completed_below}")?;
+                write!(f, " record={record} execute={} keys=", execute.is_some())?;
+                command.keys.iter().try_for_each(|key| write!(f, "{},", key.as_bytes()[1..].escape_ascii()))
+            }
+            Message::Request(shard, _, ToReplica::Read { read, .. }) => {
+                write!(
+                    f,
+                    "s{shard} Read ticket={} began_at={} follows={:?}",
+                    read.ticket, read.began_at, read.follows
+                )
+            }
+            Message::Request(shard, _, request) => write!(f, "s{shard} {request:?}"),
+            Message::Answer(shard, _, answer) => write!(f, "s{shard} {:?}", answer.body),
+            Message::Snapshot(shard, snapshot) => write!(f, "s{shard} Snapshot term={}", snapshot.term),
+            Message::SnapshotReceived { shard, ok, .. } => write!(f, "s{shard} SnapshotReceived ok={ok}"),
+            Message::Heartbeat(..) | Message::Connect => write!(f, "{:?}", self.kind()),
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Machines, clients and the network between them, on one thread and one clock.
+//!
+//! The world does nothing of its own accord but run the real state machines. Whoever drives it, a
+//! random schedule or a scenario, supplies the requests and the faults.
+
+mod agenda;
+mod clock;
+mod disk;
+mod env;
+mod gateway;
+mod hosting;
+mod machine;
+mod message;
+mod network;
+mod store;
+
+use onetrip_commands::{Command, Executor};
+use onetrip_protocol::ids::{NodeId, Region, ShardId};
+use onetrip_protocol::node::{ClusterMap, MapChange};
+use onetrip_protocol::replica::Status;
+
+pub use self::agenda::Agenda;
+pub use self::clock::{Clock, EPOCH_MS};
+pub use self::disk::Disk;
+use self::env::Event;
+pub use self::env::{Cue, Env, Notice};
+pub use self::gateway::Gateway;
+pub use self::machine::Machine;
+pub use self::message::{Host, Kind, Message};
+pub use self::network::{Filter, FilterId, Hosts};
+use crate::coverage::{Coverage, Stat};
+use crate::dice::Dice;
+use crate::setup::{Setup, Weather};
+
+pub struct World<'a> {
+    pub env: Env<'a>,
+    /// By node id.
+    pub machines: Vec<Machine>,
+    pub gateways: Vec<Gateway>,
+    /// The newest map, which stands for the copy in the store.
+    pub map: ClusterMap,
+    /// The latest time shown by a clock that has since been set back.
+    latest_clock_ms: u64,
+}
+
+impl<'a> World<'a> {
+    /// Starts the founders on empty disks.
+    pub fn new(setup: &'a Setup, dice: Dice, executor: &'a mut Executor, traced: bool) -> World<'a> {
+        let mut env = Env::new(setup, dice, executor);
+        env.trace = traced.then(String::new);
+        let map = setup.charter().map(0);
+        let mut world = World { env, machines: Vec::new(), gateways: Vec::new(), map, latest_clock_ms: 0 };
+        world.start_new_machines();
+        for (number, &region) in setup.gateways.iter().enumerate() {
+            world.env.network.place(Host::Gateway(number), region);
+            let clock = world.draw_clock();
+            world.gateways.push(Gateway::new(&mut world.env, number, region, clock, &world.map));
+        }
+        world
+    }
+
+    /// Runs until that time, or until there are notices.
+    pub fn run_until(&mut self, until_us: u64) {
+        while self.env.notices.is_empty() {
+            let Some((at_us, event)) = self.env.agenda.take_due(until_us) else {
+                self.env.now_us = self.env.now_us.max(until_us);
+                return;
+            };
+            self.env.now_us = at_us;
+            self.env.coverage.count(Stat::Events);
+            self.dispatch(event);
+        }
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        let host = match &event {
+            Event::Arrival(packet) => packet.to,
+            Event::Node { node, .. } => Host::Node(*node),
+            Event::GatewayTick { gateway, .. } => Host::Gateway(*gateway),
+        };
+        match (host, event) {
+            (Host::Node(node), event) => self.machines[usize::from(node)].handle(&mut self.env, event),
+            (Host::Gateway(gateway), Event::Arrival(packet)) => {
+                if let Some(gateway) = self.gateways.get_mut(gateway) {
+                    gateway.receive(&mut self.env, *packet);
+                }
+            }
+            (Host::Gateway(gateway), Event::GatewayTick { life, .. })
+                if life == self.gateways[gateway].life =>
+            {
+                let gateway = &mut self.gateways[gateway];
+                let node = self.env.dice.below(self.machines.len());
+                gateway.tick(&mut self.env, self.machines[node].map());
+            }
+            (Host::Gateway(_), _) => {}
+        }
+    }
+
+    pub fn submit(&mut self, gateway: usize, stream: u64, command: Command, ticket: usize) {
+        self.gateways[gateway].submit(&mut self.env, stream, command, ticket);
+    }
+
+    pub fn restart_gateway(&mut self, gateway: usize) {
+        self.env.coverage.count(Stat::ClientDeaths);
+        self.gateways[gateway].restart(&mut self.env, &self.map);
+    }
+
+    pub fn start(&mut self, node: NodeId) {
+        self.machines[usize::from(node)].start(&mut self.env);
+    }
+
+    pub fn crash(&mut self, node: NodeId) {
+        self.machines[usize::from(node)].crash(&mut self.env);
+    }
+
+    pub fn pause(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node)];
+        if machine.process.is_some() {
+            machine.backlog.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, node: NodeId) {
+        for event in self.machines[usize::from(node)].backlog.take().unwrap_or_default() {
+            self.env.agenda.plan(self.env.now_us, event);
+        }
+    }
+
+    /// Ends all cuts, stalls, pauses and bad weather. Nodes that are down stay down.
+    pub fn heal(&mut self) {
+        self.lift_filters(|_, _| true);
+        self.env.weather = Weather::CALM;
+        for node in 0..self.machines.len() {
+            self.machines[node].log_stalled_until_us = 0;
+            self.machines[node].store_stalled_until_us = 0;
+            self.resume(node as NodeId);
+        }
+    }
+
+    /// What was covered, and the trace, which ends with each replica's condition.
+    pub fn finish(mut self) -> (Coverage, Option<String>) {
+        for (machine, shard) in
+            self.machines.iter().flat_map(|node| node.disk.replicas.keys().map(move |s| (node, s)))
+        {
+            if let Some(status) = machine.status(*shard) {
+                self.env.coverage.add_replica(&status);
+                self.env.note(format_args!("n{} s{shard} ends as {status:?}", machine.id));
+            }
+        }
+        self.env.coverage.add(Stat::SimulatedMs, self.env.now_us / 1000);
+        (self.env.coverage, self.env.trace)
+    }
+
+    /// Stops the node, and gives it an empty disk or an old copy.
+    pub fn replace_disk(&mut self, node: NodeId, copy: Option<Disk>) {
+        self.crash(node);
+        self.env.coverage.count(if copy.is_some() { Stat::DisksRolledBack } else { Stat::DisksWiped });
+        let machine = &mut self.machines[usize::from(node)];
+        machine.rolled_back = copy.is_some();
+        machine.disk = copy.unwrap_or_default();
+    }
+
+    /// What SIGTERM does.
+    pub fn ask_to_stop(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node)];
+        machine.drive_node(&mut self.env, |node, now_us, out| node.leave(now_us, out));
+        if let Some(process) = machine.process.as_mut().filter(|_| machine.backlog.is_none()) {
+            process.is_leaving = true;
+        }
+    }
+
+    pub fn lift_filters(&mut self, which: impl Fn(FilterId, &Filter) -> bool) {
+        for packet in self.env.network.lift_filters(which) {
+            self.env.transmit(packet);
+        }
+    }
+
+    /// Does as the operator's tool does. False if there is no cluster yet, or the map refuses.
+    pub fn change_map(&mut self, change: &MapChange) -> bool {
+        let Some(cluster) = self.machines.iter().find_map(|machine| Some(machine.map()?.cluster)) else {
+            return false;
+        };
+        let Ok(map) = self.map.changed(change) else { return false };
+        self.map = map;
+        self.map.cluster = cluster;
+        self.start_new_machines();
+        true
+    }
+
+    /// The node reads the newest map from the store.
+    pub fn show_map(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node)];
+        if let Some(known) = machine.map().filter(|known| known.version < self.map.version) {
+            self.map.cluster = known.cluster;
+            machine.drive_node(&mut self.env, |node, now_us, out| {
+                node.handle_map(now_us, self.map.clone(), out)
+            });
+        }
+    }
+
+    pub fn set_wall_error(&mut self, host: Host, error_ms: i64) {
+        self.latest_clock_ms = self.latest_clock_ms();
+        match host {
+            Host::Node(node) => self.machines[usize::from(node)].clock.wall_error_ms = error_ms,
+            Host::Gateway(gateway) => self.gateways[gateway].clock.wall_error_ms = error_ms,
+        }
+    }
+
+    /// The latest time that any clock has shown.
+    pub fn latest_clock_ms(&self) -> u64 {
+        let clocks = self.machines.iter().map(|machine| machine.clock);
+        let clocks = clocks.chain(self.gateways.iter().map(|gateway| gateway.clock));
+        clocks.map(|clock| clock.read(self.env.now_us).wall_ms).fold(self.latest_clock_ms, u64::max)
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {
+        let nodes = self.machines.iter().map(|machine| (Host::Node(machine.id), machine.region));
+        nodes.chain(self.gateways.iter().map(|gateway| (Host::Gateway(gateway.number), gateway.region)))
+    }
+
+    /// The shard's leader, unless some disk has a later term than it.
+    pub fn leader(&self, shard: ShardId) -> Option<(NodeId, Status)> {
+        let terms = self.machines.iter().filter_map(|machine| machine.disk.replicas.get(&shard));
+        let term = terms.map(|files| files.hard_state.term).max()?;
+        let mut statuses =
+            self.machines.iter().filter_map(|machine| Some((machine.id, machine.status(shard)?)));
+        statuses.find(|(_, status)| status.is_leader && status.term >= term)
+    }
+
+    fn draw_clock(&mut self) -> Clock {
+        let Setup { clock_drift, clock_skew_ms, .. } = *self.env.setup;
+        let speed = self.env.dice.between(1000 - clock_drift..=1000 + clock_drift);
+        let wall_error_ms = self.env.dice.between(0..=2 * clock_skew_ms) as i64 - clock_skew_ms as i64;
+        Clock { speed, started_us: 0, wall_error_ms }
+    }
+
+    fn start_new_machines(&mut self) {
+        for node in self.machines.len()..self.map.nodes.len() {
+            let (id, region) = (self.map.nodes[node].id, self.map.nodes[node].region);
+            self.env.network.place(Host::Node(id), region);
+            let clock = self.draw_clock();
+            self.machines.push(Machine::new(id, region, clock));
+        }
+        for machine in self.machines.iter_mut().filter(|machine| machine.life == 0) {
+            machine.start(&mut self.env);
+        }
+    }
+}
