@@ -1,31 +1,40 @@
 //! A failed assertion is a finding like any other, and must not stop the other schedules.
 
+use std::backtrace::Backtrace;
 use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 use crate::check::{Promise, Violation};
 
-thread_local! {
-    /// Present while this thread is inside [`catch`].
-    static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };
+struct Caught {
+    text: String,
+    wants_backtrace: bool,
 }
 
-pub fn catch(work: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
+thread_local! {
+    /// Present while this thread is inside [`catch`].
+    static CAUGHT: RefCell<Option<Caught>> = const { RefCell::new(None) };
+}
+
+pub fn catch(wants_backtrace: bool, work: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
-            let is_wanted = cfg!(panic = "unwind") && std::env::var_os("RUST_BACKTRACE").is_none();
-            let caught =
-                CAUGHT.with_borrow_mut(|caught| caught.as_mut().map(|text| *text = info.to_string()));
-            if caught.is_none() || !is_wanted {
-                usual(info);
-            }
+            CAUGHT.with_borrow_mut(|caught| match caught {
+                Some(caught) if cfg!(panic = "unwind") => {
+                    caught.text = info.to_string().replace('\n', " ");
+                    if caught.wants_backtrace {
+                        caught.text += &format!("\n{}", Backtrace::force_capture());
+                    }
+                }
+                _ => usual(info),
+            });
         }));
     });
-    CAUGHT.set(Some(String::new()));
+    CAUGHT.set(Some(Caught { text: String::new(), wants_backtrace }));
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-    let text = CAUGHT.take().unwrap_or_default();
-    outcome.unwrap_or_else(|_| Err(Promise::NoPanic.broken(text.replace('\n', " "))))
+    let text = CAUGHT.take().map(|caught| caught.text).unwrap_or_default();
+    outcome.unwrap_or_else(|_| Err(Promise::NoPanic.broken(text)))
 }

@@ -40,7 +40,7 @@ pub fn run(seed: u64, executor: &mut Executor, traced: bool) -> Report {
         world: World::new(&setup, dice, executor, traced),
     };
     schedule.world.env.note(format_args!("{setup:?}"));
-    let verdict = panics::catch(|| schedule.play(heal_us));
+    let verdict = panics::catch(traced, || schedule.play(heal_us));
     let (coverage, trace) = schedule.world.finish();
     Report { verdict, coverage, trace }
 }

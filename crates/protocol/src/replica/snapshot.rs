@@ -32,15 +32,15 @@ impl Replica {
         if taken {
             let core = &mut self.core;
             core.raft.mut_store().restart_after_snapshot(state.index, state.term);
+            // Raft's own call for this refuses until the install is synced, but a campaign in between would
+            // look for unapplied entries that are gone.
+            core.raft.raft.raft_log.applied = state.index;
             core.witness.drop_decided(&state);
             core.committed = state;
             core.counters.snapshots_installed += 1;
             self.checkpoints = Checkpoints::default();
         }
         self.flush(cx);
-        if taken {
-            self.core.raft.advance_apply_to(self.core.committed.index);
-        }
         taken
     }
 
