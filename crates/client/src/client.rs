@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use onetrip_commands::{Command, Placement};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::Endpoint;
+use onetrip_transport::{Access, Endpoint};
 
 use crate::shards::{Network, Shards};
 use crate::{ClientSettings, Error, Pending, Recipient, Stats};
@@ -39,7 +39,11 @@ impl Client {
     /// change of the map with [`Client::set_map`].
     pub fn embedded(host: &Endpoint, map: Arc<ClusterMap>, settings: ClientSettings) -> Client {
         let (dialer, pool, region) = (host.dialer(), host.pool().clone(), host.membership().region);
-        Client::start(Network { dialer, pool, region, host: Some(host.clone()) }, map, &settings)
+        Client::start(
+            Network { dialer, pool, region, access: Access::Member, host: Some(host.clone()) },
+            map,
+            &settings,
+        )
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

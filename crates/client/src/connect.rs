@@ -8,7 +8,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::Region;
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, IoPool, NODE_CHANNEL, Secret};
+use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, IoPool, NODE_CHANNEL, Secret, Welcome};
 
 use crate::shards::Network;
 use crate::{Client, ClientSettings, ConnectError};
@@ -46,9 +46,9 @@ impl Client {
         let mut failure = ConnectError::NoSeeds;
         for address in options.seeds {
             match fetch_map(&dialer, &address).await {
-                Ok((map, seed_region)) => {
-                    let region = options.region.map_or(Ok(seed_region), |name| region_named(&map, name))?;
-                    let network = Network { dialer, pool: IoPool::current(), region, host: None };
+                Ok((map, Welcome { from: seed, access })) => {
+                    let region = options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
+                    let network = Network { dialer, pool: IoPool::current(), region, access, host: None };
                     return Ok(Client::start(network, map, &options.settings));
                 }
                 Err(source) => failure = ConnectError::Unreachable { address, source },
@@ -65,14 +65,14 @@ fn region_named(map: &ClusterMap, name: String) -> Result<Region, ConnectError> 
 async fn fetch_map(
     dialer: &Dialer,
     address: &str,
-) -> Result<(Arc<ClusterMap>, Region), onetrip_transport::Error> {
+) -> Result<(Arc<ClusterMap>, Welcome), onetrip_transport::Error> {
     let dialer = dialer.clone().with_client_key(ClientKey::random());
-    let (mut stream, seed) = dialer.open(address, None, Lane::Client as u8).await?;
+    let (mut stream, welcome) = dialer.open(address, None, Lane::Client as u8).await?;
     let first_map = async {
         loop {
             let frame = Frame::parse(stream.recv().await?)?;
             if let Some((_, map)) = frame.slices().find(|&(shard, _)| shard == NODE_CHANNEL) {
-                return Ok((codec::decode(map)?, seed.region));
+                return Ok((codec::decode(map)?, welcome));
             }
         }
     };

@@ -12,11 +12,11 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
-use onetrip_transport::{ClientKey, Dialer, Endpoint, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL};
+use onetrip_transport::{Access, ClientKey, Dialer, Endpoint, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL};
 use parking_lot::{Mutex, RwLock};
 
 use crate::stats::LiveStats;
-use crate::{Completion, Recipient, Stats};
+use crate::{Completion, Error, Recipient, Stats};
 use onetrip_protocol::client::{Failure, Outbox, ShardClient};
 
 /// How to reach the cluster.
@@ -25,6 +25,7 @@ pub(crate) struct Network {
     pub dialer: Dialer,
     pub pool: IoPool,
     pub region: Region,
+    pub access: Access,
     /// The node that this client lives in, if any.
     pub host: Option<Endpoint>,
 }
@@ -136,6 +137,10 @@ impl Shards {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
+        // The nodes would hang up on us, and we would send it again for ever.
+        if let Err(what) = self.network.access.allows(&command) {
+            return recipient.complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
+        }
         let (now, mut done) = (self.now(), Done::new());
         let waiter = Waiter { recipient, ticket, began_us: now.mono_us, read_only: command.read_only };
         self.step(shard, now, &mut done, |machine, now, out| {

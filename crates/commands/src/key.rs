@@ -52,6 +52,11 @@ impl Key {
         self.0.strip_prefix(&[Space::User as u8])
     }
 
+    /// Whether it is one of the cluster's own keys, which only nodes may touch.
+    pub fn is_system(&self) -> bool {
+        self.0.first() == Some(&(Space::System as u8))
+    }
+
     pub fn shard(&self, shards: u16) -> u16 {
         shard_of_tag(self.tag(), shards)
     }

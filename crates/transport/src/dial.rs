@@ -16,8 +16,8 @@ use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::traffic::{Meter, Traffic};
 use crate::{
-    ClientKey, ClientTls, Error, Frame, IoPool, Link, Membership, Preamble, Refusal, Secret, Security,
-    Socket, Stream, WIRE_VERSION, pump, socket,
+    ClientKey, ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Secret, Security, Socket, Stream,
+    WIRE_VERSION, Welcome, pump, socket,
 };
 
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
@@ -101,13 +101,13 @@ impl Dialer {
         stream.recv().await
     }
 
-    /// Connects and says hello. Returns the stream, and who answered.
+    /// Connects and says hello.
     pub async fn open(
         &self,
         address: &str,
         target: Option<NodeId>,
         lane: u8,
-    ) -> Result<(Stream, Membership), Error> {
+    ) -> Result<(Stream, Welcome), Error> {
         let mut tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         socket::tune(&tcp);
         let handshake = async {
@@ -118,10 +118,10 @@ impl Dialer {
             };
             let mut stream = Stream::new(socket, Meter { traffic: self.traffic.clone(), lane, region: None });
             stream.send(&codec::encode(&Hello { target, ..self.hello.clone() })).await?;
-            let answerer = codec::decode::<Answer>(&stream.recv().await?)??;
+            let welcome = codec::decode::<Answer>(&stream.recv().await?)??;
             stream.limit = MAX_FRAME_BYTES;
-            stream.meter.region = Some(answerer.region);
-            Ok((stream, answerer))
+            stream.meter.region = Some(welcome.from.region);
+            Ok((stream, welcome))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }

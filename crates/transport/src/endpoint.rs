@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -77,6 +78,7 @@ pub(crate) struct Shared {
     cluster: OnceLock<u64>,
     /// What a client is sent first.
     map: RwLock<Batch>,
+    pub shards: AtomicU16,
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
     dialer: Dialer,
@@ -107,6 +109,7 @@ impl Endpoint {
             membership,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
             map: RwLock::default(),
+            shards: AtomicU16::new(0),
             refused: RwLock::default(),
             dialer: Dialer::for_node(cluster, Some((node, boot)), region, &security),
             security,
@@ -158,6 +161,7 @@ impl Endpoint {
             shares_shards: partners.contains(&member.id),
         };
         self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+        self.0.shards.store(map.shards(), Ordering::Relaxed);
         let announcement = Batch::of(NODE_CHANNEL, map);
         *self.0.map.write() = announcement.clone();
         self.broadcast(&announcement);

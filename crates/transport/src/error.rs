@@ -23,6 +23,8 @@ pub enum Error {
     BadChecksum,
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    #[error("the client sent {0}")]
+    Forbidden(&'static str),
     #[error("node {0} is not in the cluster map")]
     UnknownNode(NodeId),
 }

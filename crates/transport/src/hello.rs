@@ -4,7 +4,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Membership, Secret};
+use crate::{Access, Error, Membership, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
 pub const WIRE_VERSION: u8 = 1;
@@ -83,7 +83,14 @@ pub(crate) enum Credentials {
     Anonymous,
 }
 
-pub(crate) type Answer = Result<Membership, Refusal>;
+pub(crate) type Answer = Result<Welcome, Refusal>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub from: Membership,
+    /// What the dialer may do.
+    pub access: Access,
+}
 
 /// Why a node turned a dialer away. Every version of the protocol must be able to read the first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -28,10 +28,13 @@ pub use dial::{Dialer, LinkEvents};
 pub use endpoint::{BoxFuture, Caller, Endpoint, Handler, Membership, Peer};
 pub use error::Error;
 pub use frame::{Batch, Frame, NODE_CHANNEL};
-pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION};
+pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use link::Link;
-pub use security::{Access, ClientTls, NodeTls, PasswordHash, Secret, Security, SecurityError, User, Users};
+pub use security::{
+    Access, Authority, Certificate, ClientTls, NodeTls, PasswordHash, Secret, Security, SecurityError, User,
+    Users,
+};
 pub use socket::{Socket, accept_next, host_warnings, prepare_listener};
 pub use stream::Stream;
 pub use traffic::TrafficReport;

@@ -1,6 +1,7 @@
 //! Accepting connections, and deciding what each dialer may do.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,10 +16,11 @@ use tokio::time::timeout;
 use crate::dial::queue_bound_bytes;
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
+use crate::security::Screen;
 use crate::traffic::Meter;
 use crate::{
     Access, Caller, Endpoint, Error, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Socket, Stream,
-    WIRE_VERSION, accept_next, pump,
+    WIRE_VERSION, Welcome, accept_next, pump,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,6 +36,15 @@ enum Purpose {
     Snapshot { node: NodeId, boot: u64 },
     Client(ClientId, Access),
     Call(Caller),
+}
+
+impl Purpose {
+    fn access(&self) -> Access {
+        match *self {
+            Purpose::Peer { .. } | Purpose::Snapshot { .. } => Access::Member,
+            Purpose::Client(_, access) | Purpose::Call(Caller { access, .. }) => access,
+        }
+    }
 }
 
 pub(crate) async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
@@ -76,7 +87,10 @@ async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Str
         WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?, certified).await,
         offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
     };
-    let answer: Answer = purpose.as_ref().map(|_| endpoint.membership()).map_err(Refusal::clone);
+    let answer: Answer = match &purpose {
+        Ok(purpose) => Ok(Welcome { from: endpoint.membership(), access: purpose.access() }),
+        Err(refusal) => Err(refusal.clone()),
+    };
     stream.send(&codec::encode(&answer)).await?;
     Ok((stream, purpose?))
 }
@@ -168,6 +182,10 @@ async fn serve(
             let link = Link::new(thread, queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
             let outcome = pump::run(stream, Lane::Client, &link, |frame| {
+                if access < Access::Member {
+                    Screen { client, access, shards: endpoint.0.shards.load(Ordering::Relaxed) }
+                        .check(&frame)?;
+                }
                 handler.client_frame(client, frame);
                 Ok(())
             })

@@ -1,5 +1,7 @@
 //! Who may connect, and what they may then do.
 
+mod authority;
+mod screen;
 mod tls;
 mod users;
 
@@ -9,6 +11,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
+pub use authority::{Authority, Certificate};
+pub(crate) use screen::Screen;
 pub use tls::{ClientTls, NodeTls};
 pub use users::{Access, PasswordHash, User, Users};
 
@@ -70,6 +74,8 @@ impl fmt::Debug for Secret {
 pub enum SecurityError {
     #[error("cannot use {path}: {reason}")]
     BadFile { path: PathBuf, reason: String },
+    #[error("cannot make a certificate: {0}")]
+    Issuing(#[from] rcgen::Error),
     #[error("the certificates and key do not fit together: {0}")]
     BadCertificates(String),
     #[error(

@@ -22,7 +22,6 @@ pub enum Access {
     /// May also look after the cluster: add nodes, take backups.
     Admin,
     /// One of the cluster's nodes. No user can be given this.
-    #[serde(skip)]
     Member,
 }
 
@@ -127,6 +126,7 @@ impl Users {
                 account.known.get_or_init(|| fast);
             }
         }
-        bool::from(account.known.get()?.as_ref().ct_eq(fast.as_ref())).then_some(account.user.access)
+        bool::from(account.known.get()?.as_ref().ct_eq(fast.as_ref()))
+            .then_some(account.user.access.min(Access::Admin))
     }
 }

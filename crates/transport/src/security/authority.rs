@@ -1,0 +1,54 @@
+//! Makes a cluster's certificates.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+
+use super::{NodeTls, Secret, SecurityError};
+
+/// A certificate and its private key, as PEM. It does not expire: a cluster that stops on a forgotten
+/// date is a greater danger than an old key, which an operator can replace at any time.
+pub struct Certificate {
+    pub pem: String,
+    pub key: Secret,
+}
+
+/// Whoever holds its key can make nodes, so that key belongs on no node.
+pub struct Authority(KeyPair);
+
+impl Authority {
+    pub fn generate() -> Result<Authority, SecurityError> {
+        Ok(Authority(KeyPair::generate()?))
+    }
+
+    pub fn from_key(pem: &str) -> Result<Authority, SecurityError> {
+        Ok(Authority(KeyPair::from_pem(pem)?))
+    }
+
+    pub fn certificate(&self) -> Result<Certificate, SecurityError> {
+        let pem = Authority::parameters().self_signed(&self.0)?.pem();
+        Ok(Certificate { pem, key: Secret::new(self.0.serialize_pem()) })
+    }
+
+    /// `hosts` are the DNS names and IP addresses by which Redis clients will reach the node.
+    pub fn issue(&self, node: &str, hosts: &[&str]) -> Result<Certificate, SecurityError> {
+        let names: Vec<String> = hosts.iter().chain([&NodeTls::NODE_NAME]).map(|&name| name.into()).collect();
+        let mut parameters = CertificateParams::new(names)?;
+        parameters.distinguished_name.push(DnType::CommonName, node);
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let pem = parameters.signed_by(&key, &Issuer::new(Authority::parameters(), &self.0))?.pem();
+        Ok(Certificate { pem, key: Secret::new(key.serialize_pem()) })
+    }
+
+    fn parameters() -> CertificateParams {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, "Onetrip cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters
+    }
+}

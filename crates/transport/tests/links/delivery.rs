@@ -1,0 +1,96 @@
+use std::time::Duration;
+
+use onetrip_protocol::message::Lane;
+use onetrip_transport::*;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::harness::*;
+
+async fn carries_everything(security: Security) {
+    let (mut a, b) = (TestNode::start(0, security.clone()), TestNode::start(1, security));
+    b.link_to(0, &a.address);
+    let message =
+        |number: u16| vec![number as u8; if number.is_multiple_of(1000) { 3 << 20 } else { number.into() }];
+    let sender = b.endpoint.clone();
+    std::thread::spawn(move || {
+        (0..3000).for_each(|n| assert!(sender.send(0, Lane::Log, &raw(n, &message(n)))))
+    });
+    for number in 0..3000 {
+        assert!(a.next().await == Heard::Peer(1, Lane::Log, number, message(number).into()), "item {number}");
+    }
+    assert_eq!(b.endpoint.call(0, b"status").await.unwrap(), "status");
+    let mut stream = b.endpoint.open_stream(0).await.unwrap();
+    stream.send(&message(1000)).await.unwrap();
+    assert!(stream.recv().await.unwrap() == message(1000));
+    assert!(b.endpoint.traffic().wan_sent_bytes > 12 << 20);
+}
+
+#[tokio::test]
+async fn messages_arrive_whole_and_in_order() {
+    carries_everything(Security::default()).await;
+}
+
+#[tokio::test]
+async fn messages_arrive_whole_and_in_order_over_tls() {
+    let authority = Authority::generate().unwrap();
+    carries_everything(Security { tls: Some(tls(&authority, &authority).0), ..Security::default() }).await;
+}
+
+#[tokio::test]
+async fn a_refused_boot_is_heard_only_on_the_node_channel() {
+    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    b.link_to(0, &a.address);
+    a.endpoint.set_refused(vec![(1, 1)]);
+    let mut batch = raw(3, b"vote");
+    batch.push_encoded(NODE_CHANNEL, b"beat");
+    for _ in 0..2 {
+        b.endpoint.send(0, Lane::Control, &batch);
+        assert_eq!(a.next().await, Heard::Node(1, "beat".into()));
+    }
+    a.endpoint.set_refused(Vec::new());
+    b.endpoint.send(0, Lane::Control, &raw(2, b"vote"));
+    assert!(matches!(a.next().await, Heard::Peer(1, Lane::Control, ..)));
+}
+
+#[tokio::test]
+async fn a_link_to_a_stuck_node_drops_rather_than_grows() {
+    let stuck = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = TestNode::start(1, Security::default());
+    node.link_to(0, &stuck.local_addr().unwrap().to_string());
+    let megabyte = raw(0, &vec![0; 1 << 20]);
+    assert!((0..100).any(|_| !node.endpoint.send(0, Lane::Control, &megabyte)));
+}
+
+#[tokio::test]
+async fn a_link_that_goes_silent_is_dialed_again() {
+    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let (proxy, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), a.address.clone());
+    b.link_to(0, &proxy.local_addr().unwrap().to_string());
+    let (freeze, frozen) = watch::channel(());
+    tokio::spawn(async move {
+        loop {
+            let (mut near, mut far) =
+                (proxy.accept().await.unwrap().0, TcpStream::connect(&target).await.unwrap());
+            let mut frozen = frozen.clone();
+            frozen.mark_unchanged();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = frozen.changed() => std::future::pending().await,
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    });
+    b.endpoint.send(0, Lane::Control, &raw(0, b"before"));
+    a.next().await;
+    freeze.send(()).unwrap();
+    tokio::spawn(async move {
+        loop {
+            b.endpoint.send(0, Lane::Control, &raw(0, b"after"));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
+    assert_eq!(a.next().await, Heard::Peer(1, Lane::Control, 0, "after".into()));
+}
