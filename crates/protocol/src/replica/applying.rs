@@ -64,6 +64,13 @@ impl Replica {
             self.apply_entry(cx, entry);
         }
         self.core.raft.advance_apply_to(last.index);
+        // A replaced voter can be elected just before the end of its swap commits. Raft would leave it
+        // leading, but unable to log.
+        if self.leader.is_some() && !self.core.raft.raft.promotable() {
+            let term = self.core.term();
+            self.core.raft.raft.become_follower(term, raft::INVALID_ID);
+            self.leader = None;
+        }
         if let Some(leader) = &mut self.leader {
             leader.handle_committed(&mut self.core, cx, clients_of(&entries));
         }

@@ -149,8 +149,9 @@ impl Recovery {
         self.retry_at_us = now.mono_us + core.settings.election_timeout_us;
     }
 
+    /// Our own record of an earlier term will not do: it goes once the inherited barrier commits.
     fn body<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
-        core.witness.body(id).or_else(|| self.fetched.get(&id).map(|body| &body[..]))
+        core.witness.body_of_term(self.of_term, id).or_else(|| self.fetched.get(&id).map(|body| &body[..]))
     }
 
     pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, state: &State, bodies: Vec<Bytes>) {

@@ -193,8 +193,8 @@ impl Witness {
         (ids, more)
     }
 
-    pub fn body(&self, id: RequestId) -> Option<&[u8]> {
-        self.pools.values().find_map(|pool| pool.get(id)).map(|record| &record.body[..])
+    pub fn body_of_term(&self, term: Term, id: RequestId) -> Option<&[u8]> {
+        self.pools.get(&term)?.get(id).map(|record| &record.body[..])
     }
 
     /// Those of `ids` that we hold, until `max_bytes` is reached.
@@ -205,7 +205,8 @@ impl Witness {
             bytes += body.len();
             had_room
         };
-        ids.iter().filter_map(|&id| self.body(id)).take_while(fits).map(Bytes::copy_from_slice).collect()
+        let body = |&id| self.pools.keys().find_map(|&term| self.body_of_term(term, id));
+        ids.iter().filter_map(body).take_while(fits).map(Bytes::copy_from_slice).collect()
     }
 
     /// Now and then, a few of `term`'s records that are older than `age_us`.
