@@ -1,6 +1,8 @@
 //! A node's configuration file. `docs/configuration.md` explains every setting.
 
 mod resources;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use std::net::SocketAddr;

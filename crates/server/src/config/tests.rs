@@ -1,0 +1,58 @@
+use super::*;
+
+const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
+
+fn examples() -> Vec<&'static str> {
+    REFERENCE.split("```toml\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect()
+}
+
+fn error(text: &str) -> String {
+    format!("{:#}", Config::parse(text).unwrap_err())
+}
+
+#[test]
+fn the_reference_lists_every_setting_and_no_other() {
+    // The parser answers an unknown key with all the known ones.
+    let message = error("no_such_key = 1");
+    let mut known: Vec<&str> = message.split('`').skip(3).step_by(2).collect();
+    let mut listed: Vec<&str> =
+        REFERENCE.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();
+    known.sort_unstable();
+    listed.sort_unstable();
+    assert!(known.contains(&"shards"));
+    assert_eq!(listed, known);
+}
+
+#[test]
+fn the_first_examples_are_a_lone_node_and_a_cluster() {
+    let [lone, cluster] = [0, 1].map(|at| Config::parse(examples()[at]).unwrap());
+    assert_eq!((lone.founder_id(), lone.regions.len()), (Some(0), 1));
+    assert_eq!((cluster.founder_id(), cluster.region()), (Some(2), 2));
+}
+
+#[test]
+fn mistakes_are_named() {
+    let cluster = examples()[1];
+    for (text, expected) in [
+        (cluster.replacen("eu-1", "eu-2", 1), "set its `region`"),
+        (cluster.replacen(", \"eu\"]", "]", 1), "1, 3, 5 or 7"),
+        (cluster.replacen("region = \"eu\"", "region = \"us-west\"", 1), "region eu has no node"),
+        (cluster.replacen("9006", "9007", 1), "127.0.0.1:9007 appears twice"),
+        (cluster.replacen(":9006", "", 1), "host:port"),
+        (format!("{cluster}leader_regions = \"eu,mars\""), "names \"mars\""),
+        (format!("{cluster}shards = 0"), "`shards` is 0"),
+        (format!("{cluster}write_path = \"fast\""), "line 13: unknown variant `fast`"),
+        ("name = \"a\"".into(), "`data_dir` is missing"),
+    ] {
+        assert!(error(&text).contains(expected), "{}", error(&text));
+    }
+}
+
+#[test]
+fn founders_on_one_host_divide_it() {
+    let resources = |text: &str| Resources::new(&Config::parse(text).unwrap(), 24, 48 << 30);
+    let shared = resources(examples()[1]);
+    let alone = resources(&examples()[1].replace("127.0.0.1:9008\" }", "10.0.0.3:9001\" }"));
+    assert_eq!((shared.workers, shared.memory_bytes), (4, 8 << 30));
+    assert_eq!((alone.workers, alone.memory_bytes), (12, 24 << 30));
+}

@@ -1,0 +1,87 @@
+# Prometheus rules. Scrape /metrics of every node every 5 s, as job "onetrip".
+# docs/operating.md says what to do about each alert.
+groups:
+  - name: onetrip-failures-of-scale
+    interval: 5s
+    rules:
+      - alert: OnetripLogLagging
+        # A healthy log is one round trip behind, about 0.2 s. This is a backlog of over two seconds of writes.
+        expr: >
+          sum by (instance) (onetrip_unordered_writes)
+            > 100 + 2 * sum by (instance) (rate(onetrip_executed_writes_total[1m]))
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has logged {{ $value }} writes that are not yet committed"
+
+      - alert: OnetripWitnessNearlyFull
+        expr: max by (instance) (onetrip_witness_bytes) > 0.8 * max by (instance) (onetrip_witness_limit_bytes)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "A witness on {{ $labels.instance }} is about to refuse writes"
+
+      - alert: OnetripHotKey
+        expr: sum by (shard) (rate(onetrip_hot_writes_total[1m])) > 10000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Hot keys in shard {{ $labels.shard }} take {{ $value }} writes a second; `onetrip status` names one"
+
+      - alert: OnetripShardNotServing
+        expr: max by (shard) (onetrip_shard_serving) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, or its leader is still recovering"
+
+      - alert: OnetripLeaderDiedWithBacklog
+        expr: sum(increase(onetrip_recovered_writes_total[5m])) > 10000
+        labels: { severity: warning }
+        annotations:
+          summary: "New leaders replayed {{ $value }} writes from witnesses"
+
+  - name: onetrip-health
+    rules:
+      - alert: OnetripNodeDown
+        expr: up{job="onetrip"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down"
+
+      - alert: OnetripNodeCutOff
+        expr: min by (peer) (onetrip_peer_up) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some nodes get no heartbeats from {{ $labels.peer }}"
+
+      - alert: OnetripRequestsFailing
+        expr: sum by (instance) (rate(onetrip_request_failures_total[1m])) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} answers TRYAGAIN or UNKNOWN {{ $value }} times a second"
+
+      - alert: OnetripWritesFarFromFloor
+        expr: >
+          histogram_quantile(0.9, sum by (instance, le) (rate(onetrip_request_seconds_bucket{kind="write"}[5m])))
+            > 0.03 + max by (instance) (onetrip_floor_seconds)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One write in ten at {{ $labels.instance }} is more than 30 ms above the floor"
+
+      - alert: OnetripFrequentElections
+        expr: sum by (shard) (increase(onetrip_elections_total[10m])) > 6
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps changing its leader"
+
+      - alert: OnetripSlowDisk
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(onetrip_fsync_seconds_bucket[5m]))) > 0.025
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "fsync on {{ $labels.instance }} takes {{ $value }} s, and every write that it witnesses waits for it"
