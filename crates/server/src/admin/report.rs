@@ -17,6 +17,7 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaStatus>,
     pub gateway: onetrip_client::Stats,
     pub usage: Usage,
+    pub memory_budget_bytes: usize,
     pub disk: DiskStats,
     pub traffic: TrafficReport,
 }
@@ -31,6 +32,7 @@ impl NodeReport {
             replicas: server.shards.statuses(),
             gateway: server.client().map(|client| client.stats()).unwrap_or_default(),
             usage: Usage::now(),
+            memory_budget_bytes: server.resources.memory_bytes,
             disk: server.disk.stats(),
             traffic: server.endpoint.traffic(),
         }

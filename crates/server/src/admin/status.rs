@@ -7,6 +7,7 @@ use onetrip_client::Histogram;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
+use onetrip_protocol::replica::Counters;
 use onetrip_protocol::settings::WritePath;
 use serde::{Deserialize, Serialize};
 
@@ -69,9 +70,16 @@ pub struct NodeStatus {
     pub unordered_writes: usize,
     pub elections: u64,
     pub recovered_writes: u64,
+    pub executed_writes: u64,
+    pub repeated_writes: u64,
+    pub witness_accepts: u64,
+    pub witness_conflicts: u64,
+    pub witness_full: u64,
+    pub refused_full: u64,
     pub writes: Writes,
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
+    pub memory_budget_bytes: usize,
     pub disk_bytes_used: u64,
     pub disk_bytes_written: u64,
     pub wan_bytes_sent: u64,
@@ -204,6 +212,7 @@ impl NodeStatus {
         };
         let Some(report) = reports.get(&member.id) else { return listed };
         let statuses = || report.replicas.iter().map(|replica| &replica.status);
+        let total = |count: fn(&Counters) -> u64| statuses().map(|status| count(&status.counters)).sum();
         let state = match (report.phase, member.state) {
             _ if report.leaving => "leaving",
             (Phase::Running, MemberState::Active) => "running",
@@ -219,13 +228,20 @@ impl NodeStatus {
             witness_records: statuses().map(|status| status.witness_records).sum(),
             witness_bytes: statuses().map(|status| status.witness_bytes).sum(),
             unordered_writes: statuses().map(|status| status.unordered_writes).sum(),
-            elections: statuses().map(|status| status.counters.elections_won).sum(),
-            recovered_writes: statuses().map(|status| status.counters.recovered_writes).sum(),
+            elections: total(|counters| counters.elections_won),
+            recovered_writes: total(|counters| counters.recovered_writes),
+            executed_writes: total(|counters| counters.executed_writes),
+            repeated_writes: total(|counters| counters.repeated_writes),
+            witness_accepts: total(|counters| counters.witness_accepts),
+            witness_conflicts: total(|counters| counters.witness_conflicts),
+            witness_full: total(|counters| counters.witness_full),
+            refused_full: total(|counters| counters.refused_full),
             writes: Writes {
                 fast: report.gateway.fast_writes.count(),
                 ordered: report.gateway.ordered_writes.count(),
             },
             cpu_seconds: report.usage.cpu_seconds,
+            memory_budget_bytes: report.memory_budget_bytes,
             rss_bytes: report.usage.rss_bytes,
             disk_bytes_used: report.disk.log_bytes + report.disk.store_bytes,
             disk_bytes_written: report.disk.log_bytes_written + report.disk.store_bytes_written,

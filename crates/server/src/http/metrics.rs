@@ -22,7 +22,6 @@ pub fn render(server: &Server) -> String {
         shards: server.shards.stats(),
         outlook: server.outlook(),
         id: server.id,
-        memory_bytes: server.resources.memory_bytes,
         witness_bytes_per_shard: server.resources.witness_bytes_per_shard,
     }));
     let mut page = String::new();
@@ -36,7 +35,6 @@ struct Reading {
     shards: ShardsStats,
     outlook: Arc<Outlook>,
     id: u16,
-    memory_bytes: usize,
     witness_bytes_per_shard: usize,
 }
 
@@ -209,7 +207,11 @@ impl Reading {
             self.shards.queue_delay_us as f64 / 1e6,
         )?;
         out.gauge("memory_bytes", "Resident memory.", usage.rss_bytes as f64)?;
-        out.gauge("memory_budget_bytes", "The setting memory_mb, or its default.", self.memory_bytes as f64)?;
+        out.gauge(
+            "memory_budget_bytes",
+            "The setting memory_mb, or its default.",
+            self.report.memory_budget_bytes as f64,
+        )?;
         out.gauges("version", "Always 1.", "version", [(&**version, 1.0)])?;
         out.0
             .encode_descriptor("cpu_seconds", "CPU time of the process.", None, MetricType::Counter)?

@@ -1,0 +1,105 @@
+//! From `Unformed` through `Checking` to `Running`.
+
+use super::Node;
+use crate::ids::NodeId;
+use crate::node::founding::{Charter, Genesis};
+use crate::node::io::{Action, Formed, Phase};
+use crate::node::peer::Peer;
+
+impl Node {
+    /// Why the node is not running yet, for the operator.
+    pub fn waiting_for(&self) -> Option<String> {
+        if matches!(self.phase, Phase::Running | Phase::Stopped) {
+            return None;
+        }
+        let targets = self.targets();
+        let names = |wanted: &dyn Fn(Option<&Peer>) -> bool| {
+            let members = self.map().map_or(&self.settings.charter.founders, |map| &map.nodes);
+            let others = members.iter().filter(|node| targets.contains(&node.id));
+            let found: Vec<_> =
+                others.filter(|node| wanted(self.peers.get(&node.id))).map(|node| &*node.name).collect();
+            found.join(", ")
+        };
+        let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));
+        let differing = names(&|peer| peer.is_some_and(|peer| peer.charter != self.charter_hash));
+        let lost = names(&|peer| peer.is_some_and(|peer| peer.phase == Phase::Unformed && !peer.may_found));
+        Some(if self.phase == Phase::Checking {
+            format!("peers must confirm that this disk is current; no answer from: {silent}")
+        } else if !differing.is_empty() {
+            format!("`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}")
+        } else if self.settings.has_lost_data || !lost.is_empty() {
+            "data has been set aside, so this is no new cluster, yet no node that knows the old one answers"
+                .into()
+        } else {
+            format!(
+                "it knows of no cluster, and a new one needs every founding node; no answer from: {silent}"
+            )
+        })
+    }
+
+    /// A node of another cluster was found at `peer`'s address.
+    pub fn handle_stranger(&mut self, peer: NodeId, out: &mut Vec<Action>) {
+        let Some(peer) = self.map().and_then(|map| map.node(peer)) else { return };
+        self.check.foreign = self.check.foreign.with(peer.region);
+        if self.phase == Phase::Checking && self.check.is_foreign(self.regions()) {
+            self.stop(
+                Action::Refuse("the data belongs to another cluster than this node's peers".into()),
+                out,
+            );
+        }
+    }
+
+    pub(super) fn may_found(&self) -> bool {
+        self.phase == Phase::Unformed && !self.settings.has_lost_data
+    }
+
+    /// Moves on to the next phase, if it can.
+    pub(super) fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
+        if self.may_found() && self.settings.id == Charter::FIRST {
+            let ready =
+                |peer: &&Peer| peer.has_answered && peer.may_found && peer.charter == self.charter_hash;
+            let others = self.targets().into_iter().map(|id| self.peers.get(&id).filter(ready));
+            let disks = std::iter::once(Some(self.boot.disk)).chain(others.map(|peer| Some(peer?.boot.disk)));
+            if let Some(disks) = disks.collect() {
+                let map = self.settings.charter.map(self.boot.id);
+                self.form(Formed { genesis: Genesis { disks, map: map.clone() }, map }, out);
+            }
+        }
+        if self.phase == Phase::Checking {
+            let answered = |id: &NodeId| self.peers.get(id).is_some_and(|peer| peer.has_answered);
+            let waited =
+                now_us >= self.started_us + self.settings.grace_us || self.targets().iter().all(answered);
+            if self.fresh || (waited && self.check.passes(self.regions())) {
+                self.run(out);
+                self.has_news = true;
+            }
+        }
+    }
+
+    pub(super) fn form(&mut self, formed: Formed, out: &mut Vec<Action>) {
+        if formed.genesis.lists(self.settings.id, self.boot.disk) {
+            for (node, &disk) in formed.genesis.disks.iter().enumerate() {
+                self.record.marks.note_empty(node as NodeId, disk);
+            }
+        }
+        self.record.formed = Some(formed);
+        self.phase = Phase::Checking;
+        self.has_news = true;
+        self.save(out);
+    }
+
+    fn run(&mut self, out: &mut Vec<Action>) {
+        self.phase = Phase::Running;
+        out.push(Action::Run);
+        let genesis = &self.record.formed.as_ref().expect("only a formed node is checked").genesis;
+        // A log that has ever held the founding replicas has a stamp, even if they have all retired.
+        if genesis.lists(self.settings.id, self.boot.disk) && self.boot.stamp == 0 {
+            let replicas = genesis.replicas_of(self.settings.id);
+            if !replicas.is_empty() {
+                out.push(Action::Found(replicas));
+                self.record.founded = true;
+                self.save(out);
+            }
+        }
+    }
+}
