@@ -32,8 +32,8 @@ pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use link::Link;
 pub use security::{
-    Access, Authority, Certificate, ClientTls, NodeTls, PasswordHash, Secret, Security, SecurityError, User,
-    Users,
+    Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
+    SecurityError, User, Users,
 };
 pub use socket::{Socket, accept_next, host_warnings, prepare_listener};
 pub use stream::Stream;

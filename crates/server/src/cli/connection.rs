@@ -2,9 +2,11 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use onetrip_transport::{ClientTls, MaybeTls};
 use serde::de::DeserializeOwned;
 
 use crate::admin::ClusterStatus;
@@ -26,11 +28,20 @@ pub struct Target {
         global = true
     )]
     pub at: String,
+    /// The user to log in as, if there is a password
+    #[arg(long, env = "ONETRIP_USER", default_value = "default", global = true)]
+    user: String,
+    /// A file that holds the password, which may instead be in the variable ONETRIP_PASSWORD
+    #[arg(long, value_name = "FILE", env = "ONETRIP_PASSWORD_FILE", global = true)]
+    password_file: Option<PathBuf>,
+    /// Connects with TLS, and trusts the authority in this file
+    #[arg(long, value_name = "FILE", env = "ONETRIP_TLS_CA", global = true)]
+    tls_ca: Option<PathBuf>,
 }
 
 pub struct Connection {
     address: String,
-    stream: BufReader<TcpStream>,
+    stream: BufReader<MaybeTls<TcpStream>>,
 }
 
 impl Target {
@@ -45,7 +56,19 @@ impl Target {
         let stream = connect().with_context(|| {
             format!("cannot reach {}; pass --at with the Redis address of a running node", self.at)
         })?;
-        Ok(Connection { address: self.at.clone(), stream: BufReader::new(stream) })
+        let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
+        let stream = BufReader::new(MaybeTls::new(stream, tls.as_ref())?);
+        let mut connection = Connection { address: self.at.clone(), stream };
+        if let Some(password) = self.password()? {
+            connection.call(&["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])], POLL_WITHIN)?;
+        }
+        Ok(connection)
+    }
+
+    /// Never a flag, since anyone on the machine can read those.
+    fn password(&self) -> anyhow::Result<Option<String>> {
+        let Some(path) = &self.password_file else { return Ok(std::env::var("ONETRIP_PASSWORD").ok()) };
+        std::fs::read_to_string(path).map(Some).with_context(|| format!("cannot read {}", path.display()))
     }
 }
 
@@ -73,6 +96,11 @@ impl Connection {
         })?;
         match kind {
             b'+' | b':' | b'$' => Ok(text),
+            b'-' if text.starts_with(b"NOAUTH") => {
+                bail!("{} wants a password; pass --user and --password-file", self.address)
+            }
+            // The first byte of a TLS alert.
+            0x15 => bail!("{} wants TLS; pass --tls-ca", self.address),
             b'-' => bail!("{}", String::from_utf8_lossy(text.strip_prefix(b"ERR ").unwrap_or(&text))),
             _ => bail!("{} does not speak the Redis protocol; check the port", self.address),
         }
@@ -80,7 +108,7 @@ impl Connection {
 
     fn exchange(&mut self, args: &[&str], within: Duration) -> io::Result<(u8, Vec<u8>)> {
         let words: String = args.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
-        self.stream.get_ref().set_read_timeout(Some(within))?;
+        self.stream.get_ref().socket().set_read_timeout(Some(within))?;
         self.stream.get_mut().write_all(format!("*{}\r\n{words}", args.len()).as_bytes())?;
         let mut reply = (&mut self.stream).take(MOST_REPLY_BYTES);
         let mut line = Vec::new();

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod connection;
+mod init;
 mod node;
 mod status;
 mod verify;
@@ -24,6 +25,10 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Writes the configs, certificates and passwords of a new cluster, or of one more node
+    Init(init::Args),
+    /// Reads a password from standard input, and prints its hash for a config's [[users]]
+    Password,
     /// Runs a node until SIGTERM or SIGINT
     Serve {
         /// See docs/configuration.md
@@ -47,7 +52,11 @@ impl Cli {
         // For `verify`, 1 would say that replicas differ.
         let on_error = if matches!(self.command, Command::Verify(_)) { 2 } else { 1 };
         let outcome = match self.command {
-            Command::Serve { config, check: true } => Config::load(&config).map(|_| 0),
+            Command::Init(args) => init::run(args).map(|()| 0),
+            Command::Password => init::hash_password().map(|()| 0),
+            Command::Serve { config, check: true } => {
+                Config::load(&config).and_then(|config| config.security()).map(|_| 0)
+            }
             Command::Serve { config, .. } => Config::load(&config).and_then(crate::serve::run).map(|()| 0),
             Command::Status(args) => status::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),

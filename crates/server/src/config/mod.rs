@@ -1,6 +1,7 @@
 //! A node's configuration file. `docs/configuration.md` explains every setting.
 
 mod resources;
+mod security;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -13,9 +14,9 @@ use onetrip_gateway::Limits;
 use onetrip_protocol::ids::{NodeId, Region, Regions};
 use onetrip_protocol::node::{Charter, ClusterMap, Member, MemberState, NodeSettings};
 use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, WritePath};
-use onetrip_transport::Peer;
+use onetrip_transport::{Peer, Secret, User};
 pub use resources::Resources;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 pub use validate::{check_address, check_name};
 
 /// The region of a node whose file names none.
@@ -34,6 +35,14 @@ pub struct Config {
     pub nodes: Vec<Founder>,
     pub shards: u16,
     pub join: String,
+
+    pub users: Vec<User>,
+    pub tls_ca: Option<PathBuf>,
+    pub tls_cert: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
+    pub resp_tls: bool,
+    pub cluster_secret: Option<Secret>,
+    pub allow_no_password: bool,
 
     pub write_path: WritePath,
     pub leader_regions: String,
@@ -56,7 +65,7 @@ pub struct Config {
 }
 
 /// One of the nodes that the cluster began with.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Founder {
     pub name: String,
@@ -88,6 +97,13 @@ impl Default for Config {
             nodes: Vec::new(),
             shards: 32,
             join: String::new(),
+            users: Vec::new(),
+            tls_ca: None,
+            tls_cert: None,
+            tls_key: None,
+            resp_tls: true,
+            cluster_secret: None,
+            allow_no_password: false,
             write_path: WritePath::Best,
             leader_regions: String::new(),
             election_timeout_ms: replica.election_timeout_us / 1000,
@@ -119,7 +135,10 @@ impl Config {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config =
             Config::parse(&text).with_context(|| format!("{} is not a valid config", path.display()))?;
-        config.data_dir = path.parent().unwrap_or(Path::new("")).join(&config.data_dir);
+        let tls_files = [&mut config.tls_ca, &mut config.tls_cert, &mut config.tls_key].into_iter().flatten();
+        for relative in tls_files.chain([&mut config.data_dir]) {
+            *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
+        }
         Ok(config)
     }
 

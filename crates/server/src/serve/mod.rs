@@ -75,13 +75,14 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
-    let security = Security::default();
+    let mut security = config.security()?;
     let resp = listen("resp_listen", config.resp_listen)?;
     let server = start_node(config, &security).await?;
     let client = tokio::select! {
         client = server.wait_for_client() => client,
         error = turn_clients_away(&resp, &server) => return Err(error.into()),
     };
+    security.tls.take_if(|_| !server.config.resp_tls);
     let admin = Arc::new(AdminCommands(server.clone()));
     let gateway = Gateway::new(client, server.config.gateway_limits(&server.resources), security, admin);
     gateway.serve(resp, server.endpoint.pool())?;

@@ -1,6 +1,7 @@
 //! Who may connect, and what they may then do.
 
 mod authority;
+mod blocking;
 mod screen;
 mod tls;
 mod users;
@@ -8,10 +9,11 @@ mod users;
 use std::fmt;
 use std::path::PathBuf;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use subtle::ConstantTimeEq;
 
 pub use authority::{Authority, Certificate};
+pub use blocking::MaybeTls;
 pub(crate) use screen::Screen;
 pub use tls::{ClientTls, NodeTls};
 pub use users::{Access, PasswordHash, User, Users};
@@ -39,7 +41,7 @@ impl Security {
 }
 
 /// A password or key. It never prints, and compares in constant time.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize)]
 #[serde(transparent)]
 pub struct Secret(String);
 
@@ -55,6 +57,15 @@ impl Secret {
 
     pub fn expose(&self) -> &[u8] {
         self.0.as_bytes()
+    }
+}
+
+impl<'de> Deserialize<'de> for Secret {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
+        // The usual error would quote the value.
+        String::deserialize(deserializer)
+            .map(Secret)
+            .map_err(|_| de::Error::custom("a secret must be a string"))
     }
 }
 

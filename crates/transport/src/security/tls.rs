@@ -15,20 +15,26 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::SecurityError;
 use crate::Socket;
 
-/// How to dial a cluster's peer ports.
+/// How to dial a cluster's nodes.
 #[derive(Clone)]
-pub struct ClientTls(TlsConnector);
+pub struct ClientTls {
+    pub(super) config: Arc<ClientConfig>,
+}
 
 impl ClientTls {
     /// Trusts the authority in the PEM file `ca`, and no other.
     pub fn load(ca: &Path) -> Result<ClientTls, SecurityError> {
         let config = client_config().with_root_certificates(roots(ca)?).with_no_client_auth();
-        Ok(ClientTls(Arc::new(config).into()))
+        Ok(ClientTls { config: Arc::new(config) })
+    }
+
+    pub(super) fn name() -> ServerName<'static> {
+        ServerName::try_from(NodeTls::NODE_NAME).expect("a valid DNS name")
     }
 
     pub(crate) async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
-        let name = ServerName::try_from(NodeTls::NODE_NAME).expect("a valid DNS name");
-        Ok(Socket::Tls(Box::new(self.0.connect(name, tcp).await?.into())))
+        let connector = TlsConnector::from(self.config.clone());
+        Ok(Socket::Tls(Box::new(connector.connect(ClientTls::name(), tcp).await?.into())))
     }
 }
 
@@ -66,7 +72,7 @@ impl NodeTls {
         let dialing = client_config().with_root_certificates(roots);
         let dialing = dialing.with_client_auth_cert(chain, key).map_err(mismatch)?;
         Ok(NodeTls {
-            dialing: ClientTls(Arc::new(dialing).into()),
+            dialing: ClientTls { config: Arc::new(dialing) },
             peer_port: Arc::new(peer_port).into(),
             redis_port: Arc::new(redis_port).into(),
         })

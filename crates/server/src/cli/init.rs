@@ -1,0 +1,280 @@
+//! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+use crate::config::{Config, Founder};
+
+/// Everything that `--add` needs to know of what was made before.
+const PLAN_FILE: &str = "plan.toml";
+/// `default` is the user that Redis clients mean when they give a password alone.
+const USERS: [(&str, Access); 3] =
+    [("admin", Access::Admin), ("default", Access::ReadWrite), ("reader", Access::ReadOnly)];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write. Keep this folder safe, and copy to each machine only its own subfolder
+    #[arg(long)]
+    dir: PathBuf,
+    /// A node of a new cluster, by its region and the DNS name or IP address of its machine. Repeat for each
+    #[arg(long, value_name = "REGION=HOST", required_unless_present = "add", conflicts_with = "add")]
+    node: Vec<String>,
+    /// One more node, for the cluster that was made in this folder
+    #[arg(long, value_name = "REGION=HOST")]
+    add: Option<String>,
+    /// Can never change, and is the most nodes that a region can use
+    #[arg(long, default_value_t = Config::default().shards, conflicts_with = "add")]
+    shards: u16,
+    /// Each node keeps its data in a folder of its name under this one
+    #[arg(long, default_value = "/var/lib/onetrip", conflicts_with = "add")]
+    data_dir: PathBuf,
+    /// The first node on a host takes this Redis port, the HTTP port 1000 above it and the peer port 2000 above
+    /// it. Further nodes on that host count up from there
+    #[arg(long, default_value_t = 7001, value_parser = clap::value_parser!(u16).range(1..=60_000), conflicts_with = "add")]
+    port: u16,
+    /// Leaves all traffic unencrypted, passwords included
+    #[arg(long, conflicts_with = "add")]
+    no_tls: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    shards: u16,
+    data_dir: PathBuf,
+    port: u16,
+    /// Takes the place of certificates in a cluster without TLS.
+    cluster_secret: Option<Secret>,
+    /// How many of `nodes` the cluster began with.
+    founders: usize,
+    nodes: Vec<Machine>,
+    users: Vec<User>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Machine {
+    name: String,
+    region: String,
+    host: String,
+    redis_port: u16,
+}
+
+/// Files by their path in the folder. All are made and checked before any is written.
+type Files = Vec<(PathBuf, Vec<u8>)>;
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match &args.add {
+        Some(node) => add(&args.dir, node),
+        None => found(&args),
+    }
+}
+
+fn found(args: &Args) -> anyhow::Result<()> {
+    let dir = args.dir.display();
+    ensure!(
+        fs::read_dir(&args.dir).map_or(true, |mut entries| entries.next().is_none()),
+        "{dir} is not empty; nothing was changed. Choose a new folder, or use --add to give its cluster a node"
+    );
+    let passwords = USERS.map(|(name, access)| (name, access, Secret::random()));
+    let user = |(name, access, password): &(&str, Access, Secret)| User {
+        name: name.to_string(),
+        access: *access,
+        password_hash: PasswordHash::of(password.expose()),
+    };
+    let mut plan = Plan {
+        shards: args.shards,
+        data_dir: args.data_dir.clone(),
+        port: args.port,
+        cluster_secret: args.no_tls.then(Secret::random),
+        founders: args.node.len(),
+        nodes: Vec::new(),
+        users: passwords.iter().map(user).collect(),
+    };
+    args.node.iter().try_for_each(|node| plan.push(node))?;
+
+    let mut files: Files = passwords
+        .iter()
+        .map(|(name, _, password)| (format!("{name}.password").into(), password.expose().into()))
+        .collect();
+    let authority = (!args.no_tls).then(Authority::generate).transpose()?;
+    if let Some(authority) = &authority {
+        let own = authority.certificate()?;
+        files.extend([("ca.pem".into(), own.pem.into()), ("ca.key".into(), own.key.expose().into())]);
+    }
+    for node in &plan.nodes {
+        files.extend(plan.files_of(node, authority.as_ref())?);
+    }
+    plan.write(&args.dir, files)?;
+
+    println!(
+        "Wrote {dir}. Copy each node's folder to its machine, and there run: onetrip serve --config onetrip.toml\n"
+    );
+    for node in &plan.nodes {
+        println!("  {dir}/{:<14} Redis at {}", node.name, node.address(0));
+    }
+    println!(
+        "\nThe users are admin, default (reads and writes) and reader; see {dir}/*.password. To look at the cluster:\n"
+    );
+    let tls = if args.no_tls { String::new() } else { format!(" --tls-ca {dir}/ca.pem") };
+    println!(
+        "  onetrip status --at {} --user admin --password-file {dir}/admin.password{tls}",
+        plan.nodes[0].address(0)
+    );
+    Ok(())
+}
+
+fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
+    let read = |name| {
+        let path = dir.join(name);
+        fs::read_to_string(&path)
+            .with_context(|| format!("cannot read {}; --add needs the folder that init made", path.display()))
+    };
+    let mut plan: Plan =
+        toml::from_str(&read(PLAN_FILE)?).ok().with_context(|| format!("{PLAN_FILE} is damaged"))?;
+    let authority = match plan.cluster_secret {
+        None => Some(Authority::from_key(&read("ca.key")?)?),
+        Some(_) => None,
+    };
+    plan.push(node)?;
+    let node = &plan.nodes[plan.nodes.len() - 1];
+    plan.write(dir, plan.files_of(node, authority.as_ref())?)?;
+    let Machine { name, region, .. } = node;
+    println!(
+        "Wrote {}/{name}. Copy it to its machine and start the node; then, as an admin, run:\n",
+        dir.display()
+    );
+    println!("  onetrip node add {name} --region {region} --peer {}", node.address(Machine::PEER));
+    Ok(())
+}
+
+impl Machine {
+    const HTTP: u16 = 1000;
+    const PEER: u16 = 2000;
+
+    fn address(&self, offset: u16) -> String {
+        let port = self.redis_port + offset;
+        if self.host.contains(':') {
+            format!("[{}]:{port}", self.host)
+        } else {
+            format!("{}:{port}", self.host)
+        }
+    }
+
+    /// Every interface, since a machine's public address is often not one of its own.
+    fn listen(&self, offset: u16) -> String {
+        let ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, self.redis_port + offset).to_string()
+    }
+}
+
+impl Plan {
+    fn push(&mut self, text: &str) -> anyhow::Result<()> {
+        let is_host = |host: &str| {
+            host.parse::<IpAddr>().is_ok()
+                || !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-.".contains(c))
+        };
+        let (region, host) = text.split_once('=').filter(|(_, host)| is_host(host)).with_context(|| {
+            format!("{text:?} is not REGION=HOST, such as us-east=10.0.0.1; ports are chosen with --port")
+        })?;
+        let name = format!("{region}-{}", 1 + self.nodes.iter().filter(|node| node.region == region).count());
+        let redis_port = self.port + self.nodes.iter().filter(|node| node.host == host).count() as u16;
+        self.nodes.push(Machine { name, region: region.into(), host: host.into(), redis_port });
+        Ok(())
+    }
+
+    fn files_of(&self, node: &Machine, authority: Option<&Authority>) -> anyhow::Result<Files> {
+        let config = self.config_of(node)?;
+        Config::parse(&config).context("these nodes do not make a cluster; nothing was written")?;
+        let mut files = vec![("onetrip.toml", config.into_bytes())];
+        if let Some(authority) = authority {
+            let own = authority.issue(&node.name, &[&node.host, "localhost", "127.0.0.1"])?;
+            let ca = authority.certificate()?.pem;
+            files.extend([
+                ("ca.pem", ca.into()),
+                ("node.pem", own.pem.into()),
+                ("node.key", own.key.expose().into()),
+            ]);
+        }
+        Ok(files.into_iter().map(|(name, bytes)| (Path::new(&node.name).join(name), bytes)).collect())
+    }
+
+    fn config_of(&self, node: &Machine) -> anyhow::Result<String> {
+        let founder = |node: &Machine| Founder {
+            name: node.name.clone(),
+            region: node.region.clone(),
+            peer: node.address(Machine::PEER),
+        };
+        let founders: Vec<Founder> = self.nodes.iter().take(self.founders).map(founder).collect();
+        let mut regions: Vec<&str> = Vec::new();
+        for founder in &founders {
+            if !regions.contains(&&*founder.region) {
+                regions.push(&founder.region);
+            }
+        }
+        let mut settings: Vec<(&str, Value)> = vec![
+            ("name", node.name.as_str().into()),
+            ("region", node.region.as_str().into()),
+            ("data_dir", Value::try_from(self.data_dir.join(&node.name))?),
+            ("resp_listen", node.listen(0).into()),
+            ("peer_listen", node.listen(Machine::PEER).into()),
+            ("http_listen", node.listen(Machine::HTTP).into()),
+            ("regions", regions.into()),
+            ("shards", i64::from(self.shards).into()),
+        ];
+        match &self.cluster_secret {
+            Some(secret) => settings.push(("cluster_secret", Value::try_from(secret)?)),
+            None => settings.extend([
+                ("tls_ca", "ca.pem".into()),
+                ("tls_cert", "node.pem".into()),
+                ("tls_key", "node.key".into()),
+            ]),
+        }
+        let settings: String =
+            settings.into_iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
+        let lists = Table::from_iter([
+            ("nodes".into(), Value::try_from(&founders)?),
+            ("users".into(), Value::try_from(&self.users)?),
+        ]);
+        Ok(format!(
+            "# docs/configuration.md explains every setting. Add new ones above the first [[table]].\n{settings}\n{lists}"
+        ))
+    }
+
+    /// Only the owner may read what is written, since most of it is secret.
+    fn write(&self, dir: &Path, mut files: Files) -> anyhow::Result<()> {
+        files.push((PLAN_FILE.into(), toml::to_string(self)?.into()));
+        for (name, bytes) in files {
+            let path = dir.join(name);
+            let write = || {
+                DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(dir))?;
+                let mut file =
+                    OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+                file.write_all(&bytes).and_then(|()| file.sync_all())
+            };
+            write().with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+/// `onetrip password`: the `password_hash` of a user.
+pub fn hash_password() -> anyhow::Result<()> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    let password = line.trim_end_matches(['\r', '\n']);
+    ensure!(!password.is_empty(), "give the password on standard input, as in: onetrip password < FILE");
+    println!("{}", String::from(PasswordHash::of(password.as_bytes())));
+    Ok(())
+}
