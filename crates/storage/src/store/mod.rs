@@ -76,7 +76,8 @@ impl Store {
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
     ) -> Result<(Arc<Store>, Threads), StorageError> {
-        let cache = Cache::new_lru_cache(settings.memory_bytes);
+        // It takes no locks, so a compaction thread that is off the processor holds up no shard.
+        let cache = Cache::new_hyper_clock_cache(settings.memory_bytes, 0);
         let bytes_written = Arc::new(AtomicU64::new(0));
         let mut options = tuning::options(settings, &cache, bytes_written.clone())?;
         options.create_if_missing(!must_exist);

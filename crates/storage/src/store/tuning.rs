@@ -12,6 +12,7 @@ use rust_rocksdb::{
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
+const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
     settings: &DiskSettings,
@@ -21,6 +22,7 @@ pub fn options(
     let mut options = Options::default();
     set_memory(&mut options, settings, cache);
     set_compaction(&mut options, settings)?;
+    set_blobs(&mut options, cache);
     options.set_block_based_table_factory(&table_options(cache));
     options.set_compression_type(DBCompressionType::None);
     options.set_log_level(LogLevel::Warn);
@@ -73,10 +75,22 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     Ok(())
 }
 
+/// Large values go to files of their own. Compaction then moves mostly keys, and the tables that hold
+/// wallets and headers stay small enough to be cached. Items stay inline, so a hash reads in few blocks.
+fn set_blobs(options: &mut Options, cache: &Cache) {
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(512);
+    options.set_enable_blob_gc(true);
+    options.set_blob_gc_force_threshold(0.5);
+    options.set_blob_cache(cache);
+}
+
 fn table_options(cache: &Cache) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(cache);
     table.set_block_size(8 << 10);
+    // What was just written is what will be read next, so a flush must not make it cold.
+    table.set_prepopulate_block_cache(PREPOPULATE_ON_FLUSH);
     table.set_bloom_filter(10.0, false);
     // In pieces, of which only the top level is pinned: at billions of keys they don't all fit.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

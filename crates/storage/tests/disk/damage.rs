@@ -1,0 +1,150 @@
+//! Whatever happens to the files, the disk either has all that it confirmed or says that it is damaged.
+
+use std::path::PathBuf;
+
+use raft::eraftpb::HardState;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const BATCHES: u64 = 120;
+
+/// A folder whose log spans several files.
+fn written_folder() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    disk.put("written", b"once").unwrap();
+    for number in 1..=BATCHES {
+        let hard_state = Some(HardState { term: number, ..HardState::default() });
+        let records = Some((number, entry(number, 0).data));
+        save(&disk, 0, Save { entries: vec![entry(number, number)], hard_state, records, ..Save::default() });
+    }
+    dir
+}
+
+fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let mut paths: Vec<_> =
+        paths.filter(|path| path.extension().is_some_and(|end| end == extension)).collect();
+    paths.sort();
+    paths
+}
+
+/// Reads everything back, and checks it if the disk did not object. Some damage is found only on the
+/// thread that reads, which then stops for good, so that thread is not this one.
+fn read_back(dir: &Path) -> Result<(), StorageError> {
+    let (tell, heard) = mpsc::channel();
+    let (dir, tell_failure) = (dir.to_owned(), tell.clone());
+    let read = move || {
+        let disk = Disk::open(&dir, settings(), Arc::new(move |error| drop(tell_failure.send(Err(error)))))?;
+        let replica = disk.load(0)?.expect("the replica was forgotten");
+        assert_eq!(disk.get("written").unwrap(), b"once");
+        assert_eq!(replica.saved.state.unwrap(), "founded");
+        assert_eq!(replica.saved.hard_state.term, BATCHES);
+        assert_eq!(replica.saved.log, Some((1, BATCHES)));
+        assert!(replica.saved.records.into_iter().eq((1..=BATCHES).map(|at| (at, entry(at, 0).data))));
+        let entries = replica.log.entries(1, BATCHES + 1, u64::MAX);
+        assert!(entries.into_iter().eq((1..=BATCHES).map(|at| entry(at, at))));
+        Ok(())
+    };
+    std::thread::spawn(move || tell.send(read()));
+    heard.recv().expect("reading panicked")
+}
+
+#[test]
+fn a_damaged_log_is_never_taken_for_a_good_one() {
+    let original = written_folder();
+    let rounds = std::env::var("FUZZ_ROUNDS").map_or(200, |rounds| rounds.parse().unwrap());
+    let mut refused = 0;
+    for seed in 0..rounds {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let dir = copy_folder(original.path());
+        let path = files(&dir.path().join("log"), "raftlog").choose(&mut random).unwrap().clone();
+        let mut bytes = fs::read(&path).unwrap();
+        // Headers and footers are a small part of a file, and the most delicate.
+        let at = match random.random_range(0..4) {
+            0 => random.random_range(0..48),
+            1 => bytes.len() - random.random_range(1..120),
+            _ => random.random_range(0..bytes.len()),
+        };
+        let until = bytes.len().min(at + random.random_range(1..5000));
+        match random.random_range(0..6) {
+            0 | 1 => bytes[at] ^= 1 << random.random_range(0..8),
+            2 => random.fill(&mut bytes[at..until]),
+            3 => bytes[at..until].fill(0),
+            4 => bytes.truncate(at),
+            _ => bytes.clear(),
+        }
+        if bytes.is_empty() && random.random() { fs::remove_file(path) } else { fs::write(path, bytes) }
+            .unwrap();
+
+        match read_back(dir.path()) {
+            Ok(()) => {}
+            Err(StorageError::Corrupt(_)) => {
+                refused += 1;
+                assert!(
+                    matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))),
+                    "seed {seed}: forgiven"
+                );
+            }
+            Err(other) => panic!("seed {seed}: {other}"),
+        }
+    }
+    assert!(refused > rounds / 2, "only {refused} of {rounds} were noticed, so the damage is too gentle");
+}
+
+#[test]
+fn a_write_torn_by_a_crash_is_no_damage() {
+    let dir = written_folder();
+    let stamp = fs::read(dir.path().join("log/STAMP")).unwrap();
+    let disk = open(dir.path());
+    save(&disk, 0, Save { entries: vec![entry(BATCHES + 1, BATCHES)], ..Save::default() });
+    drop(disk);
+    // As if the power had failed during that last write.
+    fs::write(dir.path().join("log/STAMP"), stamp).unwrap();
+    let newest = files(&dir.path().join("log"), "raftlog").pop().unwrap();
+    let bytes = fs::read(&newest).unwrap();
+    fs::write(newest, &bytes[..bytes.len() - 200]).unwrap();
+    read_back(dir.path()).unwrap();
+}
+
+#[test]
+fn a_missing_or_damaged_part_is_noticed() {
+    let original = written_folder();
+    let harms: [fn(&Path) -> std::io::Result<()>; 6] = [
+        |dir| fs::remove_dir_all(dir.join("log")),
+        |dir| fs::remove_dir_all(dir.join("store")),
+        |dir| fs::remove_file(dir.join("FORMAT")),
+        |dir| fs::write(dir.join("store/CURRENT"), "nonsense"),
+        |dir| fs::remove_file(&files(&dir.join("store"), "sst")[0]),
+        |dir| {
+            let table = &files(&dir.join("store"), "sst")[0];
+            let mut bytes = fs::read(table)?;
+            bytes[10] ^= 1;
+            fs::write(table, bytes)
+        },
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
+        let dir = copy_folder(original.path());
+        harm(dir.path()).unwrap();
+        let outcome = read_back(dir.path());
+        assert!(matches!(outcome, Err(StorageError::Corrupt(_))), "harm {number}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_newer_format_and_a_folder_in_use_are_refused_but_not_condemned() {
+    let dir = written_folder();
+    let format = fs::read(dir.path().join("FORMAT")).unwrap();
+    fs::write(dir.path().join("FORMAT"), "onetrip data format 99\n").unwrap();
+    assert!(matches!(try_open(dir.path()), Err(StorageError::Format(why)) if why.contains("99")));
+    fs::write(dir.path().join("FORMAT"), format).unwrap();
+
+    let disk = open(dir.path());
+    assert!(matches!(try_open(dir.path()), Err(StorageError::Io(_))));
+    drop(disk);
+    read_back(dir.path()).unwrap();
+}

@@ -1,0 +1,95 @@
+use std::time::{Duration, Instant};
+
+use raft::eraftpb::HardState;
+
+use super::*;
+
+#[test]
+fn what_was_synced_is_there_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    assert_eq!(disk.stamp(), 0);
+    found(&disk, 3);
+    disk.put("map", b"five regions").unwrap();
+    let vote = HardState { term: 2, vote: 9, commit: 4, ..HardState::default() };
+    save(&disk, 3, Save { entries: entries(1..=9, 1), records: Some((7, "a".into())), ..Save::default() });
+    save(&disk, 3, Save { entries: entries(5..=6, 2), hard_state: Some(vote.clone()), ..Save::default() });
+    save(&disk, 3, Save { compact_log_below: Some(3), records: Some((8, "b".into())), ..Save::default() });
+    save(&disk, 3, Save { records: Some((9, "c".into())), drop_records_below: Some(8), ..Save::default() });
+    let stamp = disk.stamp();
+    drop(disk);
+
+    drop(open(dir.path()));
+    let disk = open(dir.path());
+    assert_eq!(disk.stamp(), stamp, "opening must not hide an old disk");
+    assert_eq!(disk.get("map").unwrap(), b"five regions");
+    let replica = disk.load(3).unwrap().unwrap();
+    assert_eq!(replica.saved.state.unwrap(), "founded");
+    assert_eq!(replica.saved.hard_state, vote);
+    assert_eq!(replica.saved.log, Some((3, 6)));
+    assert_eq!(replica.saved.records, [(8, "b".into()), (9, "c".into())]);
+    assert_eq!(replica.log.entries(3, 7, u64::MAX), [entries(3..=4, 1), entries(5..=6, 2)].concat());
+    assert_eq!(replica.log.entries(3, 7, 0), entries(3..=3, 1));
+}
+
+#[test]
+fn a_witness_that_holds_nothing_may_number_its_batches_afresh() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    save(
+        &disk,
+        0,
+        Save { records: Some((50, "old".into())), drop_records_below: Some(51), ..Save::default() },
+    );
+    save(&disk, 0, Save { records: Some((1, "new".into())), drop_records_below: Some(1), ..Save::default() });
+    drop(disk);
+    assert_eq!(open(dir.path()).load(0).unwrap().unwrap().saved.records, [(1, "new".into())]);
+}
+
+#[test]
+fn a_removed_replica_leaves_nothing_for_the_next() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = found(&disk, 0);
+    save(&disk, 0, Save { entries: entries(1..=3, 1), records: Some((1, "a".into())), ..Save::default() });
+    disk.remove(0, cells);
+    disk.create(&[NewReplica { shard: 0, id: ReplicaId::new(1, 0, 99), state: None }]).unwrap();
+    drop(disk);
+    let saved = open(dir.path()).load(0).unwrap().unwrap().saved;
+    assert_eq!((saved.state, saved.log, saved.records), (None, None, vec![]));
+}
+
+#[test]
+fn the_log_stays_bounded_and_keeps_what_an_idle_shard_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    found(&disk, 1);
+    save(&disk, 1, Save { entries: entries(1..=5, 1), records: Some((1, "idle".into())), ..Save::default() });
+    let mut next = 1;
+    let mut churn = || {
+        for _ in 0..200 {
+            let entries = entries(next..=next + 19, 1);
+            save(&disk, 0, Save { entries, compact_log_below: Some(next), ..Save::default() });
+            next += 20;
+        }
+        let started = Instant::now();
+        while disk.stats().log_bytes > settings().log_bytes {
+            assert!(started.elapsed() < Duration::from_secs(120), "old files were never purged");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    churn();
+    assert_eq!(disk.load(1).unwrap().unwrap().log.entries(1, 6, u64::MAX), entries(1..=5, 1));
+    // These now live in raft-engine's copy of them, which outlasts the record of their compaction.
+    save(&disk, 1, Save { compact_log_below: Some(3), drop_records_below: Some(2), ..Save::default() });
+    churn();
+    drop(disk);
+
+    let disk = open(dir.path());
+    let idle = disk.load(1).unwrap().unwrap();
+    assert_eq!((idle.saved.log, idle.saved.records), (Some((3, 5)), vec![]));
+    save(&disk, 1, Save { entries: entries(6..=6, 1), records: Some((1, "next".into())), ..Save::default() });
+    assert_eq!(idle.log.entries(3, 7, u64::MAX), entries(3..=6, 1));
+}

@@ -1,0 +1,70 @@
+//! The data folder, through its public face.
+
+mod damage;
+mod log;
+mod store;
+
+use std::fs;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::replica::Save;
+use onetrip_storage::{CellsId, Disk, DiskSettings, NewReplica, ShardSave, StorageError};
+use raft::eraftpb::Entry;
+
+/// So small that files rotate and buffers flush within a test.
+fn settings() -> DiskSettings {
+    DiskSettings { log_bytes: 1 << 20, sync_gap: Default::default(), ..DiskSettings::new(8 << 20) }
+}
+
+fn try_open(dir: &Path) -> Result<Arc<Disk>, StorageError> {
+    Disk::open(dir, settings(), Arc::new(|error| panic!("{error}")))
+}
+
+fn open(dir: &Path) -> Arc<Disk> {
+    try_open(dir).unwrap()
+}
+
+fn found(disk: &Disk, shard: ShardId) -> CellsId {
+    let id = ReplicaId::new(1, 0, shard.into());
+    disk.create(&[NewReplica { shard, id, state: Some(Bytes::from("founded")) }]).unwrap();
+    disk.load(shard).unwrap().unwrap().cells
+}
+
+fn entry(index: u64, term: u64) -> Entry {
+    Entry { index, term, data: format!("{index}/{term} ").repeat(100).into(), ..Entry::default() }
+}
+
+fn entries(indexes: std::ops::RangeInclusive<u64>, term: u64) -> Vec<Entry> {
+    indexes.map(|index| entry(index, term)).collect()
+}
+
+fn save(disk: &Disk, shard: ShardId, save: Save) {
+    save_all(disk, vec![ShardSave { shard, save, snapshot_cells: None }]);
+}
+
+fn save_all(disk: &Disk, saves: Vec<ShardSave>) {
+    let (synced, wait) = mpsc::channel();
+    disk.save(saves, move || synced.send(()).unwrap());
+    wait.recv().unwrap();
+}
+
+/// Of an open disk, this is what a killed process would leave.
+fn copy_folder(from: &Path) -> tempfile::TempDir {
+    fn copy(from: &Path, to: &Path) {
+        for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            let target = to.join(file.file_name());
+            if file.path().is_dir() {
+                fs::create_dir(&target).unwrap();
+                copy(&file.path(), &target);
+            } else {
+                fs::copy(file.path(), target).unwrap();
+            }
+        }
+    }
+    let to = tempfile::tempdir().unwrap();
+    copy(from, to.path());
+    to
+}

@@ -1,0 +1,158 @@
+use std::time::Duration;
+
+use onetrip_commands::Cells;
+use onetrip_protocol::replica::{Checkpoint, Store};
+use onetrip_protocol::state::STATE_CELL;
+use onetrip_storage::{Frozen, Progress, Staged, Watcher};
+
+use super::*;
+
+fn checkpoint(index: u64) -> Checkpoint {
+    Checkpoint { index, entries: vec![], state: format!("as of {index}").into(), digest: None }
+}
+
+fn watch() -> (Watcher, mpsc::Receiver<Progress>) {
+    let (tell, heard) = mpsc::channel();
+    (Arc::new(move |progress| tell.send(progress).unwrap_or(())), heard)
+}
+
+fn freeze(disk: &Disk, cells: CellsId) -> Frozen {
+    let (tell, heard) = mpsc::channel();
+    disk.freeze(cells, move |frozen| drop(tell.send(frozen)));
+    heard.recv().unwrap()
+}
+
+fn count(disk: &Disk, cells: CellsId) -> usize {
+    let (frozen, mut from, mut count) = (freeze(disk, cells), Some(vec![]), 0);
+    while let Some(cell) = from {
+        from = frozen.read(&cell, 10_000, |_, _| count += 1).unwrap();
+    }
+    count
+}
+
+fn cell(number: u32) -> ([u8; 4], Vec<u8>) {
+    ((number | 1 << 30).to_be_bytes(), number.to_le_bytes().repeat(1 + number as usize % 300))
+}
+
+fn stage(disk: &Disk, cells: u32) -> Staged {
+    let staged = disk.stage();
+    staged.write([(STATE_CELL, &b"snapshot"[..])]).unwrap();
+    for (name, value) in (0..cells).map(cell) {
+        staged.write([(&name[..], &value[..])]).unwrap();
+    }
+    staged.make_durable().unwrap();
+    staged
+}
+
+#[test]
+fn a_checkpoint_is_called_durable_only_once_it_would_survive_a_crash() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let (cells, (watcher, heard)) = (found(&disk, 0), watch());
+    let after_a_crash =
+        || open(copy_folder(dir.path()).path()).load(0).unwrap().unwrap().saved.state.unwrap();
+
+    disk.checkpoint(cells, checkpoint(5), watcher);
+    assert_eq!(freeze(&disk, cells).get(STATE_CELL).unwrap().unwrap(), b"as of 5");
+    assert_eq!(heard.try_iter().collect::<Vec<_>>(), [Progress::Stored(5)]);
+    assert_eq!(after_a_crash(), "founded");
+    disk.flush().unwrap();
+    assert_eq!(heard.recv(), Ok(Progress::Durable(5)));
+    assert_eq!(after_a_crash(), "as of 5");
+}
+
+#[test]
+fn a_quiet_store_is_flushed_in_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let settings = DiskSettings { flush_after: Duration::from_millis(10), ..settings() };
+    let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
+    let (watcher, heard) = watch();
+    disk.checkpoint(found(&disk, 0), checkpoint(5), watcher);
+    assert_eq!(heard.iter().take(2).collect::<Vec<_>>(), [Progress::Stored(5), Progress::Durable(5)]);
+}
+
+#[test]
+fn frozen_cells_ignore_later_checkpoints() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = found(&disk, 0);
+    let before = freeze(&disk, cells);
+    disk.checkpoint(cells, checkpoint(1), watch().0);
+    disk.discard(cells);
+    assert_eq!(count(&disk, cells), 0);
+    disk.flush().unwrap();
+    assert_eq!(before.get(STATE_CELL).unwrap().unwrap(), b"founded");
+}
+
+#[test]
+fn a_crash_leaves_either_the_old_cells_or_the_snapshot_and_no_garbage() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let old = found(&disk, 0);
+    save(
+        &disk,
+        0,
+        Save { entries: entries(1..=30, 1), records: Some((1, "kept".into())), ..Save::default() },
+    );
+    let new = stage(&disk, 100).keep();
+
+    let copy = copy_folder(dir.path());
+    let before = open(copy.path());
+    assert_eq!(before.load(0).unwrap().unwrap().saved.log, Some((1, 30)));
+    assert_eq!((count(&before, old), count(&before, new)), (1, 0));
+    assert!(before.stage().id() > new);
+
+    let save = Save { install_snapshot: Some(20), entries: entries(21..=22, 2), ..Save::default() };
+    save_all(&disk, vec![ShardSave { shard: 0, save, snapshot_cells: Some(new) }]);
+    let copy = copy_folder(dir.path());
+    let after = open(copy.path());
+    let replica = after.load(0).unwrap().unwrap();
+    assert_eq!(replica.saved.state.unwrap(), "snapshot");
+    assert_eq!((replica.saved.log, replica.saved.records), (Some((21, 22)), vec![(1, "kept".into())]));
+    assert_eq!(replica.log.entries(21, 23, u64::MAX), entries(21..=22, 2));
+    assert_eq!((count(&after, old), count(&after, new)), (0, 101));
+}
+
+#[test]
+fn an_abandoned_snapshot_is_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = stage(&disk, 100).id();
+    assert_eq!(count(&disk, cells), 0);
+}
+
+#[test]
+fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
+    const CELLS: u32 = 40_000;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let staged = stage(&disk, CELLS);
+    let view = disk.view(staged.id());
+    let (mut hits, mut misses) = (0, 0);
+    for number in (0..CELLS - 3).step_by(7) {
+        let (name, value) = cell(number);
+        let read = || {
+            let mut scanned = Vec::new();
+            view.scan(&name, &cell(number + 3).0, &mut |_, value| {
+                scanned.push(value.to_vec());
+                true
+            });
+            (view.get(&name), scanned)
+        };
+        let right = (Some(value.into()), (number..number + 3).map(|number| cell(number).1).collect());
+        let found = read();
+        if view.take_missed() {
+            misses += 1;
+            view.allow_disk_reads(true);
+            assert_eq!(read(), right);
+            view.allow_disk_reads(false);
+        } else {
+            hits += 1;
+            assert_eq!(found, right);
+        }
+        let (name, value) = cell((number * 7919) % CELLS);
+        let found = view.get(&name);
+        assert!(view.take_missed() || found.unwrap() == value);
+    }
+    assert!(misses > 0, "the data is several times the cache, yet none of {hits} missed");
+}
