@@ -38,6 +38,12 @@ impl Dice {
         self.0.u64(floor..=high.min(floor * 2))
     }
 
+    /// How many of `length` things survive: often none, often all.
+    pub fn prefix(&mut self, length: usize) -> usize {
+        let some = self.below(length + 1);
+        self.pick(&[0, 0, some, length])
+    }
+
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
     }
@@ -69,9 +75,5 @@ impl Dice {
             }
         }
         mix
-    }
-
-    pub fn shuffle<T>(&mut self, items: &mut [T]) {
-        self.0.shuffle(items);
     }
 }

@@ -5,16 +5,23 @@
 //!
 //! - [`world`]: the machines and links. It keeps the host's contract to the letter and no further.
 //! - [`schedule`]: one seed's run, with a [`setup`], a `workload` and `faults` drawn from it.
+//! - [`scenario`]: a run that is written by hand, to tell one story.
 //! - [`check`]: the promises, checked against the [`history`] that clients saw.
 //! - [`campaign`]: many seeds, and the [`coverage`] that they reached.
+//! - [`sabotage`]: shows that the checks notice each deliberate break of a safety rule.
 
 pub mod campaign;
 pub mod check;
 pub mod coverage;
 pub mod dice;
+mod ending;
 mod faults;
 pub mod history;
 mod panics;
+mod recorder;
+mod redis;
+pub mod sabotage;
+pub mod scenario;
 pub mod schedule;
 pub mod setup;
 mod workload;

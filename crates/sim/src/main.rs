@@ -1,6 +1,7 @@
 //! The simulator's command line. Build it with `--profile sim`.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -8,7 +9,7 @@ use clap::{Parser, Subcommand};
 use indicatif::ProgressBar;
 use onetrip_commands::Executor;
 use onetrip_sim::campaign::Campaign;
-use onetrip_sim::schedule;
+use onetrip_sim::{sabotage, scenario, schedule};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,7 +36,32 @@ enum Command {
         max_failures: usize,
     },
     /// Prints every step of one schedule.
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// With this rule broken on purpose.
+        #[arg(long = "break")]
+        rule: Option<String>,
+    },
+    /// Prints what happens in scenario files.
+    Scenario {
+        files: Vec<PathBuf>,
+        /// Writes it into the files. Read the diff before you keep it.
+        #[arg(long)]
+        accept: bool,
+        /// Prints every step.
+        #[arg(long)]
+        trace: bool,
+        #[arg(long = "break")]
+        rule: Option<String>,
+    },
+    /// Breaks each safety rule in turn, and shows which check notices.
+    Breaks {
+        /// Default: all.
+        rules: Vec<String>,
+        /// How many random schedules to try for each, before the scenarios.
+        #[arg(long, default_value_t = 20_000)]
+        seeds: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -44,7 +70,11 @@ fn main() -> ExitCode {
         arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let passed = match arguments.command {
         Command::Run { seeds, first, max_failures } => run(first, seeds, max_failures, threads),
-        Command::Replay { seed } => replay(seed),
+        Command::Replay { seed, rule } => sabotage::switch_on(rule) && replay(seed),
+        Command::Scenario { files, accept, trace, rule } => {
+            sabotage::switch_on(rule) && files.iter().all(|file| perform(file, accept, trace))
+        }
+        Command::Breaks { rules, seeds } => sabotage::hunt(&rules, seeds, threads),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -80,4 +110,16 @@ fn replay(seed: u64) -> bool {
     // A reader that has seen enough may close the pipe.
     let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", report.trace.unwrap_or_default());
     report.verdict.is_ok()
+}
+
+fn perform(file: &Path, accept: bool, traced: bool) -> bool {
+    let script = std::fs::read_to_string(file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
+    let performance = scenario::perform(&script, traced);
+    let _ = write!(std::io::stdout(), "{}{}", performance.trace.unwrap_or_default(), performance.text);
+    match &performance.verdict {
+        Err(violation) => println!("{}: {violation}", file.display()),
+        Ok(()) if accept => std::fs::write(file, performance.text).expect("the scenario can be written"),
+        Ok(()) => {}
+    }
+    performance.verdict.is_ok()
 }

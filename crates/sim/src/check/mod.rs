@@ -3,7 +3,6 @@
 pub mod leases;
 mod ledgers;
 mod order;
-pub mod settled;
 #[cfg(test)]
 mod tests;
 

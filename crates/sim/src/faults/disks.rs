@@ -15,14 +15,9 @@ pub struct Disks {
     /// The regions that may have a voter whose disk is gone. The promises hold while they are a minority.
     forgetful: Regions,
     backups: Vec<(NodeId, DiskId, Disk)>,
-    destroyed: Vec<NodeId>,
 }
 
 impl Disks {
-    pub fn is_destroyed(&self, node: NodeId) -> bool {
-        self.destroyed.contains(&node)
-    }
-
     /// True, and noted, if the cluster can afford to lose that node's disk.
     fn claim(&mut self, world: &World, node: NodeId) -> bool {
         self.forgetful = forgetful_regions(world).unwrap_or(self.forgetful);
@@ -61,7 +56,7 @@ impl Faults {
         }
         world.replace_disk(victim, None);
         if self.dice.chance(0.2) && self.replace(world, victim) {
-            self.disks.destroyed.push(victim);
+            world.machines[usize::from(victim)].destroyed = true;
         }
         self.agenda.plan(end_us, Plan::Start(victim));
     }
@@ -82,7 +77,11 @@ impl Faults {
                 self.agenda.plan(end_us, Plan::Start(victim));
             }
         } else if let Some(process) = &machine.process {
-            self.disks.backups.push((victim, process.node.boot().disk, machine.disk.copy(&mut self.dice)));
+            self.disks.backups.push((
+                victim,
+                process.node.boot().disk,
+                machine.disk.copy(Some(&mut self.dice)),
+            ));
             let later_us = world.env.now_us + self.dice.between(300_000..=1_500_000);
             self.agenda.plan(later_us, Plan::Strike(Fault::RollBack, victim));
         }
@@ -110,7 +109,7 @@ impl Faults {
             node.state == MemberState::Draining
                 && node.region == nodes[usize::from(old)].region
                 && node.id != old
-                && !self.disks.is_destroyed(node.id)
+                && !world.machines[usize::from(node.id)].destroyed
         });
         let has_room = nodes.len() < world.env.setup.founders.len() + MAX_ADDED_NODES;
         drained.map(|node| node.name.clone()).or_else(|| has_room.then(|| format!("n{}", nodes.len())))

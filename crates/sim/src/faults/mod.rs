@@ -107,7 +107,6 @@ pub struct Faults {
     longest_gap_us: u64,
     longest_outage_us: u64,
     disks: Disks,
-    is_over: bool,
 }
 
 impl Faults {
@@ -123,7 +122,6 @@ impl Faults {
             longest_gap_us: dice.pick(&[600_000, 1_500_000, 2_500_000]),
             longest_outage_us: dice.pick(&[400_000, 1_500_000, 3_000_000]),
             disks: Disks::default(),
-            is_over: false,
             dice,
         }
     }
@@ -137,7 +135,6 @@ impl Faults {
         let mut struck = false;
         while let Some((now_us, plan)) = self.agenda.take_due(world.env.now_us) {
             match plan {
-                Plan::RandomFault | Plan::Strike(..) | Plan::Ambush(_) if self.is_over => {}
                 Plan::RandomFault => {
                     let next_us = now_us + self.dice.between(0..=self.longest_gap_us);
                     self.agenda.plan(next_us, Plan::RandomFault);
@@ -150,21 +147,12 @@ impl Faults {
                     struck = true;
                 }
                 Plan::Ambush(cue) => world.env.awaited.push(cue),
-                Plan::Start(node) if self.disks.is_destroyed(node) => {}
                 Plan::Start(node) => world.start(node),
                 Plan::Resume(node) => world.resume(node),
                 Plan::Lift(filter) => world.lift_filters(|id, _| id == filter),
                 Plan::ShowMap => {
                     world.show_map(self.dice.below(world.machines.len()) as NodeId);
-                    if world
-                        .machines
-                        .iter()
-                        .filter_map(|node| node.map())
-                        .all(|map| map.version < world.map.version)
-                        || !self.is_over
-                    {
-                        self.agenda.plan(now_us + 200_000, Plan::ShowMap);
-                    }
+                    self.agenda.plan(now_us + 200_000, Plan::ShowMap);
                 }
             }
         }
@@ -183,18 +171,6 @@ impl Faults {
     /// A supervisor starts the node again.
     pub fn handle_exit(&mut self, world: &World, node: NodeId) {
         self.agenda.plan(world.env.now_us + self.dice.spread(1_000..=500_000), Plan::Start(node));
-    }
-
-    /// Ends every fault. Wrong clocks stay wrong.
-    pub fn heal(&mut self, world: &mut World) {
-        world.env.note(format_args!("HEAL"));
-        self.is_over = true;
-        world.env.awaited.clear();
-        world.heal();
-        for node in 0..world.machines.len() as NodeId {
-            self.agenda.plan(world.env.now_us, Plan::Start(node));
-        }
-        self.agenda.plan(world.env.now_us, Plan::ShowMap);
     }
 
     fn draw_victim(&mut self, world: &World) -> NodeId {

@@ -3,10 +3,10 @@
 use onetrip_commands::shard_of_tag;
 use onetrip_protocol::ids::ShardId;
 
-use super::redis::Form;
 use crate::check::leases::MAX_USES;
 use crate::dice::Dice;
 use crate::history::{Action, History, KeyId, KeyKind, KeySpec, Step};
+use crate::redis::Form;
 use crate::setup::Setup;
 
 pub struct Player {

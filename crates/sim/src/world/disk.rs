@@ -69,20 +69,24 @@ impl Disk {
         numbers
     }
 
-    /// The log and each store lose their unsynced tails independently, as separate files do.
-    pub fn crash(&mut self, dice: &mut Dice) {
-        let any = dice.below(self.unsynced.len() + 1);
-        self.sync(dice.pick(&[0, 0, any, self.unsynced.len()]));
-        *self = self.copy(dice);
+    /// With luck, some of what was not synced survives. The log and each store have their own luck, as
+    /// separate files do.
+    pub fn crash(&mut self, mut luck: Option<&mut Dice>) {
+        self.sync(luck.as_mut().map_or(0, |dice| dice.prefix(self.unsynced.len())));
+        *self = self.copy(luck);
     }
 
     /// What a backup of the running node would hold.
-    pub fn copy(&self, dice: &mut Dice) -> Disk {
+    pub fn copy(&self, mut luck: Option<&mut Dice>) -> Disk {
         Disk {
             record: self.record.clone(),
             heard: self.heard.clone(),
             stamp: self.stamp,
-            replicas: self.replicas.iter().map(|(&shard, files)| (shard, files.copy(dice))).collect(),
+            replicas: self
+                .replicas
+                .iter()
+                .map(|(&shard, files)| (shard, files.copy(luck.as_deref_mut())))
+                .collect(),
             unsynced: VecDeque::new(),
         }
     }
@@ -155,13 +159,13 @@ impl ReplicaFiles {
         }
     }
 
-    fn copy(&self, dice: &mut Dice) -> ReplicaFiles {
+    fn copy(&self, luck: Option<&mut Dice>) -> ReplicaFiles {
         ReplicaFiles {
             id: self.id,
             log: Log(Arc::new(Mutex::new(self.log.0.lock().clone()))),
             hard_state: self.hard_state.clone(),
             records: self.records.clone(),
-            stores: VecDeque::from([self.stores[0].after_crash(dice)]),
+            stores: VecDeque::from([self.stores[0].after_crash(luck)]),
             stores_replaced: 0,
         }
     }

@@ -8,7 +8,6 @@ use onetrip_protocol::client::{Completion, Failure};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 
 use super::agenda::Agenda;
-use super::gateway::Ticket;
 use super::machine::Local;
 use super::message::{Host, Kind, Message};
 use super::network::{Network, Packet};
@@ -45,7 +44,8 @@ pub enum Cue {
 
 /// News for whoever drives the world.
 pub enum Notice {
-    Answered(Ticket, Result<Completion, Failure>),
+    /// With the ticket that it was submitted under.
+    Answered(usize, Result<Completion, Failure>),
     Cued(Cue, NodeId),
     /// The process has ended without being told to.
     Exited(NodeId),

@@ -12,11 +12,10 @@ use super::message::{Host, Message};
 use super::network::Packet;
 use crate::coverage::Stat;
 
-/// The driver's name for a submitted command.
 #[derive(Clone, Copy, Debug)]
-pub struct Ticket {
-    pub number: usize,
-    pub is_write: bool,
+struct Ticket {
+    number: usize,
+    is_write: bool,
 }
 
 pub struct Gateway {
@@ -125,7 +124,7 @@ impl Gateway {
             if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. })) {
                 env.cue(Cue::FastWrite, env.executed_by[usize::from(shard)]);
             }
-            env.notices.push(Notice::Answered(ticket, result));
+            env.notices.push(Notice::Answered(ticket.number, result));
         }
     }
 }

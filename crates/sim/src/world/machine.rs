@@ -37,6 +37,8 @@ pub struct Machine {
     pub disk: Disk,
     /// The disk is an old copy, so the node is right to give it up.
     pub rolled_back: bool,
+    /// It will never start again.
+    pub destroyed: bool,
     pub process: Option<Process>,
     /// Counts the processes started.
     pub life: u32,
@@ -69,6 +71,7 @@ impl Machine {
             clock,
             disk: Disk::default(),
             rolled_back: false,
+            destroyed: false,
             process: None,
             life: 0,
             backlog: None,
@@ -78,7 +81,7 @@ impl Machine {
     }
 
     pub fn start(&mut self, env: &mut Env) {
-        if self.process.is_some() {
+        if self.process.is_some() || self.destroyed {
             return;
         }
         env.note(format_args!("n{} starts", self.id));
@@ -103,13 +106,14 @@ impl Machine {
         self.act(env, actions);
     }
 
-    pub fn crash(&mut self, env: &mut Env) {
+    /// Unless `is_lucky`, all that was not synced is lost.
+    pub fn crash(&mut self, env: &mut Env, is_lucky: bool) {
         let Some(process) = self.process.take() else { return };
         env.note(format_args!("n{} crashes with {} saves unsynced", self.id, self.disk.unsynced()));
         env.coverage.count(Stat::Crashes);
         process.replicas.values().for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
         self.backlog = None;
-        self.disk.crash(&mut env.dice);
+        self.disk.crash(is_lucky.then_some(&mut env.dice));
     }
 
     pub fn map(&self) -> Option<&ClusterMap> {
@@ -293,7 +297,7 @@ impl Machine {
     }
 
     fn exit(&mut self, env: &mut Env) {
-        self.crash(env);
+        self.crash(env, true);
         env.notices.push(Notice::Exited(self.id));
     }
 }

@@ -110,7 +110,12 @@ impl<'a> World<'a> {
     }
 
     pub fn crash(&mut self, node: NodeId) {
-        self.machines[usize::from(node)].crash(&mut self.env);
+        self.machines[usize::from(node)].crash(&mut self.env, true);
+    }
+
+    /// A crash that loses all that it may.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.machines[usize::from(node)].crash(&mut self.env, false);
     }
 
     pub fn pause(&mut self, node: NodeId) {
@@ -204,6 +209,10 @@ impl<'a> World<'a> {
             Host::Node(node) => self.machines[usize::from(node)].clock.wall_error_ms = error_ms,
             Host::Gateway(gateway) => self.gateways[gateway].clock.wall_error_ms = error_ms,
         }
+    }
+
+    pub fn gateway_clock_ms(&self, gateway: usize) -> u64 {
+        self.gateways[gateway].clock.read(self.env.now_us).wall_ms
     }
 
     /// The latest time that any clock has shown.

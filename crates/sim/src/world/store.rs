@@ -81,10 +81,9 @@ impl Store {
         self.volatile.retain(|(index, _)| *index > up_to);
     }
 
-    /// What a crash leaves: all that is durable, and some number of the checkpoints after that.
-    pub fn after_crash(&self, dice: &mut Dice) -> Store {
-        let any = dice.below(self.volatile.len() + 1);
-        let kept = dice.pick(&[0, any, self.volatile.len()]);
+    /// What a crash leaves: all that is durable, and with luck some checkpoints after that.
+    pub fn after_crash(&self, luck: Option<&mut Dice>) -> Store {
+        let kept = luck.map_or(0, |dice| dice.prefix(self.volatile.len()));
         let mut contents = self.contents.clone();
         for (cell, old) in self.volatile.iter().skip(kept).flat_map(|(_, undo)| undo).rev() {
             contents.write(cell.clone(), old.clone());

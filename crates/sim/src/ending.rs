@@ -1,0 +1,152 @@
+//! How every run ends: faults stop, the cluster must settle by itself, and the record is checked.
+
+use onetrip_commands::{Key, shard_of_tag};
+use onetrip_protocol::ids::{NodeId, ShardId};
+
+use crate::check::{self, Promise, Violation};
+use crate::history::{Action, KeyKind, KeySpec, Step};
+use crate::recorder::{Caller, Recorder};
+use crate::redis::Form;
+use crate::world::{Notice, World};
+
+/// The time that a calm cluster gets for each stage of settling.
+const PATIENCE_US: u64 = 60_000_000;
+const POLL_US: u64 = 100_000;
+/// A client learns that its session has expired by being refused, so its first write after the faults may be.
+const TRIES: usize = 3;
+
+/// Wrong clocks stay wrong.
+pub fn settle_and_check(world: &mut World, recorder: &mut Recorder) -> Result<(), Violation> {
+    world.env.note(format_args!("HEAL"));
+    world.env.awaited.clear();
+    world.heal();
+    let (stragglers_us, shards) = (world.env.network.quiet_at_us, world.env.setup.shards);
+    let mut ending = Ending { world, recorder };
+
+    ending.wait_for(|world, _| {
+        let serves = |shard| world.leader(shard).is_some_and(|(_, status)| status.serving);
+        let is_back = (0..shards).all(serves) && world.gateways.iter().all(|gateway| gateway.pending() == 0);
+        if is_back { None } else { unsettled(world) }
+    })?;
+    let writes = ending.probe_writes();
+    ending.insist(writes)?;
+    ending.wait_for(|world, _| unsettled(world).or((world.env.now_us < stragglers_us).then(String::new)))?;
+    let reads = ending.final_reads();
+    ending.insist(reads)?;
+    check::check(&ending.recorder.history)
+}
+
+struct Ending<'a, 'w> {
+    world: &'a mut World<'w>,
+    recorder: &'a mut Recorder,
+}
+
+/// Each with its gateway.
+type Blocks = Vec<(usize, Vec<Step>)>;
+
+impl Ending<'_, '_> {
+    /// Shows that every gateway can write to every shard.
+    fn probe_writes(&mut self) -> Blocks {
+        let (keys, shards) = (&mut self.recorder.history.keys, self.world.env.setup.shards);
+        let mut blocks = Vec::new();
+        for shard in 0..shards {
+            let mut names = (0..).map(|number| format!("probe{number}"));
+            let name =
+                names.find(|name| shard_of_tag(name.as_bytes(), shards) == shard).expect("names are endless");
+            keys.push(KeySpec { name, kind: KeyKind::Text });
+            let step = Step { key: keys.len() - 1, action: Action::Append };
+            blocks.extend((0..self.world.gateways.len()).map(|gateway| (gateway, vec![step])));
+        }
+        blocks
+    }
+
+    fn final_reads(&self) -> Blocks {
+        let shards = self.world.env.setup.shards;
+        let mut blocks = vec![(0, Vec::new()); shards.into()];
+        for (key, spec) in self.recorder.history.keys.iter().enumerate() {
+            let shard = Key::user(spec.name.as_bytes()).shard(shards);
+            blocks[usize::from(shard)].1.push(Step { key, action: Action::Read });
+        }
+        blocks
+    }
+
+    fn insist(&mut self, mut blocks: Blocks) -> Result<(), Violation> {
+        for _ in 0..TRIES {
+            let first = self.recorder.history.operations.len();
+            for (gateway, steps) in &blocks {
+                let operation = self.recorder.add_operation(steps.clone(), Form::Block, false, None);
+                self.recorder.send(self.world, operation, Caller { gateway: *gateway, stream: 0 });
+            }
+            self.wait_for(|world, recorder| {
+                Some(recorder.unanswered(world))
+                    .filter(|&calls| calls > 0)
+                    .map(|calls| format!("{calls} calls hang"))
+            })?;
+            let mut failed =
+                (first..first + blocks.len()).map(|sent| self.recorder.history.acknowledged(sent).is_none());
+            blocks.retain(|_| failed.next() == Some(true));
+            if blocks.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(Promise::Settles.broken("a calm cluster refuses requests"))
+    }
+
+    fn wait_for(&mut self, problem: impl Fn(&World, &Recorder) -> Option<String>) -> Result<(), Violation> {
+        let deadline_us = self.world.env.now_us + PATIENCE_US;
+        while let Some(problem) = problem(self.world, self.recorder) {
+            if self.world.env.now_us >= deadline_us {
+                return Err(Promise::Settles.broken(problem));
+            }
+            for node in 0..self.world.machines.len() as NodeId {
+                self.world.start(node);
+                self.world.show_map(node);
+            }
+            self.world.run_until(self.world.env.now_us + POLL_US);
+            for notice in std::mem::take(&mut self.world.env.notices) {
+                match notice {
+                    Notice::Answered(ticket, result) => self.recorder.record(self.world, ticket, &result)?,
+                    Notice::Broken(violation) => return Err(violation),
+                    Notice::Cued(..) | Notice::Exited(_) => {}
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first thing found that has yet to settle.
+fn unsettled(world: &World) -> Option<String> {
+    if let Some(gateway) = world.gateways.iter().find(|gateway| gateway.pending() > 0) {
+        return Some(format!("c{} has {} requests under way", gateway.number, gateway.pending()));
+    }
+    if let Some(machine) = world.machines.iter().find(|machine| machine.rolled_back) {
+        return Some(format!("n{} still has an old copy of its disk", machine.id));
+    }
+    (0..world.env.setup.shards)
+        .find_map(|shard| Some(format!("s{shard}: {}", unsettled_shard(world, shard)?)))
+}
+
+fn unsettled_shard(world: &World, shard: ShardId) -> Option<String> {
+    let Some((_, leader)) = world.leader(shard).filter(|(_, status)| status.settled) else {
+        return Some("it has no leader that is content".into());
+    };
+    if leader.voters.len() != world.env.setup.regions() || !leader.learners.is_empty() {
+        return Some(format!("its voters are {:?}, and its learners {:?}", leader.voters, leader.learners));
+    }
+    world.machines.iter().find_map(|machine| {
+        let is_owner = world.map.owners(shard).contains(&machine.id);
+        let held = machine.disk.replicas.get(&shard).map(|files| files.id).zip(machine.status(shard));
+        let problem = match held {
+            None if is_owner => "runs no replica",
+            None => return None,
+            Some(_) if !is_owner => "has a replica that the map does not give it",
+            Some((id, _)) if !leader.voters.contains(&id) => "is no voter",
+            Some((_, status)) if status.committed != leader.last_index => "has not committed the whole log",
+            Some((_, status)) if status.stored != status.committed => "has not stored all that is committed",
+            Some((_, status)) if status.witness_records > 0 => "still holds witness records",
+            Some(_) => return None,
+        };
+        Some(format!("n{} {problem}", machine.id))
+    })
+}

@@ -1,0 +1,88 @@
+//! Shows that the checks can fail: each safety rule is broken in turn, and some promise must give way.
+
+use indicatif::ProgressBar;
+use onetrip_protocol::sabotage::{Break, broken};
+
+use crate::campaign::{Campaign, Findings};
+use crate::check::{Promise, Violation};
+use crate::scenario;
+
+/// Switches the named break on for this thread. Says why not, if it cannot.
+pub fn switch_on(name: Option<String>) -> bool {
+    name.is_none_or(|name| named(&name).is_some_and(|rule| is_possible(rule) && set(Some(rule))))
+}
+
+/// Prints a line for each break. True if all were caught.
+pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
+    let rules: Option<Vec<_>> = names.iter().map(|name| named(name)).collect();
+    let Some(rules) = rules.map(|rules| if rules.is_empty() { Break::ALL.to_vec() } else { rules }) else {
+        return false;
+    };
+    if !is_possible(rules[0]) {
+        return false;
+    }
+    let mut missed = 0;
+    for &rule in &rules {
+        let catch = by_schedule(rule, seeds, threads).or_else(|| by_scenario(rule));
+        missed += usize::from(catch.is_none());
+        let (place, promise) = catch.map_or(("NOT CAUGHT".into(), String::new()), |(place, violation)| {
+            (place, format!("{:?}", violation.promise))
+        });
+        println!("{:<28} {promise:<16} {place}", format!("{rule:?}"));
+    }
+    println!("{} of {} breaks were caught", rules.len() - missed, rules.len());
+    missed == 0
+}
+
+/// A failed assertion or a hang would not show that the checks of the clients' record bite.
+fn is_wrong_answer(violation: &Violation) -> bool {
+    !matches!(violation.promise, Promise::NoPanic | Promise::Settles)
+}
+
+fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<(String, Violation)> {
+    let campaign = Campaign {
+        seeds: 0..seeds,
+        threads,
+        prepare: &|| _ = set(Some(rule)),
+        is_enough: &|findings: &Findings| findings.failures.values().any(is_wrong_answer),
+        progress: ProgressBar::new(seeds),
+    };
+    let (seed, violation) =
+        campaign.run().failures.into_iter().find(|(_, violation)| is_wrong_answer(violation))?;
+    Some((format!("seed {seed}"), violation))
+}
+
+fn by_scenario(rule: Break) -> Option<(String, Violation)> {
+    set(Some(rule));
+    let catch = scenario::files().into_iter().find_map(|file| {
+        let script = std::fs::read_to_string(&file).expect("a scenario can be read");
+        let violation = scenario::perform(&script, false).verdict.err().filter(is_wrong_answer)?;
+        Some((format!("scenario {}", file.file_stem()?.display()), violation))
+    });
+    set(None);
+    catch
+}
+
+fn named(name: &str) -> Option<Break> {
+    let rule = Break::ALL.iter().copied().find(|rule| format!("{rule:?}") == name);
+    if rule.is_none() {
+        eprintln!("there is no break named {name}; these exist: {:?}", Break::ALL);
+    }
+    rule
+}
+
+fn is_possible(rule: Break) -> bool {
+    let is_possible = set(Some(rule)) && broken(rule);
+    set(None);
+    if !is_possible {
+        eprintln!("no rule can be broken in a release build; build the simulator with `--profile sim`");
+    }
+    is_possible
+}
+
+/// False in a build that has no switch.
+fn set(_rule: Option<Break>) -> bool {
+    #[cfg(debug_assertions)]
+    onetrip_protocol::sabotage::set(_rule);
+    cfg!(debug_assertions)
+}

@@ -1,0 +1,107 @@
+//! The requests of a scenario, and their answers in words.
+
+use std::collections::BTreeMap;
+
+use onetrip_protocol::client::{Completion, Failure, Path};
+
+use super::words::Words;
+use crate::check::Violation;
+use crate::history::{Action, KeyId, KeyKind, KeySpec, OpId, Seen, Step};
+use crate::recorder::{Caller, Recorder};
+use crate::redis::Form;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Calls {
+    pub recorder: Recorder,
+    /// What the story calls each write's value.
+    values: BTreeMap<OpId, String>,
+    /// By ticket.
+    lines: Vec<String>,
+}
+
+impl Calls {
+    /// `words` are those after the gateway's name.
+    pub fn send(&mut self, world: &mut World, gateway: usize, mut words: Words) {
+        let mut verb = words.word();
+        let once = verb == "once";
+        verb = if once { words.word() } else { verb };
+        let value = if verb == "read" { "" } else { words.word() };
+        let operation = if verb == "repeat" {
+            *self.values.iter().find(|(_, known)| *known == value).unwrap_or_else(|| words.reject(value)).0
+        } else {
+            let action = match verb {
+                "read" => Action::Read,
+                "append" => Action::Append,
+                "create" => Action::Create,
+                "lease" => {
+                    let (_for, time) = (words.word(), words.word());
+                    Action::Swap {
+                        until_ms: Some(world.gateway_clock_ms(gateway) + words.duration_us(time) / 1000),
+                    }
+                }
+                _ => words.reject(verb),
+            };
+            let kind = if verb == "lease" { KeyKind::Lease } else { KeyKind::Text };
+            let names = words.by_ref().filter(|word| !["to", "in"].contains(word));
+            let steps = names.map(|name| Step { key: self.key(name, kind), action }).collect();
+            self.recorder.add_operation(steps, Form::Block, once, None)
+        };
+        self.values.insert(operation, value.into());
+        self.lines.push(words.line.into());
+        self.recorder.send(world, operation, Caller { gateway, stream: 1 });
+    }
+
+    fn key(&mut self, name: &str, kind: KeyKind) -> KeyId {
+        let keys = &mut self.recorder.history.keys;
+        keys.iter().position(|key| key.name == name).unwrap_or_else(|| {
+            keys.push(KeySpec { name: name.into(), kind });
+            keys.len() - 1
+        })
+    }
+
+    pub fn answer(
+        &mut self,
+        world: &mut World,
+        ticket: usize,
+        result: &Result<Completion, Failure>,
+    ) -> Result<String, Violation> {
+        self.recorder.record(world, ticket, result)?;
+        let send =
+            &self.recorder.history.sends[self.recorder.calls[ticket].send.expect("stories do not watch")];
+        let seen = send.acknowledgement().into_iter().flat_map(|(_, seen)| seen);
+        let seen = seen.map(|seen| self.describe(seen)).collect::<Vec<_>>().join(", ");
+        let answer = match result {
+            Ok(Completion { path: Path::Fast, .. }) => format!("{seen} (fast)"),
+            Ok(Completion { path: Path::Ordered, .. }) => format!("{seen} (ordered)"),
+            Err(Failure::TryAgain(why)) => format!("TRYAGAIN {why}"),
+            Err(Failure::Unknown(why)) => format!("UNKNOWN {why}"),
+        };
+        Ok(format!("{} -> {answer}", self.lines[ticket]))
+    }
+
+    /// The last value that each of the first `keys` was seen to have.
+    pub fn last_values(&self, keys: usize) -> impl Iterator<Item = String> {
+        let history = &self.recorder.history;
+        (0..keys).filter_map(move |key| {
+            let seen = history.sends.iter().rev().find_map(|send| {
+                let step =
+                    history.operations[send.operation].steps.iter().position(|step| step.key == key)?;
+                send.acknowledgement()?.1.get(step)
+            })?;
+            Some(format!("{} ends as {}", history.keys[key].name, self.describe(seen)))
+        })
+    }
+
+    fn describe(&self, seen: &Seen) -> String {
+        match seen {
+            Seen::Ledger(writes) => {
+                format!("[{}]", writes.iter().map(|write| &*self.values[write]).collect::<Vec<_>>().join(" "))
+            }
+            Seen::Length(length) => format!("length {length}"),
+            Seen::AppendedAt(position) => format!("length {}", position + 1),
+            Seen::NotEmpty => "exists already".into(),
+            Seen::Holder(holder) => holder.map_or("nil", |write| &self.values[&write]).into(),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Carries out a scenario's commands.
+
+use std::collections::BTreeMap;
+
+use onetrip_protocol::ids::{NodeId, Regions};
+use onetrip_protocol::node::MapChange;
+use onetrip_protocol::settings::WritePath;
+
+use super::calls::Calls;
+use super::words::Words;
+use crate::check::Violation;
+use crate::ending::settle_and_check;
+use crate::setup::Setup;
+use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
+
+/// How long `elect` and `until` wait.
+const PATIENCE_US: u64 = 15_000_000;
+
+/// The leader starts on n0, and stays wherever the story puts it for as long as any story lasts.
+pub fn read_setup(mut words: Words) -> Setup {
+    assert_eq!(words.word(), "cluster", "a scenario's first command is `cluster`");
+    let mut setup = Setup::calm(if words.line.contains("regions=3") { 3 } else { 5 });
+    setup.replica.leader_regions = Regions::NONE.with(0);
+    setup.replica.placement_delay_us = 40_000_000;
+    while let Some((name, value)) = words.option() {
+        match (name, value) {
+            ("regions", "3" | "5") => {}
+            ("write_path", "textbook") => setup.replica.write_path = WritePath::Textbook,
+            ("write_path", "direct") => setup.replica.write_path = WritePath::Direct,
+            ("shards", _) => setup.shards = words.number(value) as u16,
+            ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
+            ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
+            ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
+            ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
+            _ => words.reject(name),
+        }
+    }
+    setup.client.write_path = setup.replica.write_path;
+    setup
+}
+
+pub struct Stage<'a> {
+    pub world: World<'a>,
+    pub output: String,
+    pub has_ended: bool,
+    calls: Calls,
+    backups: BTreeMap<NodeId, Disk>,
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(world: World<'a>) -> Stage<'a> {
+        Stage {
+            world,
+            output: String::new(),
+            has_ended: false,
+            calls: Calls::default(),
+            backups: BTreeMap::new(),
+        }
+    }
+
+    pub fn obey(&mut self, mut words: Words) -> Result<(), Violation> {
+        self.world.env.note(format_args!("> {}", words.line));
+        match words.word() {
+            "cluster" => {
+                self.elect(0)?;
+                self.run(3_000_000, |_| false)?;
+            }
+            "wait" => {
+                let time = words.word();
+                self.run(words.duration_us(time), |_| false)?;
+            }
+            "until" => {
+                self.world.env.awaited.extend(words.kinds().into_iter().map(Cue::Sent));
+                if !self.run(PATIENCE_US, |world| world.env.awaited.is_empty())? {
+                    self.print(format!("waited in vain: {}", words.line));
+                }
+            }
+            "elect" => {
+                let node = words.word();
+                self.elect(words.node(node))?;
+            }
+            verb @ ("drop" | "hold") => {
+                let mut filter =
+                    Filter { kinds: words.kinds(), from: Hosts::ALL, to: Hosts::ALL, holds: verb == "hold" };
+                while let Some((name, hosts)) = words.option() {
+                    *(if name == "from" { &mut filter.from } else { &mut filter.to }) = words.hosts(hosts);
+                }
+                self.world.env.network.add_filter(filter);
+            }
+            "allow" => {
+                let kinds = words.kinds();
+                self.world.lift_filters(|_, filter| filter.kinds == kinds);
+            }
+            "cut" => {
+                let list = words.word();
+                let inside = words.hosts(list);
+                for (from, to) in [(inside, inside.others()), (inside.others(), inside)] {
+                    self.world.env.network.add_filter(Filter { kinds: Vec::new(), from, to, holds: false });
+                }
+            }
+            "heal" => self.world.heal(),
+            "clock" => {
+                let (host, error) = (words.word(), words.word());
+                let error_ms = words.duration_us(&error[1..]) as i64 / 1000;
+                self.world.set_wall_error(
+                    words.host(host),
+                    if error.starts_with('-') { -error_ms } else { error_ms },
+                );
+            }
+            "status" => self.print_status(),
+            "end" => self.end()?,
+            word if word.ends_with(|last: char| last.is_ascii_digit()) => match words.host(word) {
+                Host::Gateway(gateway) => self.calls.send(&mut self.world, gateway, words),
+                Host::Node(_) => words.reject(word),
+            },
+            verb => {
+                while let Some(host) = words.next() {
+                    self.act_on(verb, words.host(host)).unwrap_or_else(|| words.reject(verb));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn act_on(&mut self, verb: &str, host: Host) -> Option<()> {
+        let world = &mut self.world;
+        let node = match host {
+            Host::Gateway(gateway) => return (verb == "crash").then(|| world.restart_gateway(gateway)),
+            Host::Node(node) => node,
+        };
+        let machine = &mut world.machines[usize::from(node)];
+        match verb {
+            "crash" => world.cut_power(node),
+            "start" => world.start(node),
+            "pause" => world.pause(node),
+            "resume" => world.resume(node),
+            "stop" => world.ask_to_stop(node),
+            "stall-sync" => machine.log_stalled_until_us = u64::MAX,
+            "stall-store" => machine.store_stalled_until_us = u64::MAX,
+            "wipe" => world.replace_disk(node, None),
+            "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
+            "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
+            "replace" => {
+                let name = format!("n{}", world.machines.len());
+                world.change_map(&MapChange::Replace { old: host.to_string(), address: name.clone(), name });
+                (0..world.machines.len() as NodeId).for_each(|node| world.show_map(node));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Lets nobody else ask for votes until that node leads.
+    fn elect(&mut self, node: NodeId) -> Result<(), Violation> {
+        let from = Hosts::from_iter([Host::Node(node)]).others();
+        let gag = self.world.env.network.add_filter(Filter {
+            kinds: vec![Kind::Vote],
+            from,
+            to: Hosts::ALL,
+            holds: false,
+        });
+        if !self.run(PATIENCE_US, |world| world.leader(0).is_some_and(|(leader, _)| leader == node))? {
+            self.print(format!("n{node} was not elected"));
+        }
+        self.world.lift_filters(|id, _| id == gag);
+        Ok(())
+    }
+
+    /// True if it stopped early because `is_done`.
+    fn run(&mut self, duration_us: u64, is_done: impl Fn(&World) -> bool) -> Result<bool, Violation> {
+        let until_us = self.world.env.now_us + duration_us;
+        while self.world.env.now_us < until_us && !is_done(&self.world) {
+            self.world.run_until(until_us.min(self.world.env.now_us + 1_000));
+            for notice in std::mem::take(&mut self.world.env.notices) {
+                match notice {
+                    Notice::Answered(ticket, result) => {
+                        let line = self.calls.answer(&mut self.world, ticket, &result)?;
+                        self.print(line);
+                    }
+                    Notice::Exited(node) => self.print(format!("n{node} exits")),
+                    Notice::Broken(violation) => return Err(violation),
+                    Notice::Cued(..) => {}
+                }
+            }
+        }
+        Ok(is_done(&self.world))
+    }
+
+    fn print_status(&mut self) {
+        for node in 0..self.world.machines.len() {
+            let Some(status) = self.world.machines[node].status(0) else { continue };
+            let role = match status {
+                _ if status.serving => "leads",
+                _ if status.is_leader => "leads but does not serve",
+                _ if status.is_voter => "votes",
+                _ => "learns",
+            };
+            let counts = [
+                (status.witness_records as u64, "held"),
+                (status.counters.recovered_writes, "recovered"),
+                (status.counters.snapshots_installed, "snapshot"),
+            ];
+            let counts = counts
+                .iter()
+                .filter(|(count, _)| *count > 0)
+                .map(|(count, what)| format!(", {count} {what}"));
+            self.print(format!("n{node} {role}{}", counts.collect::<String>()));
+        }
+    }
+
+    fn end(&mut self) -> Result<(), Violation> {
+        self.has_ended = true;
+        let keys = self.calls.recorder.history.keys.len();
+        let verdict = settle_and_check(&mut self.world, &mut self.calls.recorder);
+        self.calls.last_values(keys).collect::<Vec<_>>().into_iter().for_each(|line| self.print(line));
+        verdict
+    }
+
+    fn print(&mut self, line: String) {
+        self.output += &(line + "\n");
+    }
+}
