@@ -125,6 +125,7 @@ pub struct Warm {
 #[derive(Debug)]
 pub(super) enum WarmWork {
     Command(Command),
+    Tag(Box<[u8]>),
     Sweep { now_ms: u64, from: Cell, limit: usize },
 }
 
@@ -137,6 +138,7 @@ impl Warm {
                 }
                 executor.execute(command, Default::default(), None, cells);
             }
+            WarmWork::Tag(tag) => _ = super::leader::vacancies::is_vacant(tag, cells),
             WarmWork::Sweep { now_ms, from, limit } => drop(executor.sweep(*now_ms, from, *limit, cells)),
         }
     }

@@ -89,13 +89,17 @@ impl Homes {
                     visits.shared |= std::mem::take(&mut visits.streak) > 0;
                 }
             } else if home.is_none() || self.should_move(tag, region, now) {
-                effects.push((tag_cell(tag), Some(Bytes::copy_from_slice(&[region]))));
-                self.moved_at.insert(tag.into(), index);
+                self.set(tag, Some(region), index, effects);
             } else {
                 at_home = false;
             }
         }
         at_home
+    }
+
+    pub fn set(&mut self, tag: &[u8], home: Option<Region>, index: Index, effects: &mut Effects) {
+        effects.push((tag_cell(tag), home.map(|region| Bytes::copy_from_slice(&[region]))));
+        self.moved_at.insert(tag.into(), index);
     }
 
     fn should_move(&mut self, tag: &[u8], from: Region, now: Now) -> bool {

@@ -13,6 +13,7 @@ mod recovery;
 mod serve;
 mod tail;
 mod upkeep;
+pub(super) mod vacancies;
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ use self::placement::Traffic;
 use self::recovery::Recovery;
 use self::tail::Tail;
 use self::upkeep::Upkeep;
+use self::vacancies::Vacancies;
 use super::{Context, Core, Status, Task};
 use crate::entry::Op;
 use crate::ids::{ClientId, Index, MAX_REGIONS, Now, ReplicaId};
@@ -44,6 +46,7 @@ pub struct Leader {
     followers: Followers,
     traffic: Traffic,
     upkeep: Upkeep,
+    vacancies: Vacancies,
     /// The entries with this term's barrier, its latest barrier or `Resume`, and its latest `Pause`.
     barrier_at: Index,
     opened_at: Index,
@@ -79,6 +82,7 @@ impl Leader {
             followers: Followers::new(core, cx.now, old_leader),
             traffic: Traffic::default(),
             upkeep: Upkeep::new(core, cx.now),
+            vacancies: Vacancies::default(),
             barrier_at: Index::MAX,
             opened_at: Index::MAX,
             paused_at: 0,
@@ -195,7 +199,7 @@ impl Leader {
             }
             Phase::HandingOver | Phase::Serving => {}
         }
-        self.tidy_sessions(core, cx);
+        self.tidy(core, cx);
         self.steer(core, cx);
     }
 

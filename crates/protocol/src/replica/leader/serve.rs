@@ -115,7 +115,12 @@ impl Leader {
             self.parked.wake_key(key);
         }
         advice.at_home = was_at_home;
-        if core.settings.write_path == WritePath::Best && !request.command.read_only && !advice.hot {
+        if effects.iter().any(|(_, value)| value.is_none()) {
+            self.vacancies.suspect(keys, cx.now.mono_us + core.settings.hold_timeout_us);
+        }
+        // A move closes the tag's fast path until it commits, which a lagging log would not do soon.
+        let may_move = !changes_nothing && !advice.hot && !self.tail.is_lagging(core, cx.now);
+        if may_move && core.settings.write_path == WritePath::Best {
             advice.at_home = self.homes.note(&tags, request.region, index, cx.now, &mut effects);
         }
         core.counters.executed_writes += 1;
@@ -267,6 +272,7 @@ impl Leader {
             self.conflicts.note(key, None, self.tail.open_index(core), core.committed.index);
             self.parked.wake_key(key);
         }
+        self.vacancies.suspect(keys, cx.now.mono_us + core.settings.hold_timeout_us);
         self.tail.log_effects(core, effects);
         self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
     }

@@ -30,6 +30,8 @@ pub struct Upkeep {
     sweep_warming: Option<u64>,
     /// Sessions unused since this entry are forgotten at this time.
     idle_mark: (Index, u64),
+    /// When the log last lagged or was full.
+    strained_at_us: u64,
 }
 
 impl Upkeep {
@@ -41,6 +43,7 @@ impl Upkeep {
             sweep_is_busy: false,
             sweep_warming: None,
             idle_mark: idle_mark(core, now),
+            strained_at_us: 0,
         }
     }
 
@@ -103,13 +106,23 @@ impl Leader {
         }
     }
 
-    pub(super) fn tidy_sessions(&mut self, core: &mut Core, cx: &mut Context) {
-        let now = cx.now;
-        if !self.has_slack(core, now) {
-            return;
+    pub(super) fn tidy(&mut self, core: &mut Core, cx: &mut Context) {
+        if self.has_slack(core, cx.now) {
+            self.tidy_sessions(core, cx);
+            self.clear_vacant_homes(core, cx);
+        } else {
+            self.upkeep.strained_at_us = cx.now.mono_us;
         }
+    }
+
+    fn tidy_sessions(&mut self, core: &mut Core, cx: &mut Context) {
+        let now = cx.now;
         let mut ops = Vec::new();
-        for blocker in self.parked.stuck(now.mono_us.saturating_sub(core.settings.hold_timeout_us)) {
+        // While we were refusing writes, a missing one was no sign of a dead client.
+        let before_us = now.mono_us.saturating_sub(core.settings.hold_timeout_us);
+        let stuck =
+            if self.upkeep.strained_at_us < before_us { self.parked.stuck(before_us) } else { Vec::new() };
+        for blocker in stuck {
             // A live client would have sent the missing write again by now. Refusing only those that wait
             // for it would let it overtake them later, so the whole session ends.
             if let Blocker::Write(missing) = blocker

@@ -61,11 +61,11 @@ impl Pool {
 
     /// Whether another session has a record on one of the request's keys.
     pub fn conflicts_with(&self, request: &Request) -> bool {
-        let own = self.numbers.get(&request.id.session);
+        let (own, mut checker) = (self.numbers.get(&request.id.session), Checker::default());
         request.command.keys.iter().any(|key| {
             let hash = self.hash(key);
             let is_rival = |claim: &Claim| {
-                claim.hash == hash && Some(&claim.session) != own && is_on(&self.sessions, claim, key)
+                claim.hash == hash && Some(&claim.session) != own && checker.is_on(&self.sessions, claim, key)
             };
             self.claims.find(spread(hash), is_rival).is_some()
         })
@@ -80,10 +80,11 @@ impl Pool {
             self.last_number
         });
         self.sessions.entry(session).or_default().insert(seq, record);
+        let mut checker = Checker::default();
         for key in &request.command.keys {
             let hash = self.hash(key);
             let is_ours = |claim: &Claim| {
-                claim.hash == hash && claim.session == session && is_on(&self.sessions, claim, key)
+                claim.hash == hash && claim.session == session && checker.is_on(&self.sessions, claim, key)
             };
             match self.claims.find_mut(spread(hash), is_ours) {
                 Some(claim) => claim.seq = claim.seq.max(seq),
@@ -129,6 +130,19 @@ impl Pool {
     }
 }
 
-fn is_on(sessions: &HashMap<u32, BTreeMap<Seq, Record>>, claim: &Claim, key: &Key) -> bool {
-    sessions[&claim.session][&claim.seq].keys().contains(key)
+/// Checks claims against their records. It keeps the last record's keys, or a write with a thousand keys
+/// behind another would decode that one a thousand times.
+#[derive(Default)]
+struct Checker {
+    record: Option<(u32, Seq)>,
+    keys: Vec<Key>,
+}
+
+impl Checker {
+    fn is_on(&mut self, sessions: &HashMap<u32, BTreeMap<Seq, Record>>, claim: &Claim, key: &Key) -> bool {
+        if self.record.replace((claim.session, claim.seq)) != Some((claim.session, claim.seq)) {
+            self.keys = sessions[&claim.session][&claim.seq].keys();
+        }
+        self.keys.binary_search(key).is_ok()
+    }
 }
