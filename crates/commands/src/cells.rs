@@ -22,8 +22,7 @@ pub trait Cells {
 /// The cell in which the protocol keeps a tag's home region. It sorts beside the tag's keys, so one
 /// disk read fetches both.
 pub fn tag_cell(tag: &[u8]) -> Cell {
-    let mut cell = vec![0x10];
-    cell.extend_from_slice(&(tag.len() as u16).to_be_bytes());
-    cell.extend_from_slice(tag);
+    let mut cell = Vec::with_capacity(3 + tag.len());
+    crate::keyspace::layout::push_tag(&mut cell, tag);
     cell
 }

@@ -3,10 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, Cells, Command, Effects, Key};
+use crate::keyspace::{Slot, Value, expiry};
+use crate::lua::Interpreter;
+use crate::meter::Meter;
+use crate::ops::Scope;
+use crate::program::{Program, kind, malformed};
+use crate::wire::{Put, Reader};
+use crate::{Cell, Cells, Command, Effects, Key, Reply, Scan, limits, request, sha1_hex};
 
-/// Names the request that last wrote a key. WATCH compares these, because a log index would differ
-/// on replay.
+/// Names a request. WATCH marks keys with these, because a log index would differ on replay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     pub client: u64,
@@ -37,28 +42,132 @@ pub struct Sweep {
 
 /// Owns the script interpreter. One serves any number of shards on its thread.
 #[derive(Default)]
-pub struct Executor {}
+pub struct Executor {
+    lua: Interpreter,
+}
+
+impl Outcome {
+    pub(crate) fn answer(reply: &Reply) -> Outcome {
+        Outcome::Done { reply: reply.encode(), effects: Effects::new() }
+    }
+}
 
 impl Executor {
     /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`; replay passes `None`,
     /// since the first run met none.
     pub fn execute(
         &mut self,
-        _command: &Command,
-        _writer: Version,
-        _leader_now_ms: Option<u64>,
-        _cells: &dyn Cells,
+        command: &Command,
+        writer: Version,
+        leader_now_ms: Option<u64>,
+        cells: &dyn Cells,
     ) -> Outcome {
-        todo!()
+        match self.dispatch(command, writer, leader_now_ms.unwrap_or(0), cells) {
+            Some(Outcome::Done { effects, .. }) if command.read_only && !effects.is_empty() => {
+                Outcome::answer(&malformed())
+            }
+            Some(outcome) => outcome,
+            None => Outcome::answer(&malformed()),
+        }
     }
 
     /// The effects that remove an overdue key.
-    pub fn expire(&self, _key: &Key, _cells: &dyn Cells) -> Effects {
-        todo!()
+    pub fn expire(&self, key: &Key, cells: &dyn Cells) -> Effects {
+        expiry::expire(key, cells)
     }
 
     /// Looks at up to `limit` entries of the expiry index from `from` on (empty: from the start).
-    pub fn sweep(&self, _now_ms: u64, _from: &[u8], _limit: usize, _cells: &dyn Cells) -> Sweep {
-        todo!()
+    pub fn sweep(&self, now_ms: u64, from: &[u8], limit: usize, cells: &dyn Cells) -> Sweep {
+        expiry::sweep(now_ms, from, limit, cells)
     }
+
+    /// `None` if the command is malformed.
+    fn dispatch(
+        &mut self,
+        command: &Command,
+        writer: Version,
+        now_ms: u64,
+        cells: &dyn Cells,
+    ) -> Option<Outcome> {
+        let (&kind, body) = command.program.split_first().filter(|_| are_well_formed(&command.keys))?;
+        if kind == kind::SCAN {
+            return Some(Outcome::answer(&postcard::from_bytes::<Scan>(body).ok()?.step(cells)));
+        }
+
+        let meter = Meter::default();
+        let mut slots = load(&command.keys, cells, &meter);
+        if let Some(slot) = slots.iter().find(|slot| slot.header.holder.is_some()) {
+            return Some(Outcome::Locked(slot.key.clone()));
+        }
+        if let Some(slot) = slots.iter().find(|slot| slot.header.is_overdue(now_ms)) {
+            return Some(Outcome::Overdue(slot.key.clone()));
+        }
+
+        let reply = match (kind, &mut slots[..]) {
+            (kind::SINGLE | kind::BLOCK, slots) => {
+                let program = Program::decode(&command.program)?;
+                let mut scope = Scope { slots, meter: &meter, moment: program.moment };
+                request::run(&program, &mut scope, &mut self.lua, now_ms, |slots| {
+                    slots.iter_mut().for_each(Slot::reset)
+                })
+            }
+            (kind::WATCH, [slot]) => watch(slot, writer, Reader(body).number()?.max(now_ms)).encode(),
+            (kind::FETCH, [slot]) => Reply::from(slot.string().ok()?).encode(),
+            (kind::STORE, [slot]) => {
+                let stored =
+                    self.lua.check(body).and_then(|()| slot.set_string(command.program.slice(1..), &meter));
+                stored.map_or_else(|error| error, |()| Reply::bulk(sha1_hex(body))).encode()
+            }
+            (kind::SWAP, [slot]) => swap(slot, Reader(body))?.encode(),
+            _ => return None,
+        };
+        let mut effects = Effects::new();
+        slots.into_iter().for_each(|slot| slot.flush(&mut effects));
+        Some(Outcome::Done { reply, effects })
+    }
+}
+
+fn are_well_formed(keys: &[Key]) -> bool {
+    // A hidden key holds a tag and a name.
+    keys.is_sorted_by(|left, right| left < right)
+        && keys.iter().all(|key| key.as_bytes().len() <= 2 * limits::KEY_BYTES)
+}
+
+/// Reads each key's header. If they are too big together, it halts `meter` and leaves out the first
+/// keys. Hidden keys sort last, so a ONCE token is always there to answer a repeat.
+pub(crate) fn load<'a>(keys: &'a [Key], cells: &'a dyn Cells, meter: &Meter) -> Vec<Slot<'a>> {
+    let mut slots = Vec::with_capacity(keys.len());
+    let mut bytes = 0;
+    for key in keys.iter().rev() {
+        let slot = Slot::load(key, cells);
+        bytes += slot.header.value.string_bytes();
+        slots.push(slot);
+        if meter.check("the size in bytes of the values named", bytes, limits::READ_BYTES).is_err() {
+            break;
+        }
+    }
+    slots.reverse();
+    slots
+}
+
+fn watch(slot: &mut Slot, writer: Version, now_ms: u64) -> Reply {
+    if !slot.exists() {
+        slot.header.expire_at_ms = Some(now_ms.saturating_add(limits::WATCH_ABSENT_MS));
+    }
+    let mark = slot.header.mark.get_or_insert_with(|| {
+        let mut mark = Vec::new();
+        [writer.client, writer.born_ms, writer.seq].into_iter().for_each(|part| mark.put_number(part));
+        mark.into()
+    });
+    Reply::Bulk(mark.clone())
+}
+
+fn swap(slot: &mut Slot, mut body: Reader) -> Option<Reply> {
+    let expected = (body.byte()? == 1).then_some(body.bytes()?);
+    let found = slot.string().ok()?;
+    if found.as_deref() != expected {
+        return Some(found.into());
+    }
+    slot.header.value = Value::String(Bytes::copy_from_slice(body.0));
+    Some(Reply::OK)
 }

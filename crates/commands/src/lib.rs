@@ -8,11 +8,17 @@
 mod cells;
 mod command;
 mod executor;
+mod glob;
 mod key;
+mod keyspace;
 pub mod limits;
+mod lua;
+mod meter;
 mod op;
+mod ops;
 mod program;
 mod reply;
+mod request;
 mod scan;
 mod table;
 mod text;

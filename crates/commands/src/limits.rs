@@ -16,6 +16,8 @@ pub const REQUEST_KEYS: usize = 16_384;
 pub const REPLY_BYTES: usize = 8 << 20;
 /// How deeply arrays may nest in a reply, and in a script's JSON.
 pub const NESTING: usize = 64;
+/// The strings that one request may name.
+pub const READ_BYTES: usize = 64 << 20;
 /// What one request may write, names included.
 pub const EFFECT_BYTES: usize = 8 << 20;
 
@@ -27,8 +29,9 @@ pub const HASH_NAME_BYTES: usize = 6 << 20;
 pub const SCRIPT_BYTES: usize = 256 << 10;
 /// What a script may allocate in total. Nothing is collected while it runs.
 pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;
+pub const SCRIPT_STRING_BYTES: usize = 16 << 20;
 /// The work of one request. A Lua instruction is one step; calls and long strings cost more.
-pub const STEPS: u64 = 5_000_000;
+pub const STEPS: usize = 5_000_000;
 
 /// The values that a transaction may read from all its shards but one. It may write as much to them.
 pub const TRANSACTION_BYTES: usize = 2 << 20;

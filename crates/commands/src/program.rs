@@ -111,3 +111,7 @@ impl<'a> Program<'a> {
         whole.then_some(Program { is_block, moment, once, watches, text, calls })
     }
 }
+
+pub fn malformed() -> crate::Reply {
+    crate::Reply::error("ERR malformed request; is the client of the same version as the server?")
+}

@@ -1,0 +1,133 @@
+//! The one cell that every command reads for each of its keys.
+
+use bytes::Bytes;
+
+use crate::Key;
+use crate::wire::{Put, Reader};
+
+/// A key with no cell has the default header. A key that does not exist still has a cell while it is
+/// watched or locked.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Header {
+    pub value: Value,
+    /// For an absent key, when its watch mark lapses.
+    pub expire_at_ms: Option<u64>,
+    /// Left by the first WATCH since the key last changed, and unique to that request.
+    pub mark: Option<Bytes>,
+    /// The transaction that has locked the key.
+    pub holder: Option<Key>,
+    /// The oldest transaction that is waiting for it. No younger one may lock it.
+    pub claimant: Option<Key>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Value {
+    #[default]
+    Absent,
+    String(Bytes),
+    /// Invariant: a key has field cells if and only if its value is a hash.
+    Hash(Census),
+}
+
+/// What a header knows of its hash's size.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Census {
+    /// A small hash is not counted, so that adding a field need not rewrite the header. A sample of the
+    /// additions is, to notice when it is no longer small.
+    Sampled {
+        additions: u8,
+    },
+    Exact {
+        fields: usize,
+        name_bytes: usize,
+    },
+}
+
+const TYPE: u8 = 3;
+const EXPIRES: u8 = 1 << 2;
+const MARKED: u8 = 1 << 3;
+const HELD: u8 = 1 << 4;
+const CLAIMED: u8 = 1 << 5;
+
+impl Header {
+    pub fn is_overdue(&self, now_ms: u64) -> bool {
+        self.holder.is_none() && self.expire_at_ms.is_some_and(|at_ms| at_ms < now_ms)
+    }
+
+    /// `None` if the key needs no cell.
+    pub fn encode(&self) -> Option<Bytes> {
+        if *self == Header::default() {
+            return None;
+        }
+        let mut out = Vec::with_capacity(self.value.string_bytes() + 12);
+        out.push(0);
+        if let Some(at_ms) = self.expire_at_ms {
+            out[0] |= EXPIRES;
+            out.put_number(at_ms);
+        }
+        for (flag, part) in [
+            (MARKED, self.mark.as_deref()),
+            (HELD, self.holder.as_ref().map(Key::as_bytes)),
+            (CLAIMED, self.claimant.as_ref().map(Key::as_bytes)),
+        ] {
+            if let Some(part) = part {
+                out[0] |= flag;
+                out.put_bytes(part);
+            }
+        }
+        match &self.value {
+            Value::Absent => {}
+            Value::String(bytes) => {
+                out[0] |= 1;
+                out.extend_from_slice(bytes);
+            }
+            Value::Hash(Census::Sampled { additions }) => {
+                out[0] |= 2;
+                out.push(*additions);
+            }
+            Value::Hash(Census::Exact { fields, name_bytes }) => {
+                out[0] |= 3;
+                out.put_number(*fields as u64);
+                out.put_number(*name_bytes as u64);
+            }
+        }
+        Some(out.into())
+    }
+
+    pub fn decode(cell: &Bytes) -> Option<Header> {
+        let mut reader = Reader(cell);
+        let flags = reader.byte()?;
+        let expire_at_ms = if flags & EXPIRES == 0 { None } else { Some(reader.number()?) };
+        let mut part = |flag| if flags & flag == 0 { Some(None) } else { reader.bytes().map(Some) };
+        let mark = part(MARKED)?.map(|mark| cell.slice_ref(mark));
+        let holder = part(HELD)?.map(Key::from_bytes);
+        let claimant = part(CLAIMED)?.map(Key::from_bytes);
+        let mut size = || Some(u32::try_from(reader.number()?).ok()? as usize);
+        let value = match flags & TYPE {
+            0 => Value::Absent,
+            1 => Value::String(cell.slice_ref(reader.0)),
+            2 => Value::Hash(Census::Sampled { additions: reader.byte()? }),
+            _ => Value::Hash(Census::Exact { fields: size()?, name_bytes: size()? }),
+        };
+        Some(Header { value, expire_at_ms, mark, holder, claimant })
+    }
+
+    /// The store checksums its cells, so one that does not decode is our own bug.
+    pub fn of_cell(cell: Option<&Bytes>) -> Header {
+        cell.map(|cell| Header::decode(cell).expect("a stored header is well formed")).unwrap_or_default()
+    }
+}
+
+impl Value {
+    pub fn type_name(&self) -> &'static str {
+        match self {
+            Value::Absent => "none",
+            Value::String(_) => "string",
+            Value::Hash(_) => "hash",
+        }
+    }
+
+    pub fn string_bytes(&self) -> usize {
+        if let Value::String(bytes) = self { bytes.len() } else { 0 }
+    }
+}

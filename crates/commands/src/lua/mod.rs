@@ -1,0 +1,201 @@
+//! Sandboxed Lua 5.1 whose every run is a pure function of its script, arguments and keys.
+//!
+//! The whole interpreter lives in one [`heap::Heap`]. Once a script is compiled, that heap is copied out
+//! as an *image*, and each run starts by copying the image back. So every run begins in the very same
+//! interpreter, byte for byte: nothing survives from the run before, memory use does not depend on
+//! history, and neither do the addresses by which Lua orders tables.
+//!
+//! Lua raises errors with `longjmp`, which must not skip a Rust destructor. Our functions therefore do
+//! their work inside [`stack::host`], where Lua cannot raise, and raise only after leaving it.
+
+mod bit;
+mod convert;
+mod heap;
+mod json;
+mod library;
+mod metered;
+mod pattern;
+mod redis;
+mod stack;
+
+use std::ffi::c_int;
+use std::ptr::{self, NonNull};
+
+use foldhash::HashMap;
+use mlua_sys as ffi;
+
+use crate::meter::{Meter, cost};
+use crate::ops::Answer;
+use crate::{Reply, sha1_hex};
+use heap::{Heap, Image};
+use stack::{Stack, Value};
+
+/// Bound on the cached images. When it is reached they are all dropped, and compiled again as needed.
+const CACHE_BYTES: usize = 16 << 20;
+const INSTRUCTIONS_PER_CHECK: usize = 100;
+
+/// Where an image's stack holds the error handler and the compiled script.
+const HANDLER: c_int = 1;
+const SCRIPT: c_int = 2;
+
+pub struct Invocation<'a> {
+    pub keys: &'a [&'a [u8]],
+    pub argv: &'a [&'a [u8]],
+    pub seed: u64,
+    pub meter: &'a Meter,
+    /// Runs `redis.call`. It is never given an empty list.
+    pub call: &'a mut dyn FnMut(&[&[u8]]) -> Answer,
+}
+
+/// Costs nothing until the first script.
+#[derive(Default)]
+pub struct Interpreter(Option<Machine>);
+
+struct Machine {
+    shared: NonNull<Shared>,
+    stack: Stack,
+    /// With the libraries and no script.
+    blank: Image,
+    /// By source.
+    images: HashMap<Box<[u8]>, Image>,
+    image_bytes: usize,
+}
+
+// SAFETY: the pointers lead only to memory that the machine owns, and Lua keeps no per-thread state.
+unsafe impl Send for Machine {}
+
+/// What Lua's callbacks can reach.
+struct Shared {
+    heap: Heap,
+    /// Points into the frame of [`Interpreter::run`], and is null outside it.
+    run: *mut Run<'static>,
+}
+
+struct Run<'a> {
+    meter: &'a Meter,
+    call: &'a mut dyn FnMut(&[&[u8]]) -> Answer,
+    random: u64,
+    /// Where the error that ended the script was raised.
+    failed_at_line: c_int,
+}
+
+impl Interpreter {
+    /// Says whether `source` compiles.
+    pub fn check(&mut self, source: &[u8]) -> Result<(), Reply> {
+        self.0.get_or_insert_with(Machine::new).load(source)
+    }
+
+    /// An error means that the script raised one or hit a limit. One that it returns is `Ok`.
+    pub fn run(&mut self, source: &[u8], invocation: Invocation) -> Answer {
+        let Invocation { keys, argv, seed, meter, call } = invocation;
+        // Charged as if it had to be compiled, whether it is cached or not.
+        meter.charge(cost::SCRIPT + source.len())?;
+        let machine = self.0.get_or_insert_with(Machine::new);
+        machine.load(source)?;
+        let stack = machine.stack;
+        for (name, words) in [("KEYS", keys), ("ARGV", argv)] {
+            stack.push_table(words.len(), 0);
+            for (index, word) in words.iter().enumerate() {
+                stack.push_string(word);
+                stack.set_index(index + 1);
+            }
+            stack.set_global(name);
+        }
+
+        let mut run = Run { meter, call, random: seed, failed_at_line: 0 };
+        // SAFETY: `run` outlives the call, and the stack holds the handler and the script.
+        let status = unsafe {
+            (*machine.shared.as_ptr()).run = (&raw mut run).cast();
+            stack.heap(|heap| heap.enforce_limits(true));
+            let status = ffi::lua_pcall(stack.0, 0, 1, HANDLER);
+            stack.heap(|heap| heap.enforce_limits(false));
+            (*machine.shared.as_ptr()).run = ptr::null_mut();
+            status
+        };
+        let answer = stack.check_limits(meter).and_then(|()| match status {
+            0 => convert::to_reply(stack, meter, 0),
+            _ => Err(failure(stack, source, run.failed_at_line)),
+        });
+        stack.heap(Heap::release_pages);
+        answer
+    }
+}
+
+impl Machine {
+    fn new() -> Machine {
+        let shared = NonNull::from(Box::leak(Box::new(Shared { heap: Heap::new(), run: ptr::null_mut() })));
+        // SAFETY: `shared` lives as long as the state, and allocation cannot fail while limits are off.
+        let stack = unsafe {
+            let state = ffi::lua_newstate(heap::allocate, shared.as_ptr().cast());
+            // A collection's timing would show in the order of tables. Restoring an image frees everything.
+            ffi::lua_gc(state, ffi::LUA_GCSTOP, 0);
+            Stack(state)
+        };
+        library::open(stack);
+        stack.push_function(library::note_failed_line);
+        // SAFETY: the hook runs only inside `Interpreter::run`, since nothing else runs Lua code from here on.
+        unsafe {
+            ffi::lua_sethook(
+                stack.0,
+                Some(count_instructions),
+                ffi::LUA_MASKCOUNT,
+                INSTRUCTIONS_PER_CHECK as c_int,
+            )
+        };
+        Machine { shared, stack, blank: stack.heap(Heap::image), images: HashMap::default(), image_bytes: 0 }
+    }
+
+    /// Leaves the interpreter as it was just after compiling `source` in a blank one.
+    fn load(&mut self, source: &[u8]) -> Result<(), Reply> {
+        let stack = self.stack;
+        if let Some(image) = self.images.get(source) {
+            stack.heap(|heap| heap.restore(image));
+            return Ok(());
+        }
+        stack.heap(|heap| heap.restore(&self.blank));
+        if let Err(reason) = stack.compile(source, c"@user_script") {
+            return Err(Reply::error(format!("ERR Error compiling script (new function): {reason}")));
+        }
+        assert_eq!(stack.height(), SCRIPT);
+        let image = stack.heap(Heap::image);
+        let bytes = source.len() + image.size();
+        if self.image_bytes + bytes > CACHE_BYTES {
+            self.images.clear();
+            self.image_bytes = 0;
+        }
+        self.image_bytes += bytes;
+        self.images.insert(source.into(), image);
+        Ok(())
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        // SAFETY: it was leaked in `new`. The Lua state owns nothing outside the heap, so it needs no closing.
+        drop(unsafe { Box::from_raw(self.shared.as_ptr()) });
+    }
+}
+
+unsafe extern "C-unwind" fn count_instructions(state: *mut ffi::lua_State, _: *mut ffi::lua_Debug) {
+    // One instruction can join or compare two strings, so long strings make all of them dearer.
+    // SAFETY: Lua calls this during a run.
+    unsafe {
+        stack::host(state, |stack, run| {
+            run.meter
+                .charge(INSTRUCTIONS_PER_CHECK * (1 + stack.heap(|heap| heap.largest_string() / 4096)))?;
+            Ok(0)
+        });
+    }
+}
+
+/// Words the error on top of the stack as Redis does.
+fn failure(stack: Stack, source: &[u8], line: c_int) -> Reply {
+    let quote = |text: &[u8]| String::from_utf8_lossy(&text[..text.len().min(4096)]).into_owned();
+    let text = match stack.value(-1) {
+        Value::Table => stack.string_field("err").map_or("ERR unknown error".into(), quote),
+        Value::String(_) | Value::Number(_) => format!("ERR {}", quote(stack.text(-1).unwrap_or_default())),
+        Value::Boolean(flag) => format!("ERR {flag}"),
+        _ => "ERR nil".into(),
+    };
+    Reply::error(format!("{text} script: {}, on @user_script:{line}.", sha1_hex(source)))
+}

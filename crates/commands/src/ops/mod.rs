@@ -1,0 +1,152 @@
+//! The data commands, with Redis 7's behaviour and wording.
+
+mod hashes;
+mod keys;
+mod strings;
+
+use crate::keyspace::Slot;
+use crate::meter::{Meter, cost};
+use crate::table::{Spec, Verb};
+use crate::{Moment, Reply};
+
+/// An error that is not a halt (see [`Meter`]) has changed nothing.
+pub type Answer = Result<Reply, Reply>;
+
+/// What one request runs against.
+pub struct Scope<'s, 'a> {
+    /// Sorted by key.
+    pub slots: &'s mut [Slot<'a>],
+    pub meter: &'s Meter,
+    pub moment: Moment,
+}
+
+/// A command and its first key.
+struct Call<'s, 'a> {
+    spec: &'static Spec,
+    slot: &'s mut Slot<'a>,
+    /// Those after the key.
+    args: &'s [&'s [u8]],
+    meter: &'s Meter,
+    now_ms: u64,
+}
+
+impl<'a> Scope<'_, 'a> {
+    pub fn index_of(&self, name: &[u8]) -> Result<usize, Reply> {
+        // Users' keys sort first, so a hidden one is greater than any name.
+        self.slots
+            .binary_search_by(|slot| {
+                slot.key.user_name().map_or(std::cmp::Ordering::Greater, |own| own.cmp(name))
+            })
+            .map_err(|_| self.meter.halt(undeclared(name)))
+    }
+
+    fn slot(&mut self, name: &[u8]) -> Result<&mut Slot<'a>, Reply> {
+        let index = self.index_of(name)?;
+        Ok(&mut self.slots[index])
+    }
+
+    /// Runs any command but a script. It must accept this many arguments.
+    pub fn run(&mut self, spec: &'static Spec, args: &[&[u8]]) -> Answer {
+        use Verb::*;
+        self.meter.charge(cost::CALL + args.iter().map(|arg| 1 + cost::copying(arg.len())).sum::<usize>())?;
+        let run = match spec.verb {
+            Ping if args.is_empty() => return Ok(Reply::Status("PONG".into())),
+            Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),
+            Ping | Echo => return Err(spec.wrong_arity()),
+            Time => {
+                let parts = [self.moment.now_ms / 1000, self.moment.now_ms % 1000 * 1000];
+                return Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()));
+            }
+            Eval | EvalSha | EvalRo | EvalShaRo => {
+                return Err(Reply::error("ERR This Redis command is not allowed from script"));
+            }
+            MGet => return strings::mget(self, args),
+            MSet | MSetNx => return strings::mset(self, spec, args),
+            Del | Unlink => return keys::count(self, args, Slot::delete),
+            Exists => return keys::count(self, args, |slot, _| Ok(slot.exists())),
+
+            Get => strings::get,
+            Set => strings::set,
+            SetNx => strings::setnx,
+            SetEx | PSetEx => strings::setex,
+            GetSet => strings::getset,
+            GetDel => strings::getdel,
+            GetEx => strings::getex,
+            Append => strings::append,
+            StrLen => strings::strlen,
+            Incr | IncrBy | Decr | DecrBy => strings::add,
+            HSet | HMSet => hashes::hset,
+            HSetNx => hashes::hsetnx,
+            HGet | HExists | HStrLen => hashes::hget,
+            HMGet => hashes::hmget,
+            HGetAll => hashes::hgetall,
+            HKeys | HVals => hashes::list,
+            HDel => hashes::hdel,
+            HLen => hashes::hlen,
+            HIncrBy => hashes::hincrby,
+            Type => keys::type_name,
+            Expire | PExpire | ExpireAt | PExpireAt => keys::expire,
+            Ttl | PTtl | ExpireTime | PExpireTime => keys::ttl,
+            Persist => keys::persist,
+        };
+        let (meter, now_ms) = (self.meter, self.moment.now_ms);
+        run(Call { spec, slot: self.slot(args[0])?, args: &args[1..], meter, now_ms })
+    }
+}
+
+pub fn undeclared(name: &[u8]) -> Reply {
+    let name = name[..name.len().min(128)].escape_ascii();
+    Reply::error(format!(
+        "ERR undeclared key '{name}': a script must get all its keys in KEYS; nothing was changed"
+    ))
+}
+
+/// How a command writes a time.
+#[derive(Clone, Copy, PartialEq)]
+struct Clock {
+    unit_ms: i64,
+    since_epoch: bool,
+}
+
+impl Clock {
+    const EX: Clock = Clock { unit_ms: 1000, since_epoch: false };
+    const PX: Clock = Clock { unit_ms: 1, since_epoch: false };
+    const EXAT: Clock = Clock { unit_ms: 1000, since_epoch: true };
+    const PXAT: Clock = Clock { unit_ms: 1, since_epoch: true };
+
+    fn origin_ms(self, now_ms: u64) -> i64 {
+        if self.since_epoch { 0 } else { now_ms as i64 }
+    }
+}
+
+impl Call<'_, '_> {
+    fn resolve(&self, time: i64, clock: Clock) -> Result<i64, Reply> {
+        let at_ms =
+            time.checked_mul(clock.unit_ms).and_then(|ms| ms.checked_add(clock.origin_ms(self.now_ms)));
+        at_ms.ok_or_else(|| self.invalid_time())
+    }
+
+    fn invalid_time(&self) -> Reply {
+        Reply::error(format!("ERR invalid expire time in '{}' command", self.spec.name))
+    }
+
+    /// A time already past deletes the key. That goes by the command's own clock, so replay agrees.
+    fn expire_at(&mut self, at_ms: i64) -> Result<(), Reply> {
+        if at_ms <= self.now_ms as i64 {
+            self.slot.delete(self.meter).map(drop)
+        } else {
+            self.slot.set_expiry(Some(at_ms as u64), self.meter)
+        }
+    }
+}
+
+fn sum(value: i64, increment: i64) -> Result<(i64, bytes::Bytes), Reply> {
+    let sum = value
+        .checked_add(increment)
+        .ok_or_else(|| Reply::error("ERR increment or decrement would overflow"))?;
+    Ok((sum, bytes::Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes())))
+}
+
+fn count(number: usize) -> Answer {
+    Ok(Reply::Int(number as i64))
+}

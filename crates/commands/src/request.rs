@@ -1,0 +1,133 @@
+//! Runs a user's request: its ONCE token, its watches, and its commands or scripts.
+
+use bytes::Bytes;
+
+use crate::keyspace::{Slot, Value};
+use crate::lua::{Interpreter, Invocation};
+use crate::meter::cost;
+use crate::op::check_script_size;
+use crate::ops::{Answer, Scope, undeclared};
+use crate::program::{Call, Program, malformed};
+use crate::table::{Spec, Verb};
+use crate::{Reply, limits};
+
+const FINGERPRINT_BYTES: usize = 16;
+
+/// Runs `program` and gives its encoded reply. If it halts, `undo` must put the slots back as they were.
+///
+/// A token is kept from the later of the two clocks, so that a slow gateway can't cut its life short.
+pub fn run<'a>(
+    program: &Program,
+    scope: &mut Scope<'_, 'a>,
+    lua: &mut Interpreter,
+    leader_now_ms: u64,
+    undo: impl FnOnce(&mut [Slot<'a>]),
+) -> Bytes {
+    let mut token = None;
+    if let Some((key, ttl_ms)) = program.once {
+        let Ok(index) = scope.slots.binary_search_by(|slot| slot.key.as_bytes().cmp(key)) else {
+            return malformed().encode();
+        };
+        let digest = sha1_smol::Sha1::from(program.text).digest().bytes();
+        let fingerprint = [&digest[1..FINGERPRINT_BYTES], &[program.is_block.into()]].concat();
+        match &scope.slots[index].header.value {
+            Value::String(kept) if kept.starts_with(&fingerprint) => return kept.slice(FINGERPRINT_BYTES..),
+            Value::Absent => token = Some((index, fingerprint, ttl_ms)),
+            _ => {
+                let text = "ERR this ONCE token was used with a different command; nothing was changed";
+                return Reply::error(text).encode();
+            }
+        }
+    }
+
+    let reply = run_calls(program, scope, lua).unwrap_or_else(|error| {
+        undo(scope.slots);
+        error
+    });
+    let reply = reply.encode();
+
+    if let Some((index, mut kept, ttl_ms)) = token {
+        kept.extend_from_slice(&reply);
+        let slot = &mut scope.slots[index];
+        slot.header.value = Value::String(kept.into());
+        slot.header.expire_at_ms = Some(program.moment.now_ms.max(leader_now_ms).saturating_add(ttl_ms));
+        slot.changed = true;
+    }
+    reply
+}
+
+/// An error here undoes the whole request.
+fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Answer {
+    scope.meter.running()?;
+    for (name, mark) in &program.watches {
+        if scope.slots[scope.index_of(name)?].header.mark.as_deref() != Some(mark) {
+            return Ok(Reply::NilArray);
+        }
+    }
+    let mut reply_bytes = 0;
+    let mut run_call = |call: &Call| {
+        let answer = match call {
+            Call::Constant(reply) => Ok(Reply::decode(&Bytes::copy_from_slice(reply))),
+            Call::Run(spec, args) if !spec.is_script() => scope.run(spec, args),
+            Call::Run(spec, args) if program.is_block => eval_or_undo(scope, lua, spec, args),
+            Call::Run(spec, args) => Ok(eval(scope, lua, spec, args)?),
+        };
+        scope.meter.running()?;
+        let reply = answer.unwrap_or_else(|error| error);
+        reply_bytes += reply.size();
+        scope.meter.check("the reply's size in bytes", reply_bytes, limits::REPLY_BYTES)?;
+        Ok(reply)
+    };
+    if program.is_block {
+        Ok(Reply::Array(program.calls.iter().map(run_call).collect::<Result<_, _>>()?))
+    } else {
+        run_call(&program.calls[0])
+    }
+}
+
+/// The rest of a block goes on after a failed script, so that script alone is undone.
+fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
+    let mut saved = Vec::new();
+    for key in spec.key_indexes(args)? {
+        let index = scope.index_of(args[key])?;
+        scope.meter.charge(cost::CELL_VISITED * (1 + scope.slots[index].edits.len()))?;
+        saved.push((index, scope.slots[index].clone()));
+    }
+    eval(scope, lua, spec, args).inspect_err(|_| {
+        for (index, slot) in saved {
+            scope.slots[index] = slot;
+        }
+    })
+}
+
+/// An error that a script returns is its answer, and its writes stand. One that it raises is a failure.
+fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
+    if matches!(spec.verb, Verb::EvalSha | Verb::EvalShaRo) {
+        return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
+    }
+    check_script_size(args[0])?;
+    let (keys, argv) = args[2..].split_at(spec.key_indexes(args)?.len());
+    let meter = scope.meter;
+    // Each script of a block draws other numbers.
+    let seed = scope.moment.seed ^ meter.steps() as u64;
+    let mut call = |words: &[&[u8]]| {
+        let Some(called) = Spec::named(words[0]) else {
+            return Err(Reply::error("ERR Unknown Redis command called from script"));
+        };
+        let args = &words[1..];
+        if !called.accepts(args.len()) {
+            return Err(Reply::error("ERR Wrong number of args calling Redis command from script"));
+        }
+        if called.writes && !spec.writes {
+            return Err(Reply::error("ERR Write commands are not allowed from read-only scripts."));
+        }
+        if !called.is_script() {
+            for name in called.key_indexes(args)?.map(|index| args[index]) {
+                let position = keys.iter().position(|&key| key == name);
+                meter.charge(position.ok_or_else(|| meter.halt(undeclared(name)))? / 64)?;
+            }
+        }
+        scope.run(called, args)
+    };
+    lua.run(args[0], Invocation { keys, argv, seed, meter, call: &mut call })
+}
