@@ -1,6 +1,7 @@
 //! `onetrip status`.
 
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
 
@@ -17,14 +18,26 @@ pub struct Args {
     /// Lists every shard, not only those that need attention
     #[arg(long)]
     shards: bool,
+    /// First waits until every shard serves with all its replicas, and fails if that takes longer
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u64>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.target.connect()?.status()?;
+    let began = Instant::now();
+    let status = loop {
+        let outcome = args.target.connect().and_then(|mut connection| connection.status());
+        let may_wait = args.wait.is_some_and(|seconds| began.elapsed().as_secs() < seconds);
+        if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole) {
+            break outcome?;
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    };
     let text =
         if args.json { serde_json::to_string_pretty(&status)? + "\n" } else { render(&status, args.shards) };
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ if args.wait.is_some() && !status.whole => anyhow::bail!("some shards still lack a replica"),
         _ => Ok(()),
     }
 }
