@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::{Cell, Cells, Command, Executor};
+use onetrip_commands::{Cell, Cells, Command, Executor, Outcome};
 use raft::eraftpb::{Entry, HardState};
 use serde::Serialize;
 
@@ -124,7 +124,7 @@ pub struct Warm {
 
 #[derive(Debug)]
 pub(super) enum WarmWork {
-    Command(Command),
+    Command { command: Command, now_ms: u64 },
     Tag(Box<[u8]>),
     Sweep { now_ms: u64, from: Cell, limit: usize },
 }
@@ -132,11 +132,15 @@ pub(super) enum WarmWork {
 impl Warm {
     pub fn run(&self, executor: &mut Executor, cells: &dyn Cells) {
         match &self.work {
-            WarmWork::Command(command) => {
+            WarmWork::Command { command, now_ms } => {
                 for key in &command.keys {
                     cells.get(&onetrip_commands::tag_cell(key.tag()));
                 }
-                executor.execute(command, Default::default(), None, cells);
+                if let Outcome::Overdue(key) =
+                    executor.execute(command, Default::default(), Some(*now_ms), cells)
+                {
+                    executor.expire(&key, cells);
+                }
             }
             WarmWork::Tag(tag) => _ = super::leader::vacancies::is_vacant(tag, cells),
             WarmWork::Sweep { now_ms, from, limit } => drop(executor.sweep(*now_ms, from, *limit, cells)),

@@ -64,7 +64,10 @@ impl Leader {
         }
         if let Blocker::Disk(token) = blocker {
             core.counters.cold_requests += 1;
-            cx.out.tasks.push(Task::Warm(Warm { token, work: WarmWork::Command(work.command().clone()) }));
+            cx.out.tasks.push(Task::Warm(Warm {
+                token,
+                work: WarmWork::Command { command: work.command().clone(), now_ms: cx.now.wall_ms },
+            }));
         }
         self.parked.park(work, blocker, cx.now);
     }
