@@ -1,12 +1,15 @@
 //! The lab drives Onetrip from outside: it starts real processes, delays and breaks the links
 //! between them, and speaks to them as any Redis client would. The server has no hooks for it.
 
+pub mod bench;
 pub mod check;
 pub mod cluster;
+pub mod demo;
 pub mod histogram;
 pub mod local;
 pub mod poller;
 pub mod process;
+pub mod progress;
 pub mod proxy;
 pub mod resp;
 pub mod status;

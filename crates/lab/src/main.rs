@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use onetrip_lab::{Fault, UpOptions, check, local, process, proxy};
+use onetrip_lab::{Fault, UpOptions, bench, check, demo, local, process, proxy};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +16,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Cli {
     /// Runs a cluster on this machine, with wide-area delays between its regions, until Ctrl-C
     Up(UpOptions),
+    /// As `up`, and shows a few real writes from each region
+    Demo(UpOptions),
     /// Breaks or mends something in a running lab
     Fault {
         /// The folder given to `up`
@@ -24,6 +26,14 @@ enum Cli {
         #[command(subcommand)]
         fault: Fault,
     },
+    /// Offers the reference workload, checks every answer, and reports latency beside the floor
+    Bench(bench::BenchArgs),
+    /// Makes one report of the results of several generators
+    BenchMerge(bench::MergeArgs),
+    /// Creates players in bulk, for `bench --preloaded`
+    Preload(bench::PreloadArgs),
+    /// Prints a cluster file that describes real machines
+    ClusterFile(bench::ClusterFileArgs),
     /// Starts a cluster, breaks it under load, and checks what clients saw against the promises
     Check(check::Args),
     /// One node's delay proxy, which `up` starts
@@ -39,6 +49,11 @@ fn run(cli: Cli) -> Result<()> {
             println!("Every shard serves. Ctrl-C stops the cluster.");
             Ok(())
         }),
+        Cli::Demo(options) => local::up(&options, demo::show),
+        Cli::Bench(args) => args.run(),
+        Cli::BenchMerge(args) => args.run(),
+        Cli::Preload(args) => args.run(),
+        Cli::ClusterFile(args) => args.run(),
         Cli::Proxy => proxy::serve(),
         Cli::Fault { dir, fault } => local::apply(&dir, fault).map(|done| println!("{done}")),
     }

@@ -32,7 +32,7 @@ impl Poller {
     }
 
     /// Returns when a socket is ready or `deadline` has come.
-    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<&Events> {
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
         // Work left over from the last pass does not wait for the tick.
         if deadline.is_none_or(|deadline| deadline > self.woke) {
             std::thread::sleep((self.woke + self.tick).saturating_duration_since(Instant::now()));
@@ -44,7 +44,11 @@ impl Poller {
             self.collect()?;
         }
         self.woke = Instant::now();
-        Ok(&self.events)
+        Ok(())
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.events
     }
 
     fn collect(&mut self) -> io::Result<()> {

@@ -18,7 +18,7 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
 }
 
-/// Counters are totals since the node's process started.
+/// Counters are totals since the node's process started, and zero while it is down.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -26,6 +26,30 @@ pub struct NodeStatus {
     pub region: String,
     pub up: bool,
     pub leads: u64,
+    /// Writes in the logs that it leads which are not yet committed.
+    pub unordered_writes: u64,
+    pub witness_records: u64,
+    pub witness_bytes: u64,
+    pub rss_bytes: u64,
+    pub memory_budget_bytes: u64,
+    /// Completed by its gateway.
+    pub writes: Paths,
+    pub elections: u64,
+    pub recovered_writes: u64,
+    pub executed_writes: u64,
+    pub repeated_writes: u64,
+    pub witness_accepts: u64,
+    pub witness_conflicts: u64,
+    pub witness_full: u64,
+    pub cpu_seconds: f64,
+    pub disk_bytes_written: u64,
+    pub wan_bytes_sent: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Paths {
+    pub fast: u64,
+    pub ordered: u64,
 }
 
 impl Status {
@@ -42,5 +66,14 @@ impl Status {
 
     pub fn is_up(&self, name: &str) -> bool {
         self.nodes.iter().any(|node| node.up && node.name == name)
+    }
+
+    pub fn total(&self, count: impl Fn(&NodeStatus) -> u64) -> u64 {
+        self.nodes.iter().map(count).sum()
+    }
+
+    /// The node that leads the most shards.
+    pub fn chief(&self) -> Option<&NodeStatus> {
+        self.nodes.iter().rev().max_by_key(|node| node.leads).filter(|node| node.leads > 0)
     }
 }

@@ -74,7 +74,8 @@ impl Worker {
         poller::make_punctual();
         loop {
             let deadline = self.timers.first().map(|&(due, _)| due);
-            for event in poller.wait(deadline).expect("epoll works") {
+            poller.wait(deadline).expect("epoll works");
+            for event in poller.events() {
                 let id = Link::id_of(event);
                 if let Some(slot) = self.links.get_mut(id) {
                     slot.link.handle_event(event);

@@ -1,0 +1,121 @@
+//! A non-blocking, pipelined Redis connection that remembers what each reply is for.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::resp::{self, Frame};
+
+/// Beyond this many unanswered requests, a connection takes no more.
+const MAX_IN_FLIGHT: usize = 4096;
+
+pub(super) struct Connection<R> {
+    pub address: SocketAddr,
+    token: Token,
+    stream: Option<TcpStream>,
+    /// Some bytes were written. Until then, a failure cannot have applied anything.
+    used: bool,
+    writable: bool,
+    unsent: Vec<u8>,
+    unparsed: Vec<u8>,
+    /// Each with the time at which it was queued.
+    in_flight: VecDeque<(Instant, R)>,
+}
+
+impl<R> Connection<R> {
+    pub fn new(address: SocketAddr, token: Token) -> Connection<R> {
+        let (unsent, unparsed, in_flight) = Default::default();
+        Connection { address, token, stream: None, used: false, writable: false, unsent, unparsed, in_flight }
+    }
+
+    /// Starts to connect, unless that has been done.
+    pub fn open(&mut self, registry: &Registry) -> io::Result<()> {
+        if self.stream.is_none() {
+            let mut stream = TcpStream::connect(self.address)?;
+            stream.set_nodelay(true)?;
+            registry.register(&mut stream, self.token, Interest::READABLE | Interest::WRITABLE)?;
+            self.stream = Some(stream);
+        }
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.in_flight.len() >= MAX_IN_FLIGHT
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// How long the oldest request has waited.
+    pub fn waiting(&self, now: Instant) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |(queued, _)| now.saturating_duration_since(*queued))
+    }
+
+    /// Queues a request, whose one command `encode` appends.
+    pub fn push(&mut self, now: Instant, request: R, encode: impl FnOnce(&R, &mut Vec<u8>)) {
+        encode(&request, &mut self.unsent);
+        self.in_flight.push_back((now, request));
+    }
+
+    pub fn flush(&mut self, registry: &Registry) -> io::Result<()> {
+        if self.unsent.is_empty() {
+            return Ok(());
+        }
+        self.open(registry)?;
+        while let Some(stream) = self.stream.as_mut().filter(|_| self.writable && !self.unsent.is_empty()) {
+            match stream.write(&self.unsent) {
+                Ok(length) => {
+                    self.used = true;
+                    self.unsent.drain(..length);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles readiness. `answered` gets each request, its reply, and when that came.
+    pub fn handle_event(
+        &mut self,
+        event: &Event,
+        scratch: &mut [u8],
+        mut answered: impl FnMut(R, &Frame<&[u8]>, Instant),
+    ) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        self.writable |= event.is_writable();
+        let ended = event.is_read_closed() || event.is_error();
+        let mut readable = event.is_readable() || ended;
+        while readable {
+            let length = match stream.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => result?,
+            };
+            readable = ended || length == scratch.len();
+            let now = Instant::now();
+            self.unparsed.extend_from_slice(&scratch[..length]);
+            let mut parsed = 0;
+            while let Some((reply, length)) = resp::parse(&self.unparsed[parsed..])? {
+                let unasked =
+                    || io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"));
+                answered(self.in_flight.pop_front().ok_or_else(unasked)?.1, &reply, now);
+                parsed += length;
+            }
+            self.unparsed.drain(..parsed);
+        }
+        Ok(())
+    }
+
+    /// Hangs up. Returns the unanswered requests, and whether the server may have seen them.
+    pub fn close(&mut self) -> (Vec<R>, bool) {
+        let old = std::mem::replace(self, Connection::new(self.address, self.token));
+        (old.in_flight.into_iter().map(|(_, request)| request).collect(), old.used)
+    }
+}

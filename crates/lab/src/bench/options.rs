@@ -1,0 +1,129 @@
+//! The flags of `bench`. Their defaults are the reference workload.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use serde::{Deserialize, Serialize};
+
+/// What the whole cluster is offered. It is the same for all generators of one run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Parser)]
+#[command(about = None, long_about = None)]
+pub struct Load {
+    /// Writes a second, over all regions and all generators
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub seconds: u32,
+    /// Seconds of the same load beforehand, checked but not timed
+    #[arg(long, value_name = "S", default_value_t = 2)]
+    pub warmup: u32,
+    #[arg(long, value_enum, default_value_t = Mix::Reference)]
+    pub mix: Mix,
+    #[arg(long, value_name = "N", default_value_t = 1.0)]
+    pub reads_per_write: f64,
+    /// [default: 7 for each write a second]
+    #[arg(long, value_name = "N")]
+    pub players: Option<u32>,
+    /// Uses the --players that `preload --name NAME` made, instead of creating fresh ones
+    #[arg(long, value_name = "NAME", requires = "players")]
+    pub preloaded: Option<String>,
+    /// The share of writes sent as soon as that player's last was acknowledged
+    #[arg(long, value_name = "SHARE", default_value_t = 0.2)]
+    pub back_to_back: f64,
+    /// Sends each player's writes this many at once
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub pipeline: u32,
+    /// One write in this many is a player's first from a new region. 0 for none
+    #[arg(long, value_name = "N", default_value_t = 500)]
+    pub roam_every: u32,
+    /// Extra writes a second on one guild bank, from all regions
+    #[arg(long, value_name = "R", default_value_t = 0)]
+    pub hot_rate: u32,
+    /// Reads a second of that bank
+    #[arg(long, value_name = "R", default_value_t = 0)]
+    pub hot_read_rate: u32,
+    /// Sends writes under ONCE, and repeats those that fail, through another region if need be
+    #[arg(long)]
+    pub retry: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Mix {
+    /// Purchases, credits, sessions, inventories and guild banks
+    Reference,
+    /// Only plain SETs of 750 bytes
+    Set,
+}
+
+impl Load {
+    /// The reference workload.
+    pub fn reference(rate: u32, seconds: u32) -> Load {
+        Load { rate, seconds, ..Load::parse_from(["", "--rate=1", "--seconds=1"]) }
+    }
+
+    pub fn player_count(&self) -> u32 {
+        self.players.unwrap_or(self.rate.saturating_mul(7))
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!((0.0..=100.0).contains(&self.reads_per_write), "--reads-per-write must be between 0 and 100");
+        ensure!((0.0..=0.9).contains(&self.back_to_back), "--back-to-back must be between 0 and 0.9");
+        ensure!(self.roam_every == 0 || self.roam_every >= 20, "--roam-every must be 0, or at least 20");
+        Ok(())
+    }
+}
+
+/// Which part of the load this generator drives, and with what.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "This generator")]
+pub struct Share {
+    /// Drives only these regions' share of the load [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub regions: Vec<String>,
+    /// Drives only the I-th of N equal parts of those regions' players, counting from 1
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    pub part: Part,
+    /// The Unix time at which all generators of a run begin. Allow time to create the players
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// Connections for ordinary traffic to each region [default: by rate]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub connections: Option<u32>,
+    /// [default: by rate]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// From 0.
+    pub index: u32,
+    pub of: u32,
+}
+
+impl Default for Part {
+    fn default() -> Part {
+        Part { index: 0, of: 1 }
+    }
+}
+
+impl Part {
+    /// This part of `all`. The parts cover it without overlap.
+    pub fn slice(self, all: std::ops::Range<u32>) -> std::ops::Range<u32> {
+        let edge = |index: u32| all.start + (all.len() as u64 * u64::from(index) / u64::from(self.of)) as u32;
+        edge(self.index)..edge(self.index + 1)
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Part> {
+        let (number, of) = text.split_once('/').context("expected I/N, such as 2/4")?;
+        let (number, of): (u32, u32) = (number.parse()?, of.parse()?);
+        ensure!((1..=of).contains(&number), "I must be between 1 and N");
+        Ok(Part { index: number - 1, of })
+    }
+}

@@ -1,0 +1,89 @@
+//! A player's keys and the bytes stored under them.
+
+/// Every wallet starts with more gold than any run can spend.
+pub(super) const STARTING_GOLD: i64 = 1_000_000_000;
+pub(super) const RECORD_BYTES: usize = 750;
+pub(super) const ITEM_BYTES: usize = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct PlayerId {
+    /// Keeps apart the players of different runs and preloads.
+    pub space: u32,
+    /// Where the player plays during the run.
+    pub region: u8,
+    /// Was created in another region, and moves here during the run.
+    pub visitor: bool,
+    pub index: u32,
+}
+
+/// Which write a value came from. Version 0 is the player's creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Stamp {
+    pub run: u32,
+    pub version: u32,
+}
+
+impl PlayerId {
+    fn key(&self, name: &str) -> String {
+        let PlayerId { space, region, visitor, index } = self;
+        format!("{{{}:{space:08x}:{region}:{index}}}:{name}", if *visitor { 'v' } else { 'p' })
+    }
+
+    pub fn wallet(&self) -> String {
+        self.key("wallet")
+    }
+
+    pub fn session(&self) -> String {
+        self.key("session")
+    }
+
+    /// A hash: the field `gear`, and one field for each item bought.
+    pub fn inventory(&self) -> String {
+        self.key("inventory")
+    }
+
+    /// The stamp, then noise that follows from it: incompressible, yet checkable without a copy.
+    pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt) -> [u8; N] {
+        let stamp = u64::from(stamp.run) << 32 | u64::from(stamp.version);
+        let who = u64::from(self.index) << 32
+            | u64::from(self.region) << 8
+            | u64::from(self.visitor) << 4
+            | salt as u64;
+        let seed = scramble(scramble(who) ^ stamp);
+        let mut value = [0; N];
+        for (position, chunk) in value.chunks_mut(8).enumerate() {
+            let word = if position == 0 { stamp } else { scramble(seed.wrapping_add(position as u64)) };
+            chunk.copy_from_slice(&word.to_le_bytes()[..chunk.len()]);
+        }
+        value
+    }
+
+    /// The stamp of `bytes`, if they are exactly a value of this player.
+    pub fn stamp_of<const N: usize>(&self, bytes: &[u8], salt: Salt) -> Option<Stamp> {
+        let word = u64::from_le_bytes(*bytes.first_chunk()?);
+        let stamp = Stamp { run: (word >> 32) as u32, version: word as u32 };
+        (self.value::<N>(stamp, salt) == bytes).then_some(stamp)
+    }
+}
+
+/// What a value is for, so that one turning up under the wrong key is noticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Salt {
+    Session,
+    Gear,
+    Item,
+}
+
+impl Stamp {
+    pub fn item_field(self) -> String {
+        format!("item:{:08x}:{}", self.run, self.version)
+    }
+}
+
+/// The output function of SplitMix64.
+pub(super) fn scramble(word: u64) -> u64 {
+    let word = word.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}

@@ -1,0 +1,155 @@
+//! A report as text.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::report::{FAILED_MS, Latency, RegionReport, Report};
+use super::tally::Series;
+
+pub fn millis(ms: f64) -> String {
+    if ms >= FAILED_MS { "failed".into() } else { format!("{ms:.1}") }
+}
+
+pub fn percent(share: Option<f64>) -> String {
+    share.map_or("-".into(), |share| format!("{:.2}%", share * 100.0))
+}
+
+/// Prints one line of a table with a column for each region.
+pub fn row(label: &str, cells: impl IntoIterator<Item = String>) -> String {
+    cells.into_iter().fold(format!("{label:36}"), |line, cell| line + &format!("{cell:>10}"))
+}
+
+impl Series {
+    pub fn label(self) -> &'static str {
+        match self {
+            Series::PlayerWrites => "player writes",
+            Series::BackToBack => "back-to-back writes",
+            Series::Pipelined => "pipelined writes",
+            Series::Move1 => "1st write after a move",
+            Series::Move2 => "2nd write after a move",
+            Series::Move3 => "3rd write after a move",
+            Series::Reads => "reads",
+            Series::GuildWrites => "guild writes",
+            Series::HotWrites => "hot-key writes",
+            Series::HotReads => "hot-key reads",
+        }
+    }
+}
+
+impl Report {
+    fn by_region(
+        &self,
+        f: &mut Formatter<'_>,
+        label: &str,
+        cell: impl Fn(&RegionReport) -> String,
+    ) -> fmt::Result {
+        writeln!(f, "{}", row(label, self.regions.iter().map(cell)))
+    }
+
+    fn latencies(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.by_region(f, "ms, from a client in", |region| region.region.clone())?;
+        self.by_region(f, "the floor", |region| millis(region.floor_ms))?;
+        let all: std::collections::BTreeSet<Series> =
+            self.regions.iter().flat_map(|region| region.series.keys().copied()).collect();
+        for series in all {
+            let mut line = |label: &str, name: &str, pick: fn(&Latency) -> f64| {
+                let cell = |region: &RegionReport| {
+                    region.series.get(&series).map_or("-".into(), |times| millis(pick(times)))
+                };
+                self.by_region(f, &format!("{label:24}{name}"), cell)
+            };
+            line(series.label(), "p50", |times| times.p50_ms)?;
+            if !matches!(series, Series::Move1 | Series::Move2 | Series::Move3) {
+                line("", "p99", |times| times.p99_ms)?;
+            }
+            if matches!(
+                series,
+                Series::PlayerWrites | Series::Reads | Series::GuildWrites | Series::HotWrites
+            ) {
+                line("", "p99.9", |times| times.p999_ms)?;
+            }
+        }
+        self.by_region(f, "player writes within floor + 10 ms", |region| percent(Some(region.within_10_ms)))?;
+        self.by_region(f, "all writes on the fast path", |region| percent(region.fast_share))?;
+        writeln!(f, "\nfrom link delays alone, with the leader in {}:", self.leader_region)?;
+        self.by_region(f, "  Raft through the leader", |region| millis(region.model_ms.raft))?;
+        self.by_region(f, "  CURP, superquorum", |region| millis(region.model_ms.superquorum))?;
+        self.by_region(f, "  ordered, direct acks", |region| millis(region.model_ms.direct))?;
+        self.by_region(f, "  CURP, named witnesses", |region| millis(region.model_ms.named))
+    }
+
+    fn totals(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Report { writes_per_s, offered_writes_per_s, reads_per_s, checks, lab, .. } = self;
+        writeln!(
+            f,
+            "rate       {writes_per_s:.0} writes/s of {offered_writes_per_s:.0} offered, and {reads_per_s:.0} reads/s"
+        )?;
+        if let Some((path, fast)) = self.write_path.as_ref().zip(self.fast_share) {
+            writeln!(
+                f,
+                "paths      {} fast, {} ordered (write_path = {path})",
+                percent(Some(fast)),
+                percent(Some(1.0 - fast))
+            )?;
+        }
+        if let Some(cost) = &self.per_write {
+            writeln!(
+                f,
+                "a write    {:.0} us of server CPU, {:.0} disk bytes, {:.0} WAN bytes",
+                cost.cpu_us, cost.disk_bytes, cost.wan_bytes
+            )?;
+        }
+        let failures: Vec<String> =
+            self.failures.iter().map(|(why, count)| format!("{count} {why:?}")).collect();
+        let repeats =
+            if self.repeats > 0 { format!("; {} repeats under ONCE", self.repeats) } else { String::new() };
+        writeln!(
+            f,
+            "failures   {}{repeats}",
+            if failures.is_empty() { "none".into() } else { failures.join(", ") }
+        )?;
+        writeln!(
+            f,
+            "checked    {} replies and the final state of {} players: {} wrong",
+            checks.replies, checks.players_read_back, checks.wrong
+        )?;
+        checks.examples.iter().try_for_each(|example| writeln!(f, "WRONG      {example}"))?;
+        let links =
+            lab.link_lateness.map(|late| format!(", links {:.2} ms late", late.p99_ms)).unwrap_or_default();
+        writeln!(
+            f,
+            "the lab    at p99, requests left {:.2} ms late{links}; generator {:.1} cores, machine {:.0}% busy",
+            lab.send_lag.p99_ms,
+            lab.generator_cores,
+            lab.machine_busy * 100.0
+        )?;
+        lab.bottlenecks.iter().try_for_each(|why| writeln!(f, "THE LAB WAS A BOTTLENECK: {why}"))
+    }
+
+    /// One line a second.
+    pub fn timeline_text(&self) -> String {
+        let names: String = self.regions.iter().map(|region| format!("{:>16}", region.region)).collect();
+        let mut text =
+            format!("second    acked  failed  gap ms     fast{names}   (player writes, p50/p99)\n");
+        for second in &self.timeline {
+            let failed: u64 = second.player_writes.iter().map(|writes| writes.failed).sum();
+            let fast = percent(second.fast_share);
+            text += &format!(
+                "{:6}{:9}{failed:8}{:8}{fast:>9}",
+                second.second, second.acknowledged, second.longest_gap_ms
+            );
+            for writes in &second.player_writes {
+                text += &format!("{:>16}", format!("{}/{}", millis(writes.p50_ms), millis(writes.p99_ms)));
+            }
+            text.push('\n');
+        }
+        text
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.latencies(f)?;
+        writeln!(f)?;
+        self.totals(f)
+    }
+}

@@ -1,0 +1,164 @@
+//! The raw results of a run, in a form that adds up over threads and over generators.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::workload::HOT_GUILD;
+use crate::histogram::Histogram;
+
+/// A failed request enters the percentiles with this latency, which no answered request reaches.
+pub const FAILED: Duration = Duration::from_secs(60);
+/// Acknowledgements are noted in slots of this length, to find the gaps between them.
+pub const SLOT_MS: usize = 20;
+pub const SLOTS_PER_SECOND: usize = 1000 / SLOT_MS;
+const EXAMPLES: usize = 10;
+
+/// A kind of request that is timed. `BackToBack` to `Move3` are also counted in `PlayerWrites`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Series {
+    PlayerWrites,
+    BackToBack,
+    Pipelined,
+    /// A player's first write from a new region, then the second and third.
+    Move1,
+    Move2,
+    Move3,
+    Reads,
+    GuildWrites,
+    HotWrites,
+    HotReads,
+}
+
+impl Series {
+    pub fn is_player_write(self) -> bool {
+        self <= Series::Move3
+    }
+
+    pub fn is_write(self) -> bool {
+        !matches!(self, Series::Reads | Series::HotReads)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// The gateway said TRYAGAIN.
+    TryAgain,
+    /// The gateway said UNKNOWN.
+    Unknown,
+    /// The connection broke or hung.
+    Lost,
+    /// No gateway was up, or its connections were full.
+    Unsent,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// Of the player writes that fell due in this second.
+    pub player_writes: Histogram,
+    /// Writes of any kind that were acknowledged in this second.
+    pub acknowledged: u64,
+    /// One bit for each slot that saw an acknowledgement.
+    pub busy_slots: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RegionTally {
+    pub series: BTreeMap<Series, Histogram>,
+    pub seconds: Vec<Second>,
+}
+
+impl RegionTally {
+    pub fn second(&mut self, second: usize) -> &mut Second {
+        self.seconds.resize_with(self.seconds.len().max(second + 1), Second::default);
+        &mut self.seconds[second]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bank {
+    pub deposits: i64,
+    pub doubted: i64,
+    pub reply_sum: i64,
+    pub highest_reply: i64,
+    /// Read after the run. Of several generators, the last to finish reads the highest.
+    pub final_balance: i64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// By index in the topology. Regions that nobody drove are absent.
+    pub regions: BTreeMap<usize, RegionTally>,
+    pub banks: BTreeMap<usize, Bank>,
+    pub failures: BTreeMap<Failure, u64>,
+    /// How long each refusal by TRYAGAIN took.
+    pub refusals: Histogram,
+    pub repeats: u64,
+    /// How long after it was due each request was queued.
+    pub send_lag: Histogram,
+    pub replies_checked: u64,
+    pub players_audited: u64,
+    pub wrong: u64,
+    pub wrong_examples: Vec<String>,
+}
+
+impl Tally {
+    pub fn note_wrong(&mut self, what: String) {
+        self.wrong += 1;
+        if self.wrong_examples.len() < EXAMPLES {
+            self.wrong_examples.push(what);
+        }
+    }
+
+    pub fn add(&mut self, other: &Tally) {
+        for (&index, theirs) in &other.regions {
+            let ours = self.regions.entry(index).or_default();
+            theirs
+                .series
+                .iter()
+                .for_each(|(&series, times)| ours.series.entry(series).or_default().add(times));
+            for (number, theirs) in theirs.seconds.iter().enumerate() {
+                let ours = ours.second(number);
+                ours.player_writes.add(&theirs.player_writes);
+                ours.acknowledged += theirs.acknowledged;
+                ours.busy_slots |= theirs.busy_slots;
+            }
+        }
+        for (&guild, theirs) in &other.banks {
+            let ours = self.banks.entry(guild).or_default();
+            ours.deposits += theirs.deposits;
+            ours.doubted += theirs.doubted;
+            ours.reply_sum += theirs.reply_sum;
+            ours.highest_reply = ours.highest_reply.max(theirs.highest_reply);
+            ours.final_balance = ours.final_balance.max(theirs.final_balance);
+        }
+        other
+            .failures
+            .iter()
+            .for_each(|(&failure, count)| *self.failures.entry(failure).or_default() += count);
+        self.refusals.add(&other.refusals);
+        self.send_lag.add(&other.send_lag);
+        self.repeats += other.repeats;
+        self.replies_checked += other.replies_checked;
+        self.players_audited += other.players_audited;
+        self.wrong += other.wrong;
+        self.wrong_examples
+            .extend(other.wrong_examples.iter().take(EXAMPLES - self.wrong_examples.len()).cloned());
+    }
+
+    /// What is wrong with the guild banks. Unless `whole`, other generators made deposits too.
+    pub fn bank_errors(&self, whole: bool) -> Vec<String> {
+        let error = |(&guild, bank): (&usize, &Bank)| {
+            let Bank { deposits, doubted, reply_sum, highest_reply, final_balance } = *bank;
+            let lost = final_balance < deposits.max(highest_reply);
+            let doubled = whole && final_balance > deposits + doubted;
+            let repeated = whole && doubted == 0 && reply_sum != deposits * (deposits + 1) / 2;
+            let name = if guild == HOT_GUILD { "the hot guild".into() } else { format!("guild {guild}") };
+            (lost || doubled || repeated).then(|| format!("the bank of {name} does not add up: {bank:?}"))
+        };
+        self.banks.iter().filter_map(error).collect()
+    }
+}

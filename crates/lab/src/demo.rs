@@ -1,0 +1,66 @@
+//! What `./run` shows: real purchases from each region, timed beside the floor.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use crate::bench::PURCHASE;
+use crate::cluster::{Cluster, Node};
+use crate::local;
+use crate::resp::Client;
+
+const ITEMS: [&str; 4] = ["sword", "shield", "potion", "map"];
+const PRICE: i64 = 10;
+
+pub fn show(cluster: &Cluster) -> Result<()> {
+    let topology = &cluster.topology;
+    println!(
+        "\nA player in each region buys four items. Each purchase is a script, on disk in a majority of"
+    );
+    println!("regions before it is answered. The floor is the round trip to the nearest such majority.\n");
+    println!("{:10}{:>10}{}", "from", "floor", ITEMS.map(|item| format!("{item:>11}")).concat());
+    let gateways =
+        topology.regions.iter().filter_map(|region| cluster.nodes_in(region).find(|node| node.pid.is_some()));
+    let gateways: Vec<&Node> = gateways.collect();
+    let shoppers: Vec<_> = gateways
+        .iter()
+        .map(|&node| node.clone())
+        .map(|node| std::thread::spawn(move || shop(&node)))
+        .collect();
+    for (node, shopper) in gateways.iter().zip(shoppers) {
+        let times =
+            shopper.join().expect("a shopper does not panic").unwrap_or_else(|error| format!("   {error:#}"));
+        println!("{:10}{:7.0} ms{times}", node.region, topology.floor_ms(topology.region(&node.region)?));
+    }
+
+    println!();
+    local::print_addresses(cluster);
+    if let (Some(near), Some(far)) = (gateways.first(), gateways.last()) {
+        let port = |node: &Node| node.resp.rsplit(':').next().unwrap_or_default().to_string();
+        println!("\nAny Redis client can use any node. In another terminal, try:");
+        println!("  redis-cli -p {} HGETALL '{{demo:{}}}:inventory'", port(far), near.region);
+        println!("  {} status --at {}", crate::process::binary("onetrip")?.display(), near.resp);
+    }
+    println!("\nCtrl-C stops the cluster.");
+    Ok(())
+}
+
+fn shop(node: &Node) -> Result<String> {
+    let mut client = Client::connect(&node.resp)?;
+    let [wallet, inventory] = ["wallet", "inventory"].map(|name| format!("{{demo:{}}}:{name}", node.region));
+    let mut gold = 100;
+    let funded = client.call(&["SET", &wallet, &gold.to_string()])?;
+    ensure!(funded.is_ok(), "{funded}");
+    // A player logs in some time before shopping; by then the write above has given it a home.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut times = String::new();
+    for item in ITEMS {
+        let sent = Instant::now();
+        let left =
+            client.call(&["EVAL", PURCHASE, "2", &wallet, &inventory, &PRICE.to_string(), item, "1"])?;
+        times += &format!("{:8.1} ms", sent.elapsed().as_secs_f64() * 1000.0);
+        gold -= PRICE;
+        ensure!(left.int() == Some(gold), "the purchase of a {item} gave {left}, not {gold}");
+    }
+    Ok(times)
+}
