@@ -47,6 +47,17 @@ pub struct Node {
     pub log: PathBuf,
 }
 
+impl Node {
+    /// An error that quotes the end of the node's log.
+    pub fn failure(&self, what: &str) -> anyhow::Error {
+        let log = std::fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(8)..].join("\n  ");
+        anyhow::anyhow!("{} {what}. {} ends:\n  {tail}", self.name, self.log.display())
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {

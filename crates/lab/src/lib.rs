@@ -5,6 +5,7 @@ pub mod bench;
 pub mod check;
 pub mod cluster;
 pub mod demo;
+pub mod experiment;
 pub mod histogram;
 pub mod local;
 pub mod poller;

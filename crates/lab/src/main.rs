@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use onetrip_lab::{Fault, UpOptions, bench, check, demo, local, process, proxy};
+use onetrip_lab::{Fault, UpOptions, bench, check, demo, experiment, local, process, proxy};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,6 +34,10 @@ enum Cli {
     Preload(bench::PreloadArgs),
     /// Prints a cluster file that describes real machines
     ClusterFile(bench::ClusterFileArgs),
+    /// Runs benchmarks that start their own clusters, and prints their figures beside the targets
+    Experiment(experiment::Args),
+    /// Draws the README's plot from saved results
+    Plot(experiment::PlotArgs),
     /// Starts a cluster, breaks it under load, and checks what clients saw against the promises
     Check(check::Args),
     /// One node's delay proxy, which `up` starts
@@ -54,6 +58,8 @@ fn run(cli: Cli) -> Result<()> {
         Cli::BenchMerge(args) => args.run(),
         Cli::Preload(args) => args.run(),
         Cli::ClusterFile(args) => args.run(),
+        Cli::Experiment(args) => args.run(),
+        Cli::Plot(args) => args.run(),
         Cli::Proxy => proxy::serve(),
         Cli::Fault { dir, fault } => local::apply(&dir, fault).map(|done| println!("{done}")),
     }

@@ -16,6 +16,15 @@ pub struct Status {
     pub settled: bool,
     pub write_path: String,
     pub nodes: Vec<NodeStatus>,
+    #[serde(skip_serializing)]
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct ShardStatus {
+    pub leader: Option<String>,
+    pub serving: bool,
 }
 
 /// Counters are totals since the node's process started, and zero while it is down.
@@ -70,10 +79,5 @@ impl Status {
 
     pub fn total(&self, count: impl Fn(&NodeStatus) -> u64) -> u64 {
         self.nodes.iter().map(count).sum()
-    }
-
-    /// The node that leads the most shards.
-    pub fn chief(&self) -> Option<&NodeStatus> {
-        self.nodes.iter().rev().max_by_key(|node| node.leads).filter(|node| node.leads > 0)
     }
 }

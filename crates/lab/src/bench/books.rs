@@ -17,9 +17,12 @@ pub struct Window {
 
 impl Window {
     pub fn sleep_until(&self, second: f64) {
-        std::thread::sleep(
-            (self.start + Duration::from_secs_f64(second)).saturating_duration_since(Instant::now()),
-        );
+        let moment = self.start + Duration::from_secs_f64(second);
+        while Instant::now() < moment && !crate::process::interrupted() {
+            std::thread::sleep(
+                moment.saturating_duration_since(Instant::now()).min(Duration::from_millis(200)),
+            );
+        }
     }
 
     /// Seconds since the start.

@@ -52,6 +52,10 @@ impl Outcome {
         self.tally.regions.keys().copied()
     }
 
+    pub fn drove(&self, region: usize) -> bool {
+        self.tally.regions.contains_key(&region)
+    }
+
     pub fn series(&self, region: usize, series: Series) -> Histogram {
         self.tally.regions[&region].series.get(&series).cloned().unwrap_or_default()
     }

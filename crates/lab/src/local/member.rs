@@ -10,7 +10,7 @@ use super::config;
 use super::layout::{Layout, Port};
 use crate::cluster::{Node, NodeState};
 use crate::process;
-use crate::proxy::{ProxyConfig, ProxyProcess};
+use crate::proxy::{self, ProxyConfig, ProxyProcess};
 
 pub(super) struct Member {
     /// What the cluster file says of it.
@@ -40,12 +40,12 @@ impl Member {
         };
         fs::write(&node.config, config::render(layout, index, &node.data, settings)?)
             .with_context(|| format!("cannot write {}", node.config.display()))?;
-        let proxy = ProxyProcess::start(&ProxyConfig {
+        let (proxy, _) = ProxyProcess::start(&ProxyConfig {
             listen: layout.address(index, Port::Proxy),
             target: layout.address(index, Port::Peer),
             region: layout.regions[index],
             topology: layout.topology.clone(),
-            threads: (process::cores() / (3 * layout.founders)).clamp(1, 4),
+            threads: proxy::threads_for(layout.founders),
         })?;
         Ok(Member { node, proxy, server: None, ending: false })
     }
@@ -101,15 +101,6 @@ impl Member {
         threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok()).all(
             |stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['T', 't', 'Z', 'X'])),
         )
-    }
-
-    /// An error that quotes the end of the node's log.
-    pub fn failure(&self, what: &str) -> anyhow::Error {
-        let log = fs::read(&self.node.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines: Vec<&str> = log.lines().collect();
-        let tail = lines[lines.len().saturating_sub(8)..].join("\n  ");
-        anyhow::anyhow!("{} {what}. {} ends:\n  {tail}", self.node.name, self.node.log.display())
     }
 }
 

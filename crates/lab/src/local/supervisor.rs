@@ -98,7 +98,7 @@ impl Supervisor {
     pub fn first_exit(&self) -> Option<anyhow::Error> {
         let state = self.state.lock();
         let exited = state.members.iter().find(|member| member.node.state == NodeState::Exited)?;
-        Some(exited.failure("did not start"))
+        Some(exited.node.failure("did not start"))
     }
 
     pub fn link_stats(&self) -> Result<LinkStats> {
@@ -162,7 +162,10 @@ impl Supervisor {
             || Ok(self.for_each(names, |member| done(member))?.iter().all(|&done| done).then_some(()));
         if wait_for(PATIENCE, all_done)?.is_none() {
             let late = format!("did not respond within {} s", PATIENCE.as_secs());
-            self.for_each(names, |member| if done(member)? { Ok(()) } else { Err(member.failure(&late)) })?;
+            self.for_each(
+                names,
+                |member| if done(member)? { Ok(()) } else { Err(member.node.failure(&late)) },
+            )?;
         }
         Ok(())
     }
@@ -182,7 +185,7 @@ impl Supervisor {
             Some(_) => {
                 Ok(TcpStream::connect_timeout(&member.node.resp.parse()?, Duration::from_millis(50)).is_ok())
             }
-            None => Err(member.failure("did not start")),
+            None => Err(member.node.failure("did not start")),
         })
     }
 

@@ -3,6 +3,7 @@
 //! It reads lines of JSON on stdin, first its config and then orders, and answers each with one line.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result};
@@ -22,7 +23,7 @@ enum Order {
 pub fn serve() -> Result<()> {
     let mut lines = std::io::stdin().lines();
     let proxy = Proxy::start(serde_json::from_str(&lines.next().context("no config on stdin")??)?, None)?;
-    println!("null");
+    println!("{}", serde_json::to_string(&proxy.address())?);
     for line in lines {
         let stats = match serde_json::from_str(&line?)? {
             Order::Rules(rules) => {
@@ -43,8 +44,8 @@ pub(crate) struct ProxyProcess {
 }
 
 impl ProxyProcess {
-    /// Returns once the proxy listens.
-    pub fn start(config: &ProxyConfig) -> Result<ProxyProcess> {
+    /// Returns once the proxy listens, with its address.
+    pub fn start(config: &ProxyConfig) -> Result<(ProxyProcess, SocketAddr)> {
         // This path still works after a rebuild has replaced the binary.
         let mut command = Command::new("/proc/self/exe");
         std::os::unix::process::CommandExt::arg0(&mut command, "onetrip-lab");
@@ -53,8 +54,8 @@ impl ProxyProcess {
         let orders = child.stdin.take().expect("stdin is piped");
         let answers = BufReader::new(child.stdout.take().expect("stdout is piped"));
         let mut proxy = ProxyProcess { child, orders, answers };
-        proxy.ask::<()>(config)?;
-        Ok(proxy)
+        let address = proxy.ask(config)?;
+        Ok((proxy, address))
     }
 
     pub fn set_rules(&mut self, rules: &Rules) -> Result<()> {

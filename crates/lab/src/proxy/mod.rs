@@ -3,7 +3,8 @@
 //! A node's advertised peer address is its proxy. The proxy learns who dialed from the connection's
 //! preamble, and hands each byte on, in either direction, half a round trip after it arrived.
 //! A cut or a stall holds bytes instead of dropping them, as TCP would over a dead link: nothing
-//! gets through, not even a close, and after `heal` the stream carries on unharmed.
+//! gets through, not even a close, and after `heal` the stream carries on unharmed. Only if
+//! its sender has gone meanwhile are the held bytes lost, so a killed leader's log dies with it.
 
 mod child;
 mod link;
@@ -39,6 +40,11 @@ pub struct ProxyConfig {
     pub threads: usize,
 }
 
+/// How many threads each proxy gets when `nodes` of them share this machine with their servers.
+pub(crate) fn threads_for(nodes: usize) -> usize {
+    (crate::process::cores() / (3 * nodes)).clamp(1, 4)
+}
+
 /// Finds the region of whoever dialed from this address, for protocols that have no preamble.
 pub type Locate = Box<dyn Fn(SocketAddr) -> Option<usize> + Send>;
 
@@ -49,18 +55,21 @@ pub struct LinkStats {
     pub lateness: Histogram,
     /// Bytes delivered from one region to another.
     pub wan_bytes: u64,
+    pub cpu_s: f64,
 }
 
 impl LinkStats {
     pub fn add(&mut self, other: &LinkStats) {
         self.lateness.add(&other.lateness);
         self.wan_bytes += other.wan_bytes;
+        self.cpu_s += other.cpu_s;
     }
 
     pub fn since(&self, earlier: &LinkStats) -> LinkStats {
         LinkStats {
             lateness: self.lateness.since(&earlier.lateness),
             wan_bytes: self.wan_bytes.saturating_sub(earlier.wan_bytes),
+            cpu_s: self.cpu_s - earlier.cpu_s,
         }
     }
 }
@@ -94,7 +103,7 @@ impl Proxy {
     }
 
     pub fn stats(&self) -> LinkStats {
-        let mut total = LinkStats::default();
+        let mut total = LinkStats { cpu_s: crate::process::cpu_time().as_secs_f64(), ..LinkStats::default() };
         self.ask_all(Order::Stats).iter().for_each(|stats| total.add(stats));
         total
     }

@@ -73,6 +73,15 @@ impl Pipe {
     pub fn hold(&mut self, held: bool) {
         if std::mem::replace(&mut self.held, held) {
             self.excused_until = Instant::now();
+            self.forget_if_abandoned();
+        }
+    }
+
+    /// Nobody is left to resend what a fault has held, so the sink will see only the stream's end.
+    fn forget_if_abandoned(&mut self) {
+        if self.source_hung_up() && self.pieces.front().is_some_and(|piece| !piece.bytes.is_empty()) {
+            (self.pieces, self.written, self.in_flight_bytes) = Default::default();
+            self.end_source();
         }
     }
 
@@ -109,6 +118,9 @@ impl Pipe {
 
     /// Reads once, so that one bulk stream cannot keep the others waiting.
     pub fn fill(&mut self, source: &TcpStream, scratch: &mut [u8]) {
+        if self.held {
+            self.forget_if_abandoned();
+        }
         if !self.wants_to_read() {
             return;
         }

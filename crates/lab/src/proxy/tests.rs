@@ -103,7 +103,7 @@ fn a_cut_pushes_back_on_the_sender_and_loses_nothing() {
 }
 
 #[test]
-fn a_one_way_cut_holds_only_what_the_region_sends_even_its_close() {
+fn a_one_way_cut_holds_only_what_the_region_sends_and_loses_it_if_the_sender_dies() {
     let rig = Rig::new();
     let (mut dialer, mut node) = rig.connect(CONTROL);
     rig.cut_us_west(true);
@@ -113,7 +113,6 @@ fn a_one_way_cut_holds_only_what_the_region_sends_even_its_close() {
     drop(dialer);
     expect_silence(&mut node);
     rig.proxy.set_rules(&Rules::default());
-    expect(&mut node, b"unheard");
     expect_end(&mut node);
 }
 

@@ -1,0 +1,135 @@
+//! One-command benchmarks. Each starts its own clusters, applies its faults under load, prints its
+//! figures beside their targets, saves them, and cleans up.
+//!
+//! A missed target is reported, not an error: speed depends on the machine. A wrong answer is an error.
+
+mod etcd;
+mod failover;
+mod findings;
+mod latency;
+mod links;
+mod plot;
+mod saturation;
+mod stall;
+mod study;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+pub use plot::PlotArgs;
+
+use crate::process;
+use study::Study;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Name {
+    /// The delay proxies alone, carrying what --rate writes a second would send through them
+    Links,
+    /// With every link at 100 ms, a write takes one round trip, and two with write_path=raft
+    RoundTrips,
+    /// Each write_path beside its latency model
+    Paths,
+    /// 1,000 pipelined INCRs of one key
+    Pipeline,
+    /// Writes, reads, pipelines and moving players beside the floor
+    Floor,
+    /// The log stalls for 3 s
+    Stall,
+    /// The log stalls until a witness holds two million records
+    FullWitness,
+    /// The log stalls for 60 s, with little memory
+    LongStall,
+    /// 5,000 writes a second on one key
+    HotKey,
+    /// The rate at which one key saturates
+    HotKeyLimit,
+    /// The leader dies with 200,000 writes acknowledged but not ordered
+    LeaderBacklog,
+    /// The same, and the next leader dies during recovery
+    LeaderTwice,
+    /// The leader dies with no backlog
+    LeaderDeath,
+    /// The leader is stopped with SIGTERM
+    LeaderHandover,
+    /// Each region, and each pair of regions, goes down
+    RegionsDown,
+    /// Twice the load that the cluster can take
+    Overload,
+    /// Plain writes on each write_path and on etcd, for `plot`
+    Compare,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which to run, in order
+    #[arg(required = true)]
+    names: Vec<Name>,
+    /// Writes a second [default: what the target is stated for, mostly 50,000]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// The length of each run, where no fault fixes it
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: Option<u32>,
+    /// A topology file, or the name of one in topologies/ [default: five-regions]
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    #[arg(long, value_name = "N")]
+    nodes_per_region: Option<u16>,
+    /// Overrides a server setting
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// 0 picks a free range
+    #[arg(long, value_name = "P", default_value_t = 0)]
+    base_port: u16,
+    /// For regions-down: only this case
+    #[arg(long, value_name = "REGION[,REGION]", value_delimiter = ',')]
+    down: Vec<String>,
+    /// For compare: the etcd to run
+    #[arg(long, value_name = "PROGRAM", default_value = "etcd")]
+    etcd: PathBuf,
+    /// Where clusters keep their data while they run. It must be a real disk
+    #[arg(long, value_name = "DIR", default_value = ".lab")]
+    scratch: PathBuf,
+    /// Where the figures are saved
+    #[arg(long, value_name = "DIR", default_value = "results")]
+    results: PathBuf,
+    /// Also prints each run's full report and timeline
+    #[arg(long)]
+    verbose: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        process::catch_interrupts();
+        for &name in &self.names {
+            let experiment = match name {
+                Name::Links => links::links,
+                Name::RoundTrips => latency::round_trips,
+                Name::Paths => latency::paths,
+                Name::Pipeline => latency::pipeline,
+                Name::Floor => latency::floor,
+                Name::Stall => stall::short,
+                Name::FullWitness => stall::full_witness,
+                Name::LongStall => stall::long,
+                Name::HotKey => saturation::hot_key,
+                Name::HotKeyLimit => saturation::hot_key_limit,
+                Name::LeaderBacklog => failover::backlog,
+                Name::LeaderTwice => failover::twice,
+                Name::LeaderDeath => failover::death,
+                Name::LeaderHandover => failover::handover,
+                Name::RegionsDown => failover::regions_down,
+                Name::Overload => saturation::overload,
+                Name::Compare => latency::compare,
+            };
+            let name = name.to_possible_value().expect("no name is hidden");
+            println!("\n== {}: {}", name.get_name(), name.get_help().unwrap_or_default());
+            let mut study = Study::new(&self, name.get_name())?;
+            experiment(&mut study)?;
+            ensure!(!process::interrupted(), "interrupted");
+            study.finish()?;
+        }
+        Ok(())
+    }
+}
