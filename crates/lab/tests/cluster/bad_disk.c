@@ -1,0 +1,37 @@
+/* Preloaded into a node, this makes its disk misbehave while the file $BAD_DISK/<pid>.<fault> exists. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static int has(const char *fault) {
+    char flag[4096];
+    snprintf(flag, sizeof flag, "%s/%d.%s", getenv("BAD_DISK"), getpid(), fault);
+    return access(flag, F_OK) == 0;
+}
+
+static int sync_fails(void) {
+    while (has("sync-hangs")) usleep(10000);
+    return has("sync-fails");
+}
+
+/* Standard output and error stay writable, so that the node can say what is wrong. */
+static int is_full(int fd) {
+    struct stat file;
+    return fd > 2 && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && has("full");
+}
+
+#define FAIL_IF(condition, error, type, name, parameters, arguments) \
+    type name parameters {                                           \
+        if (condition) return errno = error, -1;                     \
+        return ((type(*) parameters)dlsym(RTLD_NEXT, #name))arguments; \
+    }
+
+FAIL_IF(sync_fails(), EIO, int, fsync, (int fd), (fd))
+FAIL_IF(sync_fails(), EIO, int, fdatasync, (int fd), (fd))
+FAIL_IF(is_full(fd), ENOSPC, ssize_t, write, (int fd, const void *from, size_t n), (fd, from, n))
+FAIL_IF(is_full(fd), ENOSPC, ssize_t, pwrite, (int fd, const void *from, size_t n, off_t at), (fd, from, n, at))
+FAIL_IF(is_full(fd), ENOSPC, ssize_t, pwrite64, (int fd, const void *from, size_t n, off64_t at), (fd, from, n, at))

@@ -1,0 +1,114 @@
+//! A cluster in a temporary folder, with steps that panic when they fail.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use onetrip_lab::check::health::{self, Status, Verdict};
+use onetrip_lab::process::wait_for;
+use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, Lab, Node, UpOptions};
+use tempfile::TempDir;
+
+pub struct TestCluster {
+    // Dropped in this order: the processes stop before their folder goes.
+    lab: Lab,
+    dir: TempDir,
+}
+
+impl TestCluster {
+    /// Five regions with few shards, since many tests run side by side.
+    pub fn start() -> TestCluster {
+        TestCluster::with(|options| options)
+    }
+
+    pub fn on(topology: &str) -> TestCluster {
+        TestCluster::with(|options| UpOptions { topology: Some(topology.into()), ..options })
+    }
+
+    pub fn with(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
+        let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir().unwrap();
+        dir.disable_cleanup(true);
+        let options = UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 1);
+        TestCluster { lab: Lab::start(&change(options)).unwrap(), dir }
+    }
+
+    pub fn apply(&self, fault: Fault) {
+        self.fault(fault).unwrap();
+    }
+
+    pub fn node(&self, name: &str) -> Node {
+        self.cluster().unwrap().node(name).unwrap().clone()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.cluster().unwrap().nodes.into_iter().map(|node| node.name).collect()
+    }
+
+    pub fn leaders(&self) -> Vec<String> {
+        Status::of(self).unwrap().leaders().iter().map(|node| node.name.clone()).collect()
+    }
+
+    pub fn client(&self, node: &str) -> Client {
+        self.connect(node).unwrap()
+    }
+
+    /// Sends a read, or a write under ONCE, until it gets an answer.
+    pub fn insist(&self, node: &str, command: &[&str]) -> Value {
+        eventually(&format!("{node} answers {command:?}"), || {
+            self.connect(node).ok()?.call(command).ok().filter(|reply| !is_unsettled(reply))
+        })
+    }
+
+    pub fn wait_until(&self, what: &str, is: impl Fn(&Status) -> bool) {
+        health::wait_until(self, what, is, || Ok(())).unwrap();
+    }
+
+    /// Every node is back, the witnesses empty out, and all replicas are alike.
+    pub fn assert_settles(&self) {
+        self.wait_until("the cluster is whole and its witnesses are empty", Status::is_idle);
+        assert_eq!(health::verify(self).unwrap(), Verdict::Alike);
+    }
+
+    /// Sends a write and a read, and gives each a while to be answered.
+    pub fn assert_silent(&self, node: &str, key: &str) {
+        let commands: [&[&str]; 2] = [&["SET", "silence", "broken"], &["GET", key]];
+        let mut clients = commands.map(|command| {
+            let mut client = self.client(node);
+            client.set_timeout(Duration::from_secs(2)).unwrap();
+            client.send(command);
+            client.flush().unwrap();
+            client
+        });
+        for reply in clients.iter_mut().filter_map(|client| client.receive().ok()) {
+            assert!(is_unsettled(&reply), "{node} answered {reply} without a majority");
+        }
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.lab
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the logs and data are in {}", self.dir.path().display());
+        } else {
+            self.dir.disable_cleanup(false);
+        }
+    }
+}
+
+pub fn is_unsettled(reply: &Value) -> bool {
+    reply.is_error("TRYAGAIN") || reply.is_error("UNKNOWN")
+}
+
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    wait_for(health::PATIENCE, || Ok(check()))
+        .unwrap()
+        .unwrap_or_else(|| panic!("it never came true that {what}"))
+}

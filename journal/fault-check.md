@@ -1,0 +1,49 @@
+# How `onetrip-lab check` judges a real cluster
+
+The simulator runs the protocol, but not the gateway, the sockets, the threads, the write-ahead log or the
+store. The check covers those, and knows only what a Redis client and an operator can see.
+
+## Making linearizability decidable
+The search for an order is exponential in the number of requests open at once, and a write that ended in
+UNKNOWN is open for ever. Killing a gateway makes such writes by the dozen. A timeout is not a pass, so the
+histories have to be easy by construction, without being easy on the cluster:
+
+- Keys come in small groups that no request spans. A team of one to six clients uses a group for 150 requests.
+- Nearly every write answers with what it found (`SET .. GET`, `INCRBY`, `APPEND`, scripts that return
+  balances), so a wrong guess by the search fails at the next step.
+- At most four writes without a token may be in flight or in doubt in a group. Further ones go under ONCE and
+  are repeated until their fate is known.
+
+Options that were weighed and not built: one history per key is cheaper, but cannot see half a transaction;
+inferring a dependency graph, as Elle does, scales further, but would be a checker of our own to trust.
+With the whole group as one object, Porcupine's answer for a group that spans shards *is* strict
+serializability, and one model of 100 lines serves every workload.
+
+Two promises that are not linearizability went into the same search. Pipeline order: a step is illegal once a
+step pipelined after it on the same key has been taken, unless it is in doubt, in which case it is dropped.
+Expiry: the deadline lies between send + TTL and reply + TTL, and an expired key never comes back.
+Writes that got TRYAGAIN are left out, so that nothing can explain their effects.
+
+## Knowing that the fast path was tested
+The servers' counters would say so, but they reset when a node is killed, and the check should not take the
+server's word. While the log is stalled nothing can commit, so a write sent and acknowledged inside a stall
+was completed by witnesses alone. Every run starts with a stall that ends in the leaders' death, and fails if
+no such write was recorded.
+
+## Staying within the assumptions
+An episode makes at most a minority of regions forget, and the next starts when the cluster is whole again.
+Within the episode the nemesis is free to kill those who remember: the cluster must then wait, not guess.
+Damage to a file may go unnoticed for long (an obsolete file, a block that nobody reads), and would then count
+against a later episode's minority. So after `verify` has read everything, a node that has not noticed is wiped.
+A copy of a disk is at least 2 s old when it is put back, outside the window that cannot be detected.
+
+## What it cannot see
+SIGKILL keeps the page cache, so the check says nothing about fsync. The tests with `bad_disk.c` do, by making
+fsync hang or fail, and so does the simulator. A seed fixes the episodes and the clients' choices but not the
+timing, so a failure is understood from its saved history and logs, not by replaying it.
+
+## A test that was wrong
+The first corrupt-log test flipped a bit in the oldest copy of a key in the write-ahead log, and demanded that the
+node notice. It did not, and rightly: raft-engine checks a batch's entries when they are read, and that witness
+record had been dropped. It became two tests. One makes the same flip and demands right answers. The other flips
+a record that is still pending, kills the leader, and demands both that the node notices and that the write survives.
