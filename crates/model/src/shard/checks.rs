@@ -14,6 +14,7 @@ fn shard(regions: usize, leader_changes: usize, writes: &[(u8, u8)]) -> Shard {
     Shard {
         regions,
         leader_changes,
+        last_leader_serves: false,
         overlapping_terms: false,
         writes: writes.iter().map(|&(session, keys)| Request { session, keys }).collect(),
         read: None,
@@ -28,6 +29,10 @@ fn shard(regions: usize, leader_changes: usize, writes: &[(u8, u8)]) -> Shard {
 impl Shard {
     fn overlapping(self) -> Shard {
         Shard { overlapping_terms: true, ..self }
+    }
+
+    fn serving_to_the_end(self) -> Shard {
+        Shard { last_leader_serves: true, ..self.overlapping() }
     }
 
     /// Two homes whose witnesses share one region. The first tag is at the first.
@@ -49,7 +54,11 @@ impl Shard {
     }
 
     fn family(self, topic: &str, size: Size, breaks: &[Break]) -> Vec<Check> {
-        let overlap = if self.overlapping_terms { ", overlap" } else { "" };
+        let overlap = match (self.last_leader_serves, self.overlapping_terms) {
+            (true, _) => ", all serve",
+            (_, true) => ", overlap",
+            _ => "",
+        };
         let (regions, writes, leaders) = (self.regions, self.writes.len(), self.leader_changes + 1);
         let name = format!("{topic}: {regions} replicas, {writes} writes, {leaders} leaders{overlap}");
         Check::family(&name, size, breaks, |broken| Shard { broken, ..self.clone() })
@@ -65,11 +74,8 @@ const CHAIN: &[(u8, u8)] = &[(0, X), (0, X | Y), (0, Y)];
 const LONE: &[(u8, u8)] = &[(0, X)];
 
 pub fn checks() -> Vec<Check> {
-    [superquorum(), following(), named_witnesses(), reads(), membership()]
-        .into_iter()
-        .flatten()
-        .flatten()
-        .collect()
+    let topics = [superquorum(), following(), named_witnesses(), reads(), membership()];
+    topics.into_iter().flatten().flatten().collect()
 }
 
 fn superquorum() -> Vec<Vec<Check>> {
@@ -85,18 +91,15 @@ fn superquorum() -> Vec<Vec<Check>> {
         DropOnAppend,
         DropOnNewTerm,
     ];
+    let across_terms = [AcceptsOfAnyTerm, AnswerBeforeTermIsSaved, RecoverRecordsOfAnyTerm];
     let topic = "superquorum";
     vec![
         shard(5, 2, RIVALS).family(topic, Quick, &breaks),
-        shard(3, 2, RIVALS).overlapping().family(
-            topic,
-            Quick,
-            &[AcceptsOfAnyTerm, AnswerBeforeTermIsSaved, RecoverRecordsOfAnyTerm],
-        ),
+        shard(3, 2, RIVALS).overlapping().family(topic, Quick, &across_terms),
+        shard(5, 1, BRIDGED).family(topic, Quick, &[]),
         shard(5, 2, RIVALS).overlapping().family(topic, Large, &[]),
         shard(3, 3, RIVALS).family(topic, Large, &[]),
         shard(3, 2, BRIDGED).family(topic, Large, &[]),
-        shard(5, 1, BRIDGED).family(topic, Quick, &[]),
     ]
 }
 
@@ -106,8 +109,8 @@ fn following() -> Vec<Vec<Check>> {
     vec![
         shard(3, 2, PIPELINE).overlapping().family(topic, Quick, &breaks),
         shard(5, 1, PIPELINE_AND_RIVAL).family(topic, Quick, &[]),
+        shard(3, 1, PIPELINE_AND_RIVAL).serving_to_the_end().family(topic, Large, &[FollowedInLaterTerm]),
         shard(3, 2, PIPELINE_AND_RIVAL).named().family(topic, Large, &[]),
-        shard(3, 2, PIPELINE_AND_RIVAL).overlapping().family(topic, Large, &[FollowedInLaterTerm]),
         shard(5, 2, PIPELINE).family(topic, Large, &[]),
         shard(3, 2, CHAIN).family("following across keys", Large, &[]),
     ]
@@ -116,35 +119,32 @@ fn following() -> Vec<Vec<Check>> {
 fn named_witnesses() -> Vec<Vec<Check>> {
     let to_other_home = Change::Home { tag: 0, home: 1 };
     let renamed = Change::Witnesses { home: 1, regions: 0b10011 };
-    let first_home = |shard: Shard| Shard { homes: [None; 2], ..shard.named() }.changing(&[to_other_home]);
-    let two_tags = |shard: Shard| Shard { tag_of_key: [0, 1], ..shard.named() };
-    let second_tag_settles = Change::Home { tag: 1, home: 1 };
+    let moving = |shard: Shard| shard.named().changing(&[to_other_home]);
+    let renaming = |shard: Shard| shard.named().changing(&[to_other_home, renamed]);
+    let settling = |shard: Shard| Shard { homes: [None; 2], ..moving(shard) };
+    let two_tags = |shard: Shard| {
+        Shard { tag_of_key: [0, 1], ..shard.named() }.changing(&[Change::Home { tag: 1, home: 1 }])
+    };
     vec![
-        shard(3, 2, RIVALS).named().changing(&[to_other_home]).family(
-            "move",
-            Quick,
-            &[FastDuringRuleChange, ChangeBeforeReplay],
-        ),
-        shard(5, 1, RIVALS).named().changing(&[to_other_home, renamed]).family(
-            "move, rename",
-            Quick,
-            &[FastDuringRuleChange],
-        ),
-        shard(5, 2, LONE).named().changing(&[to_other_home, renamed]).family("move, rename", Quick, &[]),
-        first_home(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringRuleChange]),
-        first_home(shard(5, 2, RIVALS)).family("first home", Large, &[]),
-        shard(5, 2, RIVALS).named().changing(&[to_other_home]).family("move", Large, &[]),
-        shard(3, 2, PIPELINE).named().changing(&[to_other_home]).family("move while following", Large, &[]),
-        two_tags(shard(5, 1, BRIDGED)).changing(&[second_tag_settles]).family("two tags", Large, &[]),
+        moving(shard(3, 2, RIVALS)).family("move", Quick, &[FastDuringRuleChange, ChangeBeforeReplay]),
+        renaming(shard(5, 1, RIVALS)).family("move, rename", Quick, &[FastDuringRuleChange]),
+        renaming(shard(5, 2, LONE)).family("move, rename", Quick, &[]),
+        settling(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringRuleChange]),
+        two_tags(shard(5, 1, BRIDGED)).family("two tags", Quick, &[]),
+        settling(shard(5, 2, RIVALS)).family("first home", Large, &[]),
+        moving(shard(5, 2, RIVALS)).family("move", Large, &[]),
+        moving(shard(3, 2, PIPELINE)).family("move while following", Large, &[]),
     ]
 }
 
 fn reads() -> Vec<Vec<Check>> {
+    let breaks = [ReadWithoutProbes, ReadBeforeFollowed];
     vec![
-        shard(3, 2, LONE).named().reading().family("read", Quick, &[ReadWithoutProbes, ReadBeforeFollowed]),
+        shard(3, 1, LONE).named().serving_to_the_end().reading().family("read", Quick, &breaks),
         shard(3, 1, RIVALS).named().reading().family("read", Quick, &[ReadSeesUncommitted]),
-        shard(3, 2, RIVALS).reading().family("read", Large, &[]),
-        shard(3, 2, LONE).swapping().reading().family("read during a swap", Large, &[]),
+        shard(3, 2, LONE).named().reading().family("read", Large, &[]),
+        shard(3, 1, RIVALS).serving_to_the_end().reading().family("read", Large, &[]),
+        shard(3, 1, LONE).swapping().serving_to_the_end().reading().family("read, swap", Large, &[]),
     ]
 }
 
@@ -157,9 +157,10 @@ fn membership() -> Vec<Vec<Check>> {
         ChangeBeforeReplay,
     ];
     vec![
-        shard(3, 2, LONE).named().swapping().overlapping().family("swap", Quick, &breaks),
+        shard(3, 2, LONE).named().swapping().family("swap", Quick, &breaks),
         shard(5, 1, RIVALS).swapping().family("swap", Quick, &[]),
+        shard(3, 2, LONE).named().swapping().overlapping().family("swap", Large, &[]),
         shard(3, 2, RIVALS).named().swapping().family("swap", Large, &[]),
-        shard(5, 2, RIVALS).swapping().family("swap", Large, &[]),
+        shard(5, 2, LONE).swapping().family("swap", Large, &[]),
     ]
 }

@@ -55,8 +55,9 @@ struct Request {
 struct Shard {
     /// Replica `r` is in region `r`. One more, numbered `regions`, takes over from replica 0 in a swap.
     regions: usize,
-    /// So many leaders serve, and then one more only recovers.
     leader_changes: usize,
+    /// Otherwise it only recovers, which is enough to show whether anything was lost.
+    last_leader_serves: bool,
     overlapping_terms: bool,
     writes: Vec<Request>,
     read: Option<Request>,
@@ -141,7 +142,7 @@ impl Shard {
     /// The terms in which anything may still happen.
     fn live_terms(&self, state: &State) -> std::ops::Range<Term> {
         let first = if self.overlapping_terms { 0 } else { state.leaders.len() - 1 };
-        first..state.leaders.len().min(self.leader_changes)
+        first..state.leaders.len().min(self.leader_changes + usize::from(self.last_leader_serves))
     }
 }
 

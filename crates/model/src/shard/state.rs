@@ -153,7 +153,7 @@ impl Shard {
             return;
         }
         let newest = state.leaders.len() - 1;
-        let is_over = newest == self.leader_changes;
+        let is_over = self.live_terms(state).is_empty();
         for term in 0..=newest {
             let gone = if is_over { Writes::MAX } else { self.obsolete(state.committed(), term) };
             state.replicas.iter_mut().for_each(|replica| replica.accepted[term] &= !gone);

@@ -1,0 +1,27 @@
+//! The quick checks. `cargo run --release -p onetrip-model` runs the large ones too.
+
+use onetrip_model::check::{Check, Size};
+use onetrip_model::{direct_acks, shard, transaction};
+
+fn assert_quick_ones_pass(checks: Vec<Check>) {
+    for check in checks.into_iter().filter(|check| check.size == Size::Quick) {
+        let name = check.name.clone();
+        let report = check.run(onetrip_model::cores().min(6));
+        assert!(report.passed, "{name}: {}\n{}", report.summary, report.counterexample.join("\n"));
+    }
+}
+
+#[test]
+fn the_fast_path_is_safe_and_needs_each_of_its_rules() {
+    assert_quick_ones_pass(shard::checks());
+}
+
+#[test]
+fn direct_acks_are_safe_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(direct_acks::checks());
+}
+
+#[test]
+fn transactions_are_safe_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(transaction::checks());
+}
