@@ -117,19 +117,22 @@ fn following() -> Vec<Vec<Check>> {
 }
 
 fn named_witnesses() -> Vec<Vec<Check>> {
-    let to_other_home = Change::Home { tag: 0, home: 1 };
+    let to_other_home = Change::Home { tag: 0, home: Some(1) };
     let renamed = Change::Witnesses { home: 1, regions: 0b10011 };
     let moving = |shard: Shard| shard.named().changing(&[to_other_home]);
     let renaming = |shard: Shard| shard.named().changing(&[to_other_home, renamed]);
+    let vacating =
+        |shard: Shard| shard.named().changing(&[Change::Home { tag: 0, home: None }, to_other_home]);
     let settling = |shard: Shard| Shard { homes: [None; 2], ..moving(shard) };
     let two_tags = |shard: Shard| {
-        Shard { tag_of_key: [0, 1], ..shard.named() }.changing(&[Change::Home { tag: 1, home: 1 }])
+        Shard { tag_of_key: [0, 1], ..shard.named() }.changing(&[Change::Home { tag: 1, home: Some(1) }])
     };
     vec![
         moving(shard(3, 2, RIVALS)).family("move", Quick, &[FastDuringRuleChange, ChangeBeforeReplay]),
         renaming(shard(5, 1, RIVALS)).family("move, rename", Quick, &[FastDuringRuleChange]),
         renaming(shard(5, 2, LONE)).family("move, rename", Quick, &[]),
         settling(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringRuleChange]),
+        vacating(shard(5, 1, RIVALS)).family("home vacated", Quick, &[FastDuringRuleChange]),
         two_tags(shard(5, 1, BRIDGED)).family("two tags", Quick, &[]),
         settling(shard(5, 2, RIVALS)).family("first home", Large, &[]),
         moving(shard(5, 2, RIVALS)).family("move", Large, &[]),

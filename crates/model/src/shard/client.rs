@@ -13,7 +13,7 @@ impl Shard {
             }
         }
         if self.read.is_some() && state.read == Read::Unsent {
-            steps.push(Step::BeginRead);
+            steps.extend((0..self.serving_terms()).map(|term| Step::BeginRead { term }));
         }
     }
 
@@ -24,12 +24,12 @@ impl Shard {
         state.sent |= 1 << write;
     }
 
-    pub(super) fn begin_read(&self, state: &mut State) {
+    pub(super) fn begin_read(&self, state: &mut State, term: Term) {
         let Some(request) = self.read else { return };
         let own = self.siblings(request) & state.sent;
         let must_see = own | self.rivals(request) & state.completed();
         let follows = self.newest_incomplete(state, request.keys, own);
-        state.read = Read::Begun(PendingRead { must_see, own, follows, answer: None });
+        state.read = Read::Begun(PendingRead { term, must_see, own, follows, answer: None });
     }
 
     fn newest_incomplete(&self, state: &State, keys: u8, among: Writes) -> Writes {
@@ -76,11 +76,11 @@ impl Shard {
     pub(super) fn complete_read(&self, state: &mut State) {
         let (Some(request), Read::Begun(read)) = (self.read, state.read) else { return };
         let Some(answer) = read.answer else { return };
-        let term = usize::from(answer.term);
+        let term = read.term;
         let leader = &state.leaders[term];
         let seen = &leader.log[..answer.index.into()];
         let is_confirmed = self.breaks(Break::ReadWithoutProbes)
-            || is_majority(state.replicas_where(|replica| has(replica.probed, term)), self.voters(seen));
+            || is_majority(state.replicas_where(|replica| replica.probed), self.voters(seen));
         let is_settled =
             self.breaks(Break::ReadBeforeFollowed) || read.follows & !state.completed_by(term) == 0;
         let is_final =
@@ -96,6 +96,6 @@ impl Shard {
             is_right: is_lasting && read.must_see & !writes_in(seen) == 0,
             saw_uncommitted: writers & !writes_in(state.committed()) != 0,
         };
-        state.replicas.iter_mut().for_each(|replica| replica.probed = 0);
+        state.replicas.iter_mut().for_each(|replica| replica.probed = false);
     }
 }

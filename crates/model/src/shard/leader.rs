@@ -29,6 +29,7 @@ impl Shard {
             }
         }
         if let Read::Begun(read) = state.read
+            && read.term == term
             && read.answer.is_none()
             && !is_held(read.follows)
         {
@@ -61,7 +62,7 @@ impl Shard {
         let conflicts = self.meets_uncommitted(leader, request.keys, read.own)
             && !self.breaks(Break::ReadSeesUncommitted);
         let is_fast = self.allows_fast_path(leader) && !conflicts;
-        read.answer = Some(ReadAnswer { term: term as u8, index: leader.log.len() as u8, is_fast });
+        read.answer = Some(ReadAnswer { index: leader.log.len() as u8, is_fast });
         if !is_fast {
             leader.log.push(Entry::new(term, Kind::Empty));
         }

@@ -26,7 +26,7 @@ pub enum Kind {
 pub enum Change {
     Home {
         tag: u8,
-        home: u8,
+        home: Option<u8>,
     },
     Witnesses {
         home: u8,
@@ -110,7 +110,7 @@ impl Shard {
 
     fn home(&self, log: &[Entry], tag: usize) -> Option<u8> {
         changes_in(log).fold(self.homes[tag], |current, change| match change {
-            Change::Home { tag: moved, home } if usize::from(moved) == tag => Some(home),
+            Change::Home { tag: moved, home } if usize::from(moved) == tag => home,
             _ => current,
         })
     }

@@ -30,7 +30,7 @@ use stateright::{Model, Property};
 pub use checks::checks;
 use log::Change;
 use recovery::Election;
-use state::State;
+use state::{Read, State};
 
 use crate::check::Checkable;
 
@@ -110,7 +110,7 @@ enum Step {
     LogChange { term: Term },
     Commit { term: Term, index: usize },
     Elect(Election),
-    BeginRead,
+    BeginRead { term: Term },
     AnswerRead { term: Term },
     Probe { replica: usize, term: Term },
     LoseDisk { replica: usize },
@@ -139,10 +139,14 @@ impl Shard {
         self.siblings(self.writes[write]) & ((1 << write) - 1)
     }
 
+    fn serving_terms(&self) -> usize {
+        self.leader_changes + usize::from(self.last_leader_serves)
+    }
+
     /// The terms in which anything may still happen.
     fn live_terms(&self, state: &State) -> std::ops::Range<Term> {
         let first = if self.overlapping_terms { 0 } else { state.leaders.len() - 1 };
-        first..state.leaders.len().min(self.leader_changes + usize::from(self.last_leader_serves))
+        first..state.leaders.len().min(self.serving_terms())
     }
 }
 
@@ -159,6 +163,10 @@ impl Model for Shard {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        // The value that was read lasts as long as its write's promise, which runs with no read check.
+        if matches!(state.read, Read::Done { .. }) {
+            return;
+        }
         for term in self.live_terms(state) {
             self.leader_steps(state, term, steps);
             self.witness_steps(state, term, steps);
@@ -176,7 +184,7 @@ impl Model for Shard {
             Step::LogChange { term } => self.log_next_change(&mut state.leaders[term].log, term),
             Step::Commit { term, index } => state.leaders[term].committed = index as u8,
             Step::Elect(election) => self.elect(&mut state, election),
-            Step::BeginRead => self.begin_read(&mut state),
+            Step::BeginRead { term } => self.begin_read(&mut state, term),
             Step::AnswerRead { term } => self.answer_read(&mut state, term),
             Step::Probe { replica, term } => state.replicas[replica].answer_probe(term),
             Step::LoseDisk { replica } => state.replicas[replica].lose_disk(),

@@ -38,8 +38,8 @@ pub struct Replica {
     /// By term: every write that it has told a client it recorded, dropped since or not.
     pub accepted: [Writes; MAX_TERMS],
     pub lost_with_disk: [Writes; MAX_TERMS],
-    /// The terms that it has reported since the read began.
-    pub probed: u8,
+    /// It has reported the read's term since the read began.
+    pub probed: bool,
 }
 
 #[derive(Clone, Copy, Hash, PartialEq)]
@@ -57,6 +57,8 @@ pub enum Read {
 
 #[derive(Clone, Copy, Hash, PartialEq)]
 pub struct PendingRead {
+    /// Only one term's answers complete a read, so those of other terms are left out.
+    pub term: Term,
     /// The writes to its key that had completed, or that its session had sent, when it began.
     pub must_see: Writes,
     /// Its session's writes from before it began, and those of them that it names.
@@ -67,7 +69,6 @@ pub struct PendingRead {
 
 #[derive(Clone, Copy, Hash, PartialEq)]
 pub struct ReadAnswer {
-    pub term: u8,
     /// The length of the log when the value was taken.
     pub index: u8,
     /// If not, the next entry is its no-op, which must commit.

@@ -3,7 +3,7 @@
 use super::log::{Entry, writes_in};
 use super::state::{Read, Replica, State};
 use super::{Break, Shard, Step, Term, Writes};
-use crate::{has, members};
+use crate::members;
 
 impl Replica {
     pub fn record(&mut self, term: Term, write: usize) {
@@ -13,7 +13,7 @@ impl Replica {
 
     pub fn answer_probe(&mut self, term: Term) {
         self.term = term as u8;
-        self.probed |= 1 << term;
+        self.probed = true;
     }
 
     /// Only a broken rule takes this step. Otherwise such a replica never speaks under its old id again.
@@ -26,7 +26,7 @@ impl Shard {
     /// Any replica may record, a learner or a removed one too: it is for clients not to count those.
     pub(super) fn witness_steps(&self, state: &State, term: Term, steps: &mut Vec<Step>) {
         let wanted = state.sent & !self.obsolete(state.committed_by(term), term);
-        let is_reading = matches!(state.read, Read::Begun(_));
+        let is_reading = matches!(state.read, Read::Begun(read) if read.term == term);
         for replica in members(state.replicas_where(|replica| usize::from(replica.term) <= term)) {
             let held = self.held(state, replica, term, term);
             for write in members(wanted & !state.replicas[replica].accepted[term]) {
@@ -35,7 +35,7 @@ impl Shard {
                     steps.push(Step::Record { replica, term, write });
                 }
             }
-            if is_reading && !has(state.replicas[replica].probed, term) {
+            if is_reading && !state.replicas[replica].probed {
                 steps.push(Step::Probe { replica, term });
             }
             if replica == 0 && held != 0 && self.breaks(Break::ForgetfulWitnessKeepsItsId) {
