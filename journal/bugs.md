@@ -2,3 +2,5 @@
 
 One line each: what went wrong, what found it, and its regression test.
 
+- A voter that was being replaced could be elected with the end of its swap uncommitted; committing it left a leader that Raft would not let log, and the node panicked. It now steps down. Found by review. `crates/sim/scenarios/replaced_voter_that_is_elected_steps_down.txt`
+- Recovery took the leader's own record of an older term for the body, but that record goes when the inherited barrier commits, which could happen halfway through a replay of more than 256 writes and panic. Found by review; the test shows the fetch, not the panic. `crates/sim/scenarios/recovery_fetches_a_body_it_holds_from_an_older_term.txt`
