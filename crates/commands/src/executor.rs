@@ -118,6 +118,7 @@ impl Executor {
                     self.lua.check(body).and_then(|()| slot.set_string(command.program.slice(1..), &meter));
                 stored.map_or_else(|error| error, |()| Reply::bulk(sha1_hex(body))).encode()
             }
+            (kind::RESTORE, [_]) => return crate::restore::run(slots.pop()?, Reader(body)),
             (kind::SWAP, [slot]) => swap(slot, Reader(body))?.encode(),
             _ => return None,
         };

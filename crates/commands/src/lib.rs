@@ -19,6 +19,7 @@ mod ops;
 mod program;
 mod reply;
 mod request;
+pub mod restore;
 mod scan;
 mod table;
 mod text;

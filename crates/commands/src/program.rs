@@ -22,6 +22,8 @@ pub mod kind {
     pub const SWAP: u8 = 5;
     /// A [`crate::Scan`].
     pub const SCAN: u8 = 6;
+    /// A step of a [`crate::restore::Gate`].
+    pub const RESTORE: u8 = 32;
 }
 
 /// Takes the place of a verb's number.

@@ -4,9 +4,11 @@
 //! - `serve`: starting and stopping a node, and running its state machine.
 //! - `shards`: the threads that run its replicas.
 //! - [`admin`]: the `ONETRIP` commands, and `http`: metrics, health and the status page.
+//! - `backup`: cutting all shards at one moment, the backup file, and restoring.
 //! - [`cli`]: the command line, which is a client of those commands.
 
 pub mod admin;
+mod backup;
 pub mod cli;
 pub mod config;
 mod http;

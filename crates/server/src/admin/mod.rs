@@ -7,6 +7,7 @@
 //! ONETRIP NODE REPLACE old name address
 //! ONETRIP NODE DRAIN name
 //! ONETRIP NODE REMOVE name
+//! ONETRIP BACKUP request                   binary; for `onetrip backup` and `onetrip restore`
 //! ```
 
 mod membership;
@@ -21,7 +22,7 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
-pub use poll::{Answer, Polls, Question};
+pub use poll::{Answer, Polls, Question, ask_all, ask_each};
 pub use report::{DigestReport, NodeReport};
 pub use status::{ClusterStatus, NodeStatus, ShardStatus, VoterStatus, floor_us};
 
@@ -45,6 +46,11 @@ impl onetrip_gateway::Admin for AdminCommands {
 }
 
 async fn run(server: &Server, args: &[Bytes]) -> anyhow::Result<Reply> {
+    if let [verb, request] = args
+        && verb.eq_ignore_ascii_case(b"BACKUP")
+    {
+        return Ok(Reply::Bulk(crate::backup::answer(server, request).await?));
+    }
     let words: Vec<&str> = args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;
     let (verb, rest) = words.split_first().unwrap_or((&"", &[]));
     match (&*verb.to_ascii_uppercase(), rest) {

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::report::{DigestReport, NodeReport};
+use crate::backup::{CutAnswer, CutQuestion};
 use crate::serve::{NodeMessage, Server};
 
 /// On top of the longest round trip. A node that takes longer is reported down.
@@ -25,22 +26,25 @@ pub enum Question {
         id: u64,
         start: Vec<ShardId>,
     },
+    Cut(CutQuestion),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Report(Box<NodeReport>),
     Digests(Vec<DigestReport>),
+    Cut(CutAnswer),
 }
 
 impl Question {
-    pub fn answer(&self, server: &Server) -> Answer {
+    pub async fn answer(self, server: &Server) -> Answer {
         match self {
             Question::Report => Answer::Report(Box::new(NodeReport::of(server))),
             Question::Digests { id, start } => {
-                start.iter().for_each(|&shard| server.shards.request_digest(shard, *id));
-                Answer::Digests(DigestReport::all_of(server, *id))
+                start.iter().for_each(|&shard| server.shards.request_digest(shard, id));
+                Answer::Digests(DigestReport::all_of(server, id))
             }
+            Question::Cut(question) => Answer::Cut(question.answer(server).await),
         }
     }
 }
@@ -68,16 +72,25 @@ impl Drop for Registration<'_> {
 
 /// The answers of the nodes that are up, this one included.
 pub async fn ask_all(server: &Server, question: Question) -> BTreeMap<NodeId, Answer> {
-    let outlook = server.outlook();
-    let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(outlook.up.len() + 1));
+    ask_each(server, server.outlook().up.iter().map(|&node| (node, question.clone())).collect()).await
+}
+
+/// The answers that came in time.
+pub async fn ask_each(server: &Server, questions: Vec<(NodeId, Question)>) -> BTreeMap<NodeId, Answer> {
+    let asked = questions.len();
+    let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(asked + 1));
     server.polls.0.lock().insert(id, sender);
     let _registration = Registration(&server.polls, id);
-    for &node in outlook.up.iter().filter(|&&node| node != server.id) {
-        server.send(node, &NodeMessage::Ask(id, question.clone()));
+    let (own, others): (Vec<_>, Vec<_>) = questions.into_iter().partition(|&(node, _)| node == server.id);
+    for (node, question) in others {
+        server.send(node, &NodeMessage::Ask(id, question));
     }
-    let mut answers = BTreeMap::from([(server.id, question.answer(server))]);
-    let deadline = Instant::now() + outlook.longest_round_trip() + PATIENCE;
-    while answers.len() < outlook.up.len() {
+    let mut answers = BTreeMap::new();
+    for (node, question) in own {
+        answers.insert(node, question.answer(server).await);
+    }
+    let deadline = Instant::now() + server.outlook().longest_round_trip() + PATIENCE;
+    while answers.len() < asked {
         let Ok(Some((node, answer))) = timeout_at(deadline, receiver.recv()).await else { break };
         answers.insert(node, answer);
     }

@@ -6,10 +6,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use onetrip_protocol::codec;
 use onetrip_transport::{ClientTls, MaybeTls};
 use serde::de::DeserializeOwned;
 
 use crate::admin::ClusterStatus;
+use crate::backup;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 /// A node answers a poll within its longest round trip and a second or so, whoever else is down.
@@ -86,8 +88,13 @@ impl Connection {
         self.call(&[&["ONETRIP", "NODE"], args].concat(), CHANGE_WITHIN).map(drop)
     }
 
+    pub fn backup<T: DeserializeOwned>(&mut self, request: &backup::Request) -> anyhow::Result<T> {
+        let reply = self.call(&[&b"ONETRIP"[..], b"BACKUP", &codec::encode(request)], CHANGE_WITHIN)?;
+        codec::decode(&reply).context("cannot read the node's answer; does it run another version?")
+    }
+
     /// The text of a status, integer or bulk reply.
-    fn call(&mut self, args: &[&str], within: Duration) -> anyhow::Result<Vec<u8>> {
+    fn call(&mut self, args: &[impl AsRef<[u8]>], within: Duration) -> anyhow::Result<Vec<u8>> {
         let (kind, text) = self.exchange(args, within).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
                 anyhow::anyhow!("{} did not answer within {within:?}; try another node", self.address)
@@ -106,10 +113,13 @@ impl Connection {
         }
     }
 
-    fn exchange(&mut self, args: &[&str], within: Duration) -> io::Result<(u8, Vec<u8>)> {
-        let words: String = args.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+    fn exchange(&mut self, args: &[impl AsRef<[u8]>], within: Duration) -> io::Result<(u8, Vec<u8>)> {
+        let mut request = format!("*{}\r\n", args.len()).into_bytes();
+        for word in args.iter().map(AsRef::as_ref) {
+            request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+        }
         self.stream.get_ref().socket().set_read_timeout(Some(within))?;
-        self.stream.get_mut().write_all(format!("*{}\r\n{words}", args.len()).as_bytes())?;
+        self.stream.get_mut().write_all(&request)?;
         let mut reply = (&mut self.stream).take(MOST_REPLY_BYTES);
         let mut line = Vec::new();
         reply.read_until(b'\n', &mut line)?;

@@ -1,8 +1,10 @@
 //! The command line.
 
+mod backup;
 mod connection;
 mod init;
 mod node;
+mod restore;
 mod status;
 mod verify;
 
@@ -45,6 +47,10 @@ enum Command {
     Verify(verify::Args),
     /// Adds, removes or replaces a node while the cluster serves
     Node(node::Args),
+    /// Writes all the data of a running cluster, as of one moment, to a file
+    Backup(backup::Args),
+    /// Checks a backup, and then writes it into a running cluster that has no keys yet
+    Restore(restore::Args),
 }
 
 impl Cli {
@@ -61,6 +67,8 @@ impl Cli {
             Command::Status(args) => status::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
+            Command::Backup(args) => backup::run(args).map(|()| 0),
+            Command::Restore(args) => restore::run(args).map(|()| 0),
         };
         ExitCode::from(outcome.unwrap_or_else(|error| {
             eprintln!("onetrip: {error:#}");
@@ -74,4 +82,9 @@ pub fn progress_bar(length: usize, unit: &str) -> ProgressBar {
     let template = format!("{{elapsed:>4}} {{bar:32}} {{pos}}/{{len}} {unit}  {{msg}}");
     ProgressBar::new(length as u64)
         .with_style(ProgressStyle::with_template(&template).expect("a valid template"))
+}
+
+fn bytes_bar(bytes: u64, doing: &str) -> ProgressBar {
+    let template = format!("{{elapsed:>4}} {{bar:32}} {doing} {{bytes}}/{{total_bytes}}, {{bytes_per_sec}}");
+    ProgressBar::new(bytes).with_style(ProgressStyle::with_template(&template).expect("a valid template"))
 }

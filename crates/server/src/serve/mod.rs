@@ -30,8 +30,8 @@ use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, IoPool, Membership, Security};
 pub use process::Usage;
 pub use server::{Outlook, Server};
-pub use switchboard::NodeMessage;
 use switchboard::Switchboard;
+pub use switchboard::{NodeCall, NodeMessage};
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 

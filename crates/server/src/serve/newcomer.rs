@@ -52,7 +52,13 @@ async fn first_map(dialer: &Dialer, seeds: Vec<String>) -> Option<ClusterMap> {
     for seed in seeds {
         let dialer = dialer.clone();
         calls.spawn(async move {
-            let answer = tokio::time::timeout(ANSWER_WITHIN, dialer.call(&seed, b"map")).await.ok()?.ok()?;
+            let answer = tokio::time::timeout(
+                ANSWER_WITHIN,
+                dialer.call(&seed, &codec::encode(&super::NodeCall::Map)),
+            )
+            .await
+            .ok()?
+            .ok()?;
             codec::decode::<Option<ClusterMap>>(&answer).ok()?
         });
     }

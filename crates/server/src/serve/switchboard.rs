@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Server;
 use super::driver::Event;
 use crate::admin::{Answer, Question};
+use crate::backup::ReadPage;
 
 /// What nodes say to each other that is not about one shard.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +22,14 @@ pub enum NodeMessage {
     Heartbeat(Box<Heartbeat>),
     Ask(u64, Question),
     Answer(u64, Answer),
+}
+
+/// What is asked on the admin lane, where each call has a connection of its own.
+#[derive(Serialize, Deserialize)]
+pub enum NodeCall {
+    /// From a node that has yet to learn its id.
+    Map,
+    ReadPage(ReadPage),
 }
 
 pub struct Switchboard(pub Arc<Server>);
@@ -33,7 +42,10 @@ impl Handler for Switchboard {
                 server.notify(Event::Heartbeat(heartbeat, Instant::now()))
             }
             Ok(NodeMessage::Ask(id, question)) => {
-                server.send(from, &NodeMessage::Answer(id, question.answer(server)))
+                let asked = server.clone();
+                let answer =
+                    async move { asked.send(from, &NodeMessage::Answer(id, question.answer(&asked).await)) };
+                server.endpoint.pool().spawn(answer);
             }
             Ok(NodeMessage::Answer(id, answer)) => server.polls.deliver(id, from, answer),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
@@ -50,9 +62,15 @@ impl Handler for Switchboard {
         }
     }
 
-    /// The one call is for the cluster map, from a node that has yet to learn its id.
-    fn call(&self, _from: Caller, _request: Bytes) -> BoxFuture<Bytes> {
-        Box::pin(std::future::ready(codec::encode(&self.0.outlook().map)))
+    fn call(&self, _from: Caller, request: Bytes) -> BoxFuture<Bytes> {
+        let server = self.0.clone();
+        Box::pin(async move {
+            match codec::decode(&request) {
+                Ok(NodeCall::Map) => codec::encode(&server.outlook().map),
+                Ok(NodeCall::ReadPage(page)) => page.answer(&server).await,
+                Err(_) => Bytes::new(),
+            }
+        })
     }
 
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {

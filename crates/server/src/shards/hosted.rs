@@ -8,7 +8,9 @@ use onetrip_protocol::message::{ClientBody, ToClient, View};
 use onetrip_protocol::replica::{Checkpoint, Context, Outbox, Replica, Save, Surroundings, Task};
 use onetrip_storage::{CellsId, CellsView, Progress, ShardSave, Watcher};
 
+use super::cut::Silence;
 use super::inbox::{Done, Event, StagedSnapshot, SyncedSave};
+use super::mark::Mark;
 use super::outgoing::Outgoing;
 use super::snapshot::{self, Offer, Transfers};
 use super::warm::WarmJob;
@@ -47,6 +49,7 @@ pub struct Hosted {
     transfers: Arc<Transfers>,
     /// The digest last logged and the term it was logged in, so that a repeated request costs nothing.
     last_digest: Option<(u64, Term)>,
+    silence: Option<Silence>,
 }
 
 impl Hosted {
@@ -65,6 +68,7 @@ impl Hosted {
             life: Life::Running,
             transfers: host.snapshots.register(shard, id),
             last_digest: None,
+            silence: None,
         }
     }
 
@@ -93,6 +97,9 @@ impl Hosted {
     }
 
     pub fn flush(&mut self, step: &mut Step, outgoing: &mut Outgoing) {
+        if let Some(silence) = self.silence.as_ref().filter(|silence| silence.is_too_long(step.now.mono_us)) {
+            self.end_silence(step, silence.cut, false);
+        }
         self.step(step, |replica, cx| replica.flush(cx));
         self.touched = false;
         self.empty_outbox(step.host, outgoing);
@@ -100,9 +107,32 @@ impl Hosted {
 
     pub fn request_digest(&mut self, step: &mut Step, id: u64) {
         let request = Some((id, self.replica.status().term));
-        if self.last_digest != request && self.step(step, |replica, cx| replica.request_digest(cx, id)) {
+        if self.last_digest != request && self.log_mark(step, Mark::Digest(id)) {
             self.last_digest = request;
         }
+    }
+
+    /// Logs a backup's cut, and withholds all answers to clients from here on. False unless it leads.
+    pub fn cut(&mut self, step: &mut Step, id: u64) -> bool {
+        let did = self.silence.is_none() && self.log_mark(step, Mark::Cut(id));
+        if did {
+            self.silence = Some(Silence::new(id, self.replica.status().term, step.now.mono_us));
+        }
+        did
+    }
+
+    pub fn end_silence(&mut self, step: &mut Step, id: u64, seal: bool) {
+        let Some(silence) = self.silence.take_if(|silence| silence.cut == id) else { return };
+        // In a later term, another leader may have spoken in between.
+        if seal && silence.term == self.replica.status().term {
+            self.log_mark(step, Mark::Seal(id));
+        }
+        self.out.to_clients.splice(..0, silence.withheld);
+        self.touched = true;
+    }
+
+    fn log_mark(&mut self, step: &mut Step, mark: Mark) -> bool {
+        self.step(step, |replica, cx| replica.request_digest(cx, mark.encode()))
     }
 
     pub fn handle_done(&mut self, step: &mut Step, done: Done, outgoing: &mut Outgoing) {
@@ -165,6 +195,9 @@ impl Hosted {
                 self.start(task, host, outgoing);
             }
         }
+        if let Some(silence) = &mut self.silence {
+            silence.withheld.append(&mut out.to_clients);
+        }
         if self.life != Life::Stale {
             out.to_peers.drain(..).for_each(|message| outgoing.send_to_peer(self.shard, &message));
             for (client, message) in out.to_clients.drain(..) {
@@ -213,13 +246,15 @@ impl Hosted {
         outgoing.save(ShardSave { shard, save, snapshot_cells }, synced);
     }
 
-    fn checkpoint(&self, checkpoint: Checkpoint, host: &Host) {
-        let (shard, index, digest) = (self.shard, checkpoint.index, checkpoint.digest);
+    fn checkpoint(&self, checkpoint: Checkpoint, host: &Arc<Host>) {
+        let (shard, index, mark) = (self.shard, checkpoint.index, checkpoint.digest.map(Mark::decode));
         host.disk.checkpoint(self.cells.id(), checkpoint, self.watcher.clone());
-        if let Some(id) = digest {
-            let digests = host.digests.clone();
-            host.disk.freeze(self.cells.id(), move |cells| digests.compute(shard, id, index, cells));
-        }
+        let Some(mark) = mark else { return };
+        let marked = host.clone();
+        host.disk.freeze(self.cells.id(), move |cells| match mark {
+            Mark::Digest(id) => marked.digests.clone().compute(shard, id, index, cells),
+            Mark::Cut(_) | Mark::Seal(_) => marked.cuts.reach(shard, mark, cells),
+        });
     }
 }
 

@@ -55,6 +55,15 @@ pub enum Event {
         shard: ShardId,
         id: u64,
     },
+    Cut {
+        shard: ShardId,
+        id: u64,
+        done: oneshot::Sender<bool>,
+    },
+    EndSilence {
+        id: u64,
+        seal: bool,
+    },
     Synced(Vec<SyncedSave>),
     /// The id keeps a late answer from reaching the shard's next replica.
     Done {

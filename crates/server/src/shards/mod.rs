@@ -10,10 +10,12 @@
 //!
 //! A shard belongs to worker `shard % workers`, and only that thread ever touches its replica.
 
-mod chunks;
+pub mod chunks;
+mod cut;
 mod digest;
 mod hosted;
 mod inbox;
+mod mark;
 mod outgoing;
 mod pool;
 mod snapshot;
@@ -36,6 +38,8 @@ use onetrip_transport::{BoxFuture, Endpoint, Frame, Stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::cut::Cuts;
+pub use self::cut::{CUT_LEASE, Page};
 pub use self::digest::Digest;
 use self::digest::Digests;
 use self::inbox::{Event, Inbox, Source};
@@ -98,6 +102,7 @@ struct Host {
     malformed: AtomicU64,
     warmers: Warmers,
     digests: Arc<Digests>,
+    cuts: Cuts,
     snapshots: Snapshots,
 }
 
@@ -143,6 +148,7 @@ impl Shards {
             malformed: AtomicU64::new(0),
             warmers: Warmers::new(count),
             digests: Arc::new(Digests::new(settings.shards)),
+            cuts: Cuts::default(),
             snapshots: Snapshots::new(settings.snapshot_bytes_per_s),
             settings,
         });
@@ -207,7 +213,7 @@ impl Shards {
     }
 
     pub fn digest(&self, shard: ShardId, id: u64) -> Option<Digest> {
-        self.host.digests.get(shard, id)
+        self.host.digests.get(shard, mark::Mark::fit(id))
     }
 
     pub fn stats(&self) -> ShardsStats {

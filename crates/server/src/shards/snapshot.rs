@@ -97,7 +97,7 @@ impl Snapshots {
         found.and_then(|(_, transfers)| transfers.upgrade()).context("no such replica runs here")
     }
 
-    async fn throttle(&self, bytes: usize) {
+    pub async fn throttle(&self, bytes: usize) {
         let start = {
             let mut busy_until = self.busy_until.lock();
             let start = Instant::now().max(*busy_until);

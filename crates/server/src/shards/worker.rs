@@ -130,6 +130,7 @@ impl Worker {
         self.outgoing.hand_over(&self.host, self.number);
         if ticking {
             self.publish();
+            self.host.cuts.drop_expired();
         }
     }
 
@@ -163,6 +164,16 @@ impl Worker {
             Event::RequestDigest { shard, id } => {
                 if let Some(hosted) = of_shard(&mut self.replicas, shard) {
                     hosted.request_digest(&mut step, id);
+                }
+            }
+            Event::Cut { shard, id, done } => {
+                let did = of_shard(&mut self.replicas, shard).is_some_and(|hosted| hosted.cut(&mut step, id));
+                // If nobody listens, the silence ends by itself.
+                let _ = done.send(did);
+            }
+            Event::EndSilence { id, seal } => {
+                for hosted in self.replicas.iter_mut().flatten() {
+                    hosted.end_silence(&mut step, id, seal);
                 }
             }
             Event::Synced(saves) => {

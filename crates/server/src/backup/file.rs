@@ -1,0 +1,171 @@
+//! A backup file. All integers are little-endian.
+//!
+//! ```text
+//! file   = "onetrip backup\n", version: u32, record...
+//! record = length: u32, payload, checksum: u64
+//! ```
+//!
+//! The first payload is the [`Summary`], the last is empty, and the others are chunks of cells. Chunks of
+//! different shards are interleaved; one shard's are in order. Each checksum covers the file from its
+//! start, so a record that is missing, moved or from another backup is noticed like a flipped bit.
+
+use std::io::{self, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use onetrip_protocol::codec;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+const MAGIC: &[u8] = b"onetrip backup\n";
+/// Covers this layout and that of the cells.
+const VERSION: u32 = 1;
+const MOST_RECORD_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub cluster: u64,
+    pub shards: u16,
+    /// Milliseconds since 1970.
+    pub taken_ms: u64,
+}
+
+pub struct Writer<W> {
+    out: W,
+    hasher: Xxh3,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W, summary: &Summary) -> io::Result<Writer<W>> {
+        let mut writer = Writer { out, hasher: Xxh3::new() };
+        writer.put(MAGIC)?;
+        writer.put(&VERSION.to_le_bytes())?;
+        writer.put_record(&codec::encode(summary))?;
+        Ok(writer)
+    }
+
+    pub fn add(&mut self, chunk: &[u8]) -> io::Result<()> {
+        if chunk.is_empty() { Ok(()) } else { self.put_record(chunk) }
+    }
+
+    pub fn finish(mut self) -> io::Result<W> {
+        self.put_record(&[])?;
+        Ok(self.out)
+    }
+
+    fn put_record(&mut self, payload: &[u8]) -> io::Result<()> {
+        self.put(&(payload.len() as u32).to_le_bytes())?;
+        self.put(payload)?;
+        self.put(&self.hasher.digest().to_le_bytes())
+    }
+
+    fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.hasher.update(bytes);
+        self.out.write_all(bytes)
+    }
+}
+
+pub struct Reader<R> {
+    input: R,
+    hasher: Xxh3,
+    offset: u64,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn new(input: R) -> Result<(Reader<R>, Summary)> {
+        let mut reader = Reader { input, hasher: Xxh3::new(), offset: 0 };
+        ensure!(reader.take(MAGIC.len()).is_ok_and(|magic| magic == MAGIC), "it is not a onetrip backup");
+        let version = u32::from_le_bytes(reader.take_array()?);
+        ensure!(version == VERSION, "it has format {version}, but this program understands only {VERSION}");
+        let summary = codec::decode(&reader.take_record()?)?;
+        Ok((reader, summary))
+    }
+
+    /// Only `None` shows that the file is whole.
+    pub fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
+        let chunk = self.take_record()?;
+        if !chunk.is_empty() {
+            return Ok(Some(chunk));
+        }
+        ensure!(self.input.read(&mut [0])? == 0, "it is damaged: something follows its end");
+        Ok(None)
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// Of all that has been read.
+    pub fn checksum(&self) -> u64 {
+        self.hasher.digest()
+    }
+
+    fn take_record(&mut self) -> Result<Vec<u8>> {
+        let start = self.offset;
+        let length = u32::from_le_bytes(self.take_array()?) as usize;
+        ensure!(length <= MOST_RECORD_BYTES, "it is damaged at byte {start}");
+        let payload = self.take(length)?;
+        let checksum = self.checksum().to_le_bytes();
+        ensure!(self.take_array()? == checksum, "it is damaged between bytes {start} and {}", self.offset);
+        Ok(payload)
+    }
+
+    fn take_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.take(N)?.try_into().expect("it took that many"))
+    }
+
+    fn take(&mut self, count: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; count];
+        match self.input.read_exact(&mut bytes) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                bail!("it is damaged or incomplete: it breaks off after byte {}", self.offset)
+            }
+            other => other.context("it cannot be read")?,
+        }
+        self.hasher.update(&bytes);
+        self.offset += count as u64;
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SUMMARY: Summary = Summary { cluster: 7, shards: 32, taken_ms: 1 };
+
+    fn written() -> Vec<u8> {
+        let mut writer = Writer::new(Vec::new(), &SUMMARY).unwrap();
+        [&b"first"[..], b"", b"other"].iter().for_each(|chunk| writer.add(chunk).unwrap());
+        writer.finish().unwrap()
+    }
+
+    fn read(file: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let (mut reader, summary) = Reader::new(file)?;
+        assert_eq!(summary, SUMMARY);
+        std::iter::from_fn(|| reader.next_chunk().transpose()).collect()
+    }
+
+    #[test]
+    fn every_flipped_bit_and_every_lost_or_added_stretch_is_refused() {
+        let file = written();
+        assert_eq!(read(&file).unwrap(), [b"first", b"other"]);
+        for at in 0..file.len() {
+            for bit in 0..8 {
+                let mut damaged = file.clone();
+                damaged[at] ^= 1 << bit;
+                assert!(read(&damaged).is_err(), "bit {bit} of byte {at}");
+            }
+            for until in at + 1..=file.len() {
+                assert!(read(&[&file[..at], &file[until..]].concat()).is_err(), "without {at}..{until}");
+                assert!(read(&[&file[..until], &file[at..]].concat()).is_err(), "{at}..{until} twice");
+            }
+        }
+    }
+
+    #[test]
+    fn a_newer_format_is_named() {
+        let mut file = written();
+        file[MAGIC.len()] = 9;
+        assert!(read(&file).unwrap_err().to_string().contains("format 9"));
+    }
+}

@@ -1,0 +1,114 @@
+//! `onetrip backup`.
+
+use std::fs::{self, File};
+use std::io::BufWriter;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use indicatif::HumanBytes;
+use onetrip_commands::restore::FIRST_CELL;
+use onetrip_protocol::ids::ShardId;
+
+use super::{Connection, Target, bytes_bar};
+use crate::backup::file::{Summary, Writer};
+use crate::backup::{Plan, ReadPage, Request};
+use crate::shards::{CUT_LEASE, Page};
+
+const SHARDS_AT_ONCE: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The file to write. It must not exist yet
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+}
+
+pub fn run(Args { target, to }: Args) -> Result<()> {
+    ensure!(!to.exists(), "{} exists already; nothing was changed. Choose another name", to.display());
+    let mut connection = target.connect()?;
+    // Under another name until it is whole, so that half a backup is never taken for one.
+    let partial = to.with_added_extension("partial");
+    let file =
+        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(|| {
+            format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
+        })?;
+    let outcome = take(&target, &mut connection, file);
+    let bytes = outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
+    fs::rename(&partial, &to)?;
+    File::open(to.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new(".")))?
+        .sync_all()?;
+    println!("backed up {} to {}", HumanBytes(bytes), to.display());
+    Ok(())
+}
+
+/// Returns the size of the file.
+fn take(target: &Target, connection: &mut Connection, file: File) -> Result<u64> {
+    let plan: Plan = connection.backup(&Request::Cut)?;
+    let outcome = copy(target, connection, &plan, file);
+    // If this fails, the cut's lease ends it.
+    let _ = connection.backup::<()>(&Request::Drop { cut: plan.cut });
+    outcome
+}
+
+fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -> Result<u64> {
+    let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    let summary = Summary { cluster: plan.cluster, shards: plan.sources.len() as u16, taken_ms };
+    let mut writer = Writer::new(BufWriter::new(file), &summary)?;
+    let bar = bytes_bar(plan.approximate_bytes, "backing up");
+    let next_shard = &AtomicUsize::new(0);
+    std::thread::scope(|scope| {
+        let (send, chunks) = mpsc::sync_channel(SHARDS_AT_ONCE);
+        for send in vec![send; SHARDS_AT_ONCE] {
+            scope.spawn(move || {
+                read_shards(target, plan, next_shard, &send).map_err(|error| send.send(Err(error)))
+            });
+        }
+        let mut renewed = Instant::now();
+        loop {
+            match chunks.recv_timeout(CUT_LEASE / 8) {
+                Ok(chunk) => {
+                    let chunk = chunk?;
+                    writer.add(&chunk).context("cannot write the file")?;
+                    bar.inc(chunk.len() as u64);
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return anyhow::Ok(()),
+            }
+            if renewed.elapsed() >= CUT_LEASE / 8 {
+                connection.backup::<()>(&Request::Renew { cut: plan.cut })?;
+                renewed = Instant::now();
+            }
+        }
+    })?;
+    let file = writer.finish()?.into_inner()?;
+    file.sync_all()?;
+    bar.finish_and_clear();
+    Ok(file.metadata()?.len())
+}
+
+fn read_shards(
+    target: &Target,
+    plan: &Plan,
+    next_shard: &AtomicUsize,
+    send: &SyncSender<Result<Bytes>>,
+) -> Result<()> {
+    let mut connection = target.connect()?;
+    loop {
+        let shard = next_shard.fetch_add(1, Ordering::Relaxed);
+        let Some(&source) = plan.sources.get(shard) else { return Ok(()) };
+        let mut next = Some(Bytes::from_static(FIRST_CELL));
+        while let Some(from) = next {
+            let page = ReadPage { cut: plan.cut, shard: shard as ShardId, from };
+            let page: Page = connection.backup(&Request::Read { from: source, page })?;
+            next = page.next;
+            send.send(Ok(page.cells)).ok().context("the backup has failed")?;
+        }
+    }
+}
