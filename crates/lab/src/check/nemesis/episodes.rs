@@ -235,9 +235,7 @@ impl Nemesis<'_> {
         if let Some(node) = members.iter().filter(crowded).choose(&mut self.rng) {
             self.operate(&node.name, &["node", "remove", &node.name, "--no-wait"])?;
             self.disturb()?;
-            self.wait_until("the node has left", |status| {
-                status.nodes.iter().all(|it| it.name != node.name)
-            })?;
+            self.finish_removal(node)?;
             return self.retire(node);
         }
         let region = self.pick_node(true)?.region;
@@ -258,7 +256,14 @@ impl Nemesis<'_> {
             &node.name,
             &["node", "replace", &dead.name, "--with", &node.name, "--peer", &node.peer, "--no-wait"],
         )?;
-        self.disturb()
+        self.disturb()?;
+        self.finish_removal(&dead)
+    }
+
+    /// With `--no-wait`, a node that is leaving stays listed until the operator asks again.
+    fn finish_removal(&mut self, node: &Node) -> Result<()> {
+        self.wait_until("the shards have moved", |status| status.whole)?;
+        self.operate(&node.name, &["node", "remove", &node.name])
     }
 
     fn add_node(&mut self, region: &str) -> Result<Node> {
