@@ -62,12 +62,15 @@ pub(super) struct Books {
 impl Books {
     /// Checks and times a reply, unless it is one of the two errors that leave the request undone.
     pub fn answered(&mut self, request: &Request, reply: &Frame<&[u8]>, now: Instant) -> Result<(), Failure> {
-        if reply.is_error("TRYAGAIN") {
-            self.tally.refusals.record(now - request.due);
-            return Err(Failure::TryAgain);
-        }
-        if reply.is_error("UNKNOWN") {
-            return Err(Failure::Unknown);
+        let refused = reply.is_error("TRYAGAIN");
+        if let Frame::Error(text) = reply
+            && (refused || reply.is_error("UNKNOWN"))
+        {
+            self.tally.note_error(&String::from_utf8_lossy(text), 1);
+            if refused {
+                self.tally.refusals.record(now - request.due);
+            }
+            return Err(if refused { Failure::TryAgain } else { Failure::Unknown });
         }
         self.tally.replies_checked += 1;
         if let Err(why) = self.check(request, reply) {

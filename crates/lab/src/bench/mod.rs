@@ -38,11 +38,14 @@ pub use tally::{Failure, Series};
 pub use workload::PURCHASE;
 
 use crate::cluster::Cluster;
+use crate::process::wait_for;
+use crate::status::Status;
 use plan::Plan;
 use tally::Tally;
 
 /// Time for the threads to set up and connect before the warm-up begins.
 const LEAD_IN: Duration = Duration::from_millis(500);
+const CALM_WITHIN: Duration = Duration::from_secs(3);
 
 /// Runs a benchmark. `meanwhile` runs beside the load, which is how experiments inject their faults.
 pub fn run<T>(
@@ -55,21 +58,26 @@ pub fn run<T>(
     let commands = &bulk::load_scripts(plan)?;
     bulk::create_players(plan, commands, load.preloaded.is_none())?;
 
+    let home = plan.threads[0][0].region;
+    let gateways: Vec<String> = plan.gateways[home]
+        .iter()
+        .copied()
+        .chain(plan.fallback(home))
+        .map(|address| address.to_string())
+        .collect();
     let wait = match share.start_at {
-        None => LEAD_IN,
+        None => {
+            // Creating players runs flat out, and its backlog is no part of the load being measured.
+            let calm = |status: Status| status.total(|node| node.unordered_writes) == 0;
+            wait_for(CALM_WITHIN, || Ok(Status::fetch(&gateways[0]).map_or(true, calm).then_some(())))?;
+            LEAD_IN
+        }
         Some(time) => (SystemTime::UNIX_EPOCH + Duration::from_secs(time))
             .duration_since(SystemTime::now())
             .context("--start-at passed before the players were created; give a later time")?,
     };
     let start = Instant::now() + wait + Duration::from_secs(load.warmup.into());
     let window = Window { start, end: start + Duration::from_secs(load.seconds.into()) };
-    let home = plan.threads[0][0].region;
-    let gateways = plan.gateways[home]
-        .iter()
-        .copied()
-        .chain(plan.fallback(home))
-        .map(|address| address.to_string())
-        .collect();
 
     let (books, observed, side_result) = std::thread::scope(|scope| {
         let drivers: Vec<_> = plan

@@ -9,12 +9,12 @@ pub fn millis(ms: f64) -> String {
     if ms >= FAILED_MS { "failed".into() } else { format!("{ms:.1}") }
 }
 
-pub fn percent(share: Option<f64>) -> String {
+fn percent(share: Option<f64>) -> String {
     share.map_or("-".into(), |share| format!("{:.2}%", share * 100.0))
 }
 
-/// Prints one line of a table with a column for each region.
-pub fn row(label: &str, cells: impl IntoIterator<Item = String>) -> String {
+/// One line of a table with a column for each region.
+fn row(label: &str, cells: impl IntoIterator<Item = String>) -> String {
     cells.into_iter().fold(format!("{label:36}"), |line, cell| line + &format!("{cell:>10}"))
 }
 
@@ -107,6 +107,7 @@ impl Report {
             "failures   {}{repeats}",
             if failures.is_empty() { "none".into() } else { failures.join(", ") }
         )?;
+        self.errors.iter().try_for_each(|(text, count)| writeln!(f, "{count:10} x {text}"))?;
         writeln!(
             f,
             "checked    {} replies and the final state of {} players: {} wrong",

@@ -62,6 +62,7 @@ pub struct Report {
     pub regions: Vec<RegionReport>,
     pub per_write: Option<PerWrite>,
     pub failures: BTreeMap<Failure, u64>,
+    pub errors: BTreeMap<String, u64>,
     pub repeats: u64,
     pub checks: Checks,
     pub lab: LabReport,
@@ -166,6 +167,7 @@ impl Report {
             regions,
             per_write: PerWrite::new(outcome),
             failures: tally.failures.clone(),
+            errors: tally.errors.clone(),
             repeats: tally.repeats,
             checks: Checks {
                 replies: tally.replies_checked,

@@ -96,6 +96,8 @@ pub struct Tally {
     pub failures: BTreeMap<Failure, u64>,
     /// How long each refusal by TRYAGAIN took.
     pub refusals: Histogram,
+    /// How often each text of TRYAGAIN and UNKNOWN was seen, repeats and warm-up included.
+    pub errors: BTreeMap<String, u64>,
     pub repeats: u64,
     /// How long after it was due each request was queued.
     pub send_lag: Histogram,
@@ -110,6 +112,13 @@ impl Tally {
         self.wrong += 1;
         if self.wrong_examples.len() < EXAMPLES {
             self.wrong_examples.push(what);
+        }
+    }
+
+    pub fn note_error(&mut self, text: &str, count: u64) {
+        match self.errors.get_mut(text) {
+            Some(seen) => *seen += count,
+            None => _ = (self.errors.len() < EXAMPLES).then(|| self.errors.insert(text.into(), count)),
         }
     }
 
@@ -139,6 +148,7 @@ impl Tally {
             .failures
             .iter()
             .for_each(|(&failure, count)| *self.failures.entry(failure).or_default() += count);
+        other.errors.iter().for_each(|(text, &count)| self.note_error(text, count));
         self.refusals.add(&other.refusals);
         self.send_lag.add(&other.send_lag);
         self.repeats += other.repeats;
