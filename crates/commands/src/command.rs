@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::key::Space;
 use crate::op::check_script_size;
 use crate::program::{self, kind};
-use crate::wire::Put;
+use crate::wire::{Put, Reader};
 use crate::{Key, Op, Reply, limits, sha1_hex};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
@@ -110,6 +110,14 @@ impl Command {
         program.put_bytes(expected.unwrap_or_default());
         program.extend_from_slice(value);
         Command { keys: vec![system_key(name)], read_only: false, program: program.into() }
+    }
+
+    /// The time that its client put in it, or zero if it has none.
+    pub fn clock_ms(&self) -> u64 {
+        match self.program.split_first() {
+            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH), body)) => Reader(body).number().unwrap_or(0),
+            _ => 0,
+        }
     }
 
     pub fn placement(&self, shards: u16) -> Placement {

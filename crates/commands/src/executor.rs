@@ -53,8 +53,7 @@ impl Outcome {
 }
 
 impl Executor {
-    /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`; replay passes `None`,
-    /// since the first run met none.
+    /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`, and with `None` never.
     pub fn execute(
         &mut self,
         command: &Command,

@@ -210,22 +210,31 @@ impl Leader {
     }
 
     fn replay_one(&mut self, core: &mut Core, cx: &mut Context, request: &Request, may_hold: Regions) {
-        let outcome = {
-            let (state, cells) = (self.tail.state(), self.tail.over(cx.store));
-            // Replay moves no home, so these are the rules at the end of the inherited log.
-            let rule = Tags::read(&request.command.keys, &cells).rule(state);
-            let could_have_completed = rule.is_met_by(may_hold)
-                && !request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }));
-            if !state.is_new(request.id) || !(could_have_completed || broken(Break::ReplayAnyRecord)) {
-                return;
+        let state = self.tail.state();
+        // Replay moves no home, so these are the rules at the end of the inherited log.
+        let rule = Tags::read(&request.command.keys, &self.tail.over(cx.store)).rule(state);
+        let could_have_completed = rule.is_met_by(may_hold)
+            && !request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }));
+        if !state.is_new(request.id) || !(could_have_completed || broken(Break::ReplayAnyRecord)) {
+            return;
+        }
+        // A request that completed met no key that was overdue by its own clock, so it meets none now.
+        // One that was sent while there was no leader must not see what had expired by then.
+        let command = &request.command;
+        let now_ms = Some(command.clock_ms().min(cx.now.wall_ms));
+        loop {
+            let outcome =
+                cx.executor.execute(command, request.id.version(), now_ms, &self.tail.over(cx.store));
+            match outcome {
+                Outcome::Done { reply, effects } => {
+                    core.counters.recovered_writes += 1;
+                    self.log_write(core, request, reply, effects);
+                    return self.tail.close_by(core, cx.now, 0);
+                }
+                Outcome::Overdue(key) => self.expire(core, cx, key),
+                // It met the lock the first time too, and was never answered.
+                Outcome::Locked(_) => return,
             }
-            cx.executor.execute(&request.command, request.id.version(), None, &cells)
-        };
-        // One that meets a lock met it the first time too, and was never answered.
-        if let Outcome::Done { reply, effects } = outcome {
-            core.counters.recovered_writes += 1;
-            self.log_write(core, request, reply, effects);
-            self.tail.close_by(core, cx.now, 0);
         }
     }
 }

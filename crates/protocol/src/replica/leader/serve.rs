@@ -252,21 +252,30 @@ impl Leader {
             Work::Read(_) => Default::default(),
         };
         cx.store.allow_disk_reads(may_read_disk);
+        let mut now_ms = cx.now.wall_ms.max(work.command().clock_ms());
         loop {
             let outcome =
-                cx.executor.execute(work.command(), writer, Some(cx.now.wall_ms), &self.tail.over(cx.store));
+                cx.executor.execute(work.command(), writer, Some(now_ms), &self.tail.over(cx.store));
             self.check_warm(cx)?;
             match outcome {
                 Outcome::Done { reply, effects } => return Ok((reply, effects)),
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
-                Outcome::Overdue(key) => {
-                    cx.store.allow_disk_reads(true);
-                    let effects = cx.executor.expire(&key, &self.tail.over(cx.store));
-                    assert!(!effects.is_empty(), "an overdue key can be removed");
-                    self.log_expiry(core, cx, &[key], effects);
+                // Only our own clock expires keys. But replay may believe the client's, so a request that
+                // meets a key on which the two disagree must not complete by the fast path.
+                Outcome::Overdue(key) if now_ms > cx.now.wall_ms => {
+                    self.conflicts.note(&key, None, self.tail.open_index(core), core.committed.index);
+                    now_ms = cx.now.wall_ms;
                 }
+                Outcome::Overdue(key) => self.expire(core, cx, key),
             }
         }
+    }
+
+    pub(super) fn expire(&mut self, core: &mut Core, cx: &mut Context, key: Key) {
+        cx.store.allow_disk_reads(true);
+        let effects = cx.executor.expire(&key, &self.tail.over(cx.store));
+        assert!(!effects.is_empty(), "an overdue key can be removed");
+        self.log_expiry(core, cx, &[key], effects);
     }
 
     /// An expiry conflicts like a write, since no witness has it.
