@@ -7,3 +7,4 @@ mod everyday;
 mod failures;
 mod harness;
 mod load;
+mod membership;

@@ -108,9 +108,25 @@ pub struct ShardStatus {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VoterStatus {
     pub node: String,
+    #[serde(with = "as_number")]
     pub replica: ReplicaId,
     /// Absent unless that very replica is running.
     pub committed: Option<Index>,
+}
+
+/// A [`ReplicaId`] would otherwise show as its eight bytes.
+mod as_number {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::ReplicaId;
+
+    pub fn serialize<S: Serializer>(id: &ReplicaId, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(id.0)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ReplicaId, D::Error> {
+        u64::deserialize(deserializer).map(ReplicaId)
+    }
 }
 
 type Reports = BTreeMap<NodeId, Box<NodeReport>>;

@@ -12,7 +12,7 @@ use crate::admin::{DigestReport, ShardStatus};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long a shard may lack a leader or a replica before it is given up. Long enough for an election.
-const ABSENT_PATIENCE: Duration = Duration::from_secs(5);
+const ABSENT_PATIENCE: Duration = Duration::from_secs(3);
 /// A replica that restarts or takes a snapshot skips the entry, so after this long without news a new one
 /// is logged. It doubles each time, since silence may also mean that there is much to hash.
 const FIRST_RETRY: Duration = Duration::from_secs(8);

@@ -59,6 +59,15 @@ impl Followers {
             self.heard_us.entry(id).or_insert(now.mono_us);
             if !self.is_up(core, id) {
                 core.raft.report_unreachable(id.0);
+                continue;
+            }
+            // Raft stops probing only when an entry is confirmed, and an idle shard has none to send.
+            let last_index = core.raft.raft.raft_log.last_index();
+            if let Some(progress) = core.raft.raft.mut_prs().get_mut(id.0)
+                && progress.state == ProgressState::Probe
+                && progress.matched == last_index
+            {
+                progress.become_replicate();
             }
         }
     }

@@ -1,0 +1,114 @@
+//! Nodes that come and go, and what the operator sees of them.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use onetrip_lab::Fault;
+use onetrip_lab::check::health::Status;
+
+use crate::harness::{TestCluster, eventually};
+use crate::load::under_load;
+
+/// Runs `onetrip node ...` to its end.
+fn change(cluster: &TestCluster, args: &[&str]) {
+    let output = cluster.onetrip("us-east-1", &[&["node"], args].concat()).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn held_by(cluster: &TestCluster, name: &str) -> Option<u64> {
+    let status = cluster.status("us-east-1").unwrap();
+    status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["holds"].as_u64()
+}
+
+fn get(cluster: &TestCluster, node: &str, path: &str) -> String {
+    let mut socket = TcpStream::connect(cluster.node(node).http).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn a_node_is_added_another_removed_and_a_dead_one_replaced_under_load() {
+    let cluster = TestCluster::start();
+    under_load(&cluster, |_| {
+        cluster.apply(Fault::Add { region: "eu".into() });
+        change(&cluster, &["add", "eu-2", "--region", "eu", "--peer", &cluster.node("eu-2").peer]);
+        assert_eq!([held_by(&cluster, "eu-1"), held_by(&cluster, "eu-2")], [Some(2), Some(2)]);
+
+        // The move is interrupted, and asked for again.
+        change(&cluster, &["remove", "eu-1", "--no-wait"]);
+        cluster.apply(Fault::kill(["eu-2"]));
+        cluster.apply(Fault::start(["eu-2"]));
+        change(&cluster, &["remove", "eu-1"]);
+        assert_eq!([held_by(&cluster, "eu-1"), held_by(&cluster, "eu-2")], [None, Some(4)]);
+        cluster.apply(Fault::term(["eu-1"]));
+
+        cluster.apply(Fault::kill(["sa-1"]));
+        cluster.apply(Fault::Add { region: "sa".into() });
+        change(&cluster, &["replace", "sa-1", "--with", "sa-2", "--peer", &cluster.node("sa-2").peer]);
+        assert_eq!([held_by(&cluster, "sa-1"), held_by(&cluster, "sa-2")], [None, Some(4)]);
+
+        // A node that was no founder has to learn its id again.
+        cluster.apply(Fault::wipe(["eu-2"]));
+        cluster.apply(Fault::start(["eu-2"]));
+    });
+}
+
+#[test]
+fn the_folder_of_the_same_node_in_another_cluster_is_refused() {
+    let [ours, theirs] = [(); 2].map(|()| TestCluster::on("three-regions"));
+    let name = &ours.names()[2];
+    [&ours, &theirs].iter().for_each(|cluster| cluster.apply(Fault::term([name])));
+    let (folder, foreign) = (ours.node(name).data, theirs.node(name).data);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(foreign, &folder).unwrap();
+    let record = fs::read(folder.join("node")).unwrap();
+
+    // It may give up before the lab has seen it start.
+    let _ = ours.fault(Fault::start([name]));
+    eventually("the node gives up", || ours.node(name).exit);
+    assert!(fs::read_to_string(ours.node(name).log).unwrap().contains("another cluster"));
+    assert_eq!(fs::read(folder.join("node")).unwrap(), record);
+    assert!(!folder.join("set-aside").exists());
+}
+
+#[test]
+fn a_node_alone_keeps_its_damaged_data_where_it_is() {
+    let cluster = TestCluster::on("single-node");
+    let name = &cluster.names()[0];
+    cluster.apply(Fault::term([name]));
+    fs::write(cluster.node(name).data.join("node"), "noise").unwrap();
+    assert!(
+        cluster.fault(Fault::start([name])).is_err()
+            || eventually("it gives up", || cluster.node(name).exit.map(|_| true))
+    );
+    assert!(fs::read_to_string(cluster.node(name).log).unwrap().contains("no other copy"));
+    assert!(cluster.node(name).data.join("store").exists());
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_healthy_but_not_ready() {
+    let cluster = TestCluster::start();
+    let is_ok = |path| get(&cluster, "eu-1", path).starts_with("HTTP/1.0 200");
+    eventually("it is ready", || is_ok("/readyz").then_some(()));
+    cluster.apply(Fault::cut(["eu"], false));
+    eventually("it is not ready", || (!is_ok("/readyz")).then_some(()));
+    assert!(["/healthz", "/", "/status.json"].into_iter().all(is_ok));
+    cluster.apply(Fault::Heal);
+    cluster.wait_until("it is back", Status::is_whole);
+    eventually("it is ready again", || is_ok("/readyz").then_some(()));
+}
+
+#[test]
+fn every_metric_that_alerts_and_the_guide_name_exists() {
+    let cluster = TestCluster::start();
+    let metrics = get(&cluster, "eu-1", "/metrics");
+    let texts =
+        [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../docs/operating.md")];
+    let words = texts.iter().flat_map(|text| text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
+    for name in words.filter(|word| word.starts_with("onetrip_")) {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no metric {name}");
+    }
+}
