@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::login::{self, Login};
 use crate::topology::Topology;
 
 /// The name of the cluster file in a lab's folder.
@@ -18,6 +19,8 @@ pub struct Cluster {
     /// The folder of the lab that runs this cluster. Real machines have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lab: Option<PathBuf>,
+    #[serde(default)]
+    pub login: Login,
 }
 
 /// Only `name`, `region` and `resp` are needed to describe a real machine.
@@ -80,6 +83,7 @@ impl Cluster {
             for node in &cluster.nodes {
                 cluster.topology.region(&node.region)?;
             }
+            login::note(&cluster)?;
             Ok(cluster)
         };
         read().with_context(|| format!("cannot use the cluster file {}", path.display()))

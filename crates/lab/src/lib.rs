@@ -8,6 +8,7 @@ pub mod demo;
 pub mod experiment;
 pub mod histogram;
 pub mod local;
+pub mod login;
 pub mod poller;
 pub mod process;
 pub mod progress;

@@ -1,8 +1,12 @@
-//! A small RESP2 client. It shares no code with the server, so that it can catch the server's mistakes.
+//! A small RESP2 client. It shares no code with the server but TLS, so that it can catch the server's mistakes.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
+
+use onetrip_transport::MaybeTls;
+
+use crate::login;
 
 /// A reply, whose strings are owned (`Value`) or borrowed from the receive buffer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,7 +121,7 @@ pub fn encode<A: AsRef<[u8]>>(out: &mut Vec<u8>, args: &[A]) {
 /// A blocking connection. An error reply is an `Ok(Frame::Error)`. After an `Err`, the outcome of
 /// what was sent is unknown; only a timeout leaves the connection fit to `receive` again.
 pub struct Client {
-    stream: TcpStream,
+    stream: MaybeTls<TcpStream>,
     unsent: Vec<u8>,
     received: Vec<u8>,
     parsed: usize,
@@ -129,14 +133,18 @@ impl Client {
         let address = address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
         let stream = TcpStream::connect_timeout(&address, Duration::from_secs(3))?;
         stream.set_nodelay(true)?;
-        let client = Client { stream, unsent: Vec::new(), received: Vec::new(), parsed: 0 };
+        let (stream, auth) = login::open(address, stream)?;
+        let mut client = Client { stream, unsent: Vec::new(), received: Vec::new(), parsed: 0 };
         client.set_timeout(Duration::from_secs(30))?;
-        Ok(client)
+        match auth.map(|auth| client.call(&auth)).transpose()? {
+            Some(reply) if !reply.is_ok() => Err(io::Error::other(format!("cannot log in: {reply}"))),
+            _ => Ok(client),
+        }
     }
 
     pub fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
-        self.stream.set_read_timeout(Some(timeout))?;
-        self.stream.set_write_timeout(Some(timeout))
+        self.stream.socket().set_read_timeout(Some(timeout))?;
+        self.stream.socket().set_write_timeout(Some(timeout))
     }
 
     /// Sends one command and waits for the next reply.

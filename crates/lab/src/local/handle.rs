@@ -27,6 +27,8 @@ impl Lab {
         command.args(options.base_port.map(|port| format!("--base-port={port}")));
         command.args(options.set.iter().map(|setting| format!("--set={setting}")));
         command.args(options.env.iter().map(|pair| format!("--env={pair}")));
+        command.args(options.tls.then_some("--tls"));
+        command.args(options.password.iter().map(|password| format!("--password={password}")));
 
         let file = options.dir.join(cluster::FILE_NAME);
         _ = std::fs::remove_file(&file); // Left by a lab that was killed.
@@ -61,8 +63,9 @@ impl Lab {
 
     /// Runs the operator's tool against a node: `onetrip <args> --at <node>`.
     pub fn onetrip(&self, node: &str, args: &[&str]) -> Result<Output> {
-        let at = self.cluster()?.node(node)?.resp.clone();
-        Ok(Command::new(process::binary("onetrip")?).args(args).args(["--at", &at]).output()?)
+        let (cluster, mut command) = (self.cluster()?, Command::new(process::binary("onetrip")?));
+        command.args(args).args(["--at", &cluster.node(node)?.resp]).envs(cluster.login.variables());
+        Ok(command.output()?)
     }
 
     /// What `onetrip status --json` prints at this node.

@@ -42,6 +42,12 @@ pub struct UpOptions {
     /// Adds to the environment of every node
     #[arg(long, value_name = "NAME=VALUE")]
     pub env: Vec<String>,
+    /// Uses TLS between nodes and for clients, who must trust ca.pem in the lab's folder
+    #[arg(long)]
+    pub tls: bool,
+    /// Requires this password, for the admin user `default`. It is written to cluster.json
+    #[arg(long)]
+    pub password: Option<String>,
 }
 
 impl UpOptions {

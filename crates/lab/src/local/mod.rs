@@ -9,6 +9,7 @@ mod fault;
 mod handle;
 mod layout;
 mod member;
+mod security;
 mod supervisor;
 mod up;
 

@@ -11,6 +11,7 @@ use super::layout::Layout;
 use super::member::Member;
 use super::{Fault, config};
 use crate::cluster::{self, Cluster, NodeState};
+use crate::login::{self, Login};
 use crate::process::{self, wait_for};
 use crate::proxy::{LinkStats, Rules};
 
@@ -32,6 +33,7 @@ struct State {
     layout: Layout,
     members: Vec<Member>,
     rules: Rules,
+    login: Login,
     /// The cluster file exists from when every shard first serves until the lab stops.
     published: bool,
     stopping: bool,
@@ -40,7 +42,12 @@ struct State {
 impl State {
     fn cluster(&self, dir: &std::path::Path) -> Cluster {
         let nodes = self.members.iter().map(|member| member.node.clone()).collect();
-        Cluster { nodes, topology: self.layout.topology.clone(), lab: Some(dir.into()) }
+        Cluster {
+            nodes,
+            topology: self.layout.topology.clone(),
+            lab: Some(dir.into()),
+            login: self.login.clone(),
+        }
     }
 }
 
@@ -51,12 +58,15 @@ impl Supervisor {
         layout: Layout,
         settings: toml::Table,
         env: Vec<String>,
+        login: Login,
     ) -> Result<Supervisor> {
         let server = process::binary("onetrip")?;
         let members = (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
         let mut members = members.collect::<Result<Vec<_>>>()?;
         members.iter_mut().try_for_each(|member| member.start(&server, env.iter()))?;
-        let state = State { layout, members, rules: Rules::default(), published: false, stopping: false };
+        let state =
+            State { layout, members, rules: Rules::default(), login, published: false, stopping: false };
+        login::note(&state.cluster(&dir))?;
         Ok(Supervisor { dir, server, settings, env, state: Mutex::new(state) })
     }
 

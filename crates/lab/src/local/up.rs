@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 
 use super::layout::{Layout, UpOptions};
 use super::supervisor::Supervisor;
-use super::{config, control};
+use super::{config, control, security};
 use crate::cluster;
 use crate::process::{self, wait_for};
 use crate::status::Status;
@@ -39,7 +39,8 @@ pub fn up(options: &UpOptions, on_ready: impl FnOnce(&cluster::Cluster) -> Resul
         settings.entry("shards").or_insert(shards.clone());
     }
     layout.save(&dir)?;
-    let supervisor = Arc::new(Supervisor::launch(dir.clone(), layout, settings, options.env.clone())?);
+    let login = security::apply(options, &dir, &mut settings)?;
+    let supervisor = Arc::new(Supervisor::launch(dir.clone(), layout, settings, options.env.clone(), login)?);
     let result = supervise(&supervisor, is_new, on_ready);
     let founded = supervisor.cluster().nodes.iter().any(|node| node.data.exists());
     supervisor.stop();

@@ -1,0 +1,204 @@
+//! Random pipelines from two connections must get the same bytes here as from a real redis-server.
+//!
+//! `onetrip-commands` compares single commands in depth. This covers what lies around them: both protocol
+//! versions, pipelines, MULTI, WATCH, the script cache and SCAN. `docs/redis-differences.md` lists what is
+//! meant to differ; of that, only the order of hash fields and keys needs allowing for here.
+
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use onetrip_commands::sha1_hex;
+use onetrip_lab::process::{spawn_tied, wait_for};
+use onetrip_lab::resp::encode;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::Cluster;
+use crate::wire::{Raw, Wire};
+
+/// K is a key, F a field, V a value, N a number, T a time to live, S a script and H a script's hash.
+const DATA_COMMANDS: &str = "GET K|GET K|SET K V|SET K V NX|SET K V XX GET|SET K V EX T|SET K V KEEPTTL|SET K V EX 0|\
+    SETNX K V|SETEX K T V|GETSET K V|GETDEL K|GETEX K PERSIST|GETEX K EX T|MGET K K K|MSET K V K V|MSETNX K V K V|\
+    APPEND K V|STRLEN K|INCR K|INCRBY K N|DECR K|DECRBY K N|HSET K F V F V|HSETNX K F V|HMSET K F V|HGET K F|\
+    HMGET K F F|HGETALL K|HDEL K F F|HEXISTS K F|HLEN K|HKEYS K|HVALS K|HINCRBY K F N|DEL K K|UNLINK K|\
+    EXISTS K K|TYPE K|EXPIRE K T|EXPIRE K T NX|EXPIRE K -1|TTL K|PERSIST K|EVAL S 2 K K V|EVALSHA H 2 K K V|\
+    PING|PING V|ECHO V|SELECT 0|SELECT V|UNWATCH|CLIENT GETNAME";
+const CONTROL_COMMANDS: &str =
+    "MULTI|MULTI|MULTI|EXEC|EXEC|EXEC|EXEC|EXEC|EXEC|DISCARD|WATCH K|WATCH K K|WATCH K";
+const MISTAKES: &str = "GET|SET K|NOSUCH K V|ECHO|WATCH|SET K V V";
+const OUTSIDE_BLOCKS: &str =
+    "SCRIPT LOAD S|SCRIPT EXISTS H H|HELLO 2|HELLO 3|HELLO 4|CLIENT SETNAME V|DBSIZE|RESET";
+const SCRIPTS: [&str; 4] = [
+    "redis.call('SET', KEYS[1], ARGV[1]) return redis.pcall('GET', KEYS[2])",
+    "return {redis.pcall('INCR', KEYS[1]), redis.call('EXISTS', KEYS[2]), false, 3.9, ARGV[1]}",
+    "if redis.call('DEL', KEYS[2]) == 0 then return redis.error_reply('EMPTY no such key') end",
+    "return {map = {[ARGV[1]] = redis.call('TYPE', KEYS[1])}}",
+];
+
+struct Generator {
+    random: StdRng,
+    keys: Vec<String>,
+    /// Makes scripts that neither side has seen, now and then.
+    edition: usize,
+}
+
+impl Generator {
+    fn command(&mut self, in_block: bool) -> Vec<String> {
+        let templates = match self.random.random_range(0..100) {
+            0..2 => MISTAKES,
+            2..8 if !in_block => OUTSIDE_BLOCKS,
+            8..30 => CONTROL_COMMANDS,
+            _ => DATA_COMMANDS,
+        };
+        let template = *templates.split('|').collect::<Vec<_>>().choose(&mut self.random).unwrap();
+        // A block learns of a script when the command is queued, where Redis does when it runs.
+        if in_block && template.starts_with("EVAL ") {
+            return self.command(in_block);
+        }
+        template.split(' ').map(|word| self.word(word)).collect()
+    }
+
+    fn word(&mut self, word: &str) -> String {
+        let random = &mut self.random;
+        let mut pick = |choices: &[&str]| choices.choose(random).unwrap().to_string();
+        match word {
+            "K" => self.keys.choose(random).unwrap().clone(),
+            "F" => pick(&["f", "g", "", "sword"]),
+            "V" => pick(&["", "x", "a b", "line\r\nbreak", "41", "-3", "9223372036854775807", "0x1"]),
+            "N" => pick(&["1", "-5", "0", "9223372036854775807", "x"]),
+            "T" => pick(&["1500000", "2500000"]),
+            "S" => format!("{} -- {}", pick(&SCRIPTS), self.edition),
+            "H" => sha1_hex(self.word("S").as_bytes()),
+            _ => word.into(),
+        }
+    }
+}
+
+/// Takes out what may rightly differ from the reply to `name`. `queued` names the commands of an EXEC.
+fn blur(name: &str, reply: &mut Raw, queued: &[String]) {
+    match name {
+        "HKEYS" | "HVALS" => reply.items.sort(),
+        "HGETALL" => reply.items.as_chunks_mut::<2>().0.sort(),
+        "HELLO" => reply
+            .items
+            .iter_mut()
+            .skip(3)
+            .step_by(4)
+            .take(2)
+            .for_each(|version_or_id| version_or_id.text.clear()),
+        // Both counts of seconds have seven digits, and the first never changes during a test.
+        "TTL" if reply.text.len() == 8 => reply.text.truncate(2),
+        "EXEC" => reply.items.iter_mut().zip(queued).for_each(|(item, name)| blur(name, item, &[])),
+        _ => {}
+    }
+}
+
+struct Redis(Child, String);
+
+impl Redis {
+    fn start() -> Redis {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut command = Command::new("redis-server");
+        command.args([
+            "--bind",
+            "127.0.0.1",
+            "--port",
+            &address.port().to_string(),
+            "--save",
+            "",
+            "--databases",
+            "1",
+        ]);
+        command.stdout(Stdio::null());
+        let redis = Redis(spawn_tied(command).expect("redis-server is installed"), address.to_string());
+        wait_for(Duration::from_secs(30), || Ok(std::net::TcpStream::connect(address).ok()))
+            .unwrap()
+            .unwrap();
+        redis
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// One client, connected to both.
+struct Twin {
+    ours: Wire,
+    theirs: Wire,
+    /// The names of the commands in its open block.
+    block: Option<Vec<String>>,
+}
+
+impl Twin {
+    /// Redis answers one at a time, which tells the generator whether a block is open. We get them all at once.
+    fn run_pipeline(&mut self, generator: &mut Generator, length: usize) {
+        let (mut pipeline, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..length {
+            let command = generator.command(self.block.is_some());
+            let mut reply = self.theirs.call(&command.iter().map(String::as_str).collect::<Vec<_>>());
+            let mut queued = Vec::new();
+            match (&*command[0], &*reply.text) {
+                ("MULTI", "+OK") => self.block = Some(Vec::new()),
+                ("EXEC" | "DISCARD", _) => queued = self.block.take().unwrap_or_default(),
+                (name, "+QUEUED") => self.block.as_mut().unwrap().push(name.into()),
+                _ => {}
+            }
+            blur(&command[0], &mut reply, &queued);
+            encode(&mut pipeline, &command);
+            expected.push((command, reply, queued));
+        }
+        self.ours.write(&pipeline).unwrap();
+        for (position, (command, theirs, queued)) in expected.iter().enumerate() {
+            let mut ours = self.ours.read().unwrap();
+            blur(&command[0], &mut ours, queued);
+            let commands = || expected[..=position].iter().map(|step| &step.0).collect::<Vec<_>>();
+            assert!(ours == *theirs, "ours: {ours:?}\ntheirs: {theirs:?}\nafter: {:?}", commands());
+        }
+    }
+}
+
+fn all_keys(wire: &mut Wire) -> Vec<Raw> {
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    loop {
+        let [next, page] = wire.call(&["SCAN", &cursor, "COUNT", "2"]).items.try_into().unwrap();
+        keys.extend(page.items);
+        cursor = next.text[1..].into();
+        if cursor == "0" {
+            keys.sort();
+            keys.dedup();
+            return keys;
+        }
+    }
+}
+
+fn compare(topology: &str, keys: &[&str], pipelines: usize, longest: usize) {
+    let (cluster, redis) = (Cluster::start(topology, |options| options), Redis::start());
+    let nodes = cluster.cluster().unwrap().nodes;
+    let twin = |address: &str| Twin { ours: Wire::open(address), theirs: Wire::open(&redis.1), block: None };
+    let mut twins = [twin(&nodes[0].resp), twin(&nodes[nodes.len() - 1].resp)];
+    let keys = keys.iter().map(|key| key.to_string()).collect();
+    let mut generator = Generator { random: StdRng::seed_from_u64(7), keys, edition: 0 };
+    for round in 0..pipelines {
+        generator.edition = round / 10;
+        let length = generator.random.random_range(1..=longest);
+        twins[round % 2].run_pipeline(&mut generator, length);
+    }
+    assert_eq!(all_keys(&mut Wire::open(&nodes[0].resp)), all_keys(&mut Wire::open(&redis.1)));
+}
+
+const ONE_TAG: [&str; 5] = ["{p}a", "{p}b", "{p}c", "{p}d", "x{p}"];
+
+#[test]
+fn random_pipelines_on_one_node_match_redis() {
+    compare("single-node", &ONE_TAG, 1500, 24);
+}
+
+#[test]
+fn random_pipelines_from_two_regions_match_redis() {
+    compare("three-regions", &ONE_TAG, 8, 40);
+}

@@ -1,0 +1,78 @@
+//! What the gateway adds to Redis, and how it holds up against clients that behave badly.
+
+use onetrip_commands::{limits, sha1_hex};
+use onetrip_lab::resp::encode;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+#[test]
+fn tokens_and_scripts_are_known_in_every_region() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let [mut here, mut there] = [0, 2].map(|node| Wire::open(&cluster.node(node).resp));
+    let script = "return redis.call('INCR', KEYS[1])";
+    let by_hash = format!("ONCE t1 EVALSHA {} 1 n", sha1_hex(script.as_bytes()));
+    here.expect(&[
+        (&by_hash, "-NOSCRIPT"),
+        (&format!("ONCE t1 EVAL \"{script}\" 1 n"), ":1"),
+        (&by_hash, ":1"),
+    ]);
+    there.expect(&[
+        ("INCR n", ":2"),
+        (&by_hash, ":1"),
+        (&by_hash.replace("t1", "t2"), ":3"),
+        ("INCR n", ":4"),
+    ]);
+    for wire in [&mut here, &mut there] {
+        wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), ("ONCE t3 EXEC", "*1"), ("GET n", "$5")]);
+    }
+    here.expect(&[
+        ("ONCE t3 DECR n", "-ERR"),
+        ("ONCE t4 MULTI", "-ERR"),
+        ("MULTI", "+OK"),
+        ("ONCE t4 INCR n", "-ERR"),
+        ("EXEC", "-EXECABORT"),
+        ("GET n", "$5"),
+    ]);
+}
+
+#[test]
+fn a_pipeline_is_answered_in_full_even_if_it_is_all_written_first() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let (count, padding) = (40_000, "x".repeat(500));
+    wire.write(format!("INCR n\r\nECHO {padding}\r\n").repeat(count).as_bytes()).unwrap();
+    wire.finish_writing();
+    for number in 1..=count {
+        assert_eq!(wire.read().unwrap().text, format!(":{number}"));
+        assert_eq!(wire.read().unwrap().text[1..], padding);
+    }
+    assert_eq!(wire.read(), None);
+}
+
+#[test]
+fn a_bad_client_is_cut_off_and_others_carry_on() {
+    let cluster =
+        Cluster::start("single-node", |options| options.set("max_connections", 8).set("memory_mb", 512));
+    let open = || Wire::open(&cluster.node(0).resp);
+    let mut good = open();
+    let too_long = "x".repeat(limits::REQUEST_BYTES + 1);
+    assert!(good.call(&["SET", "big", &too_long]).text.contains("over the limit"));
+    assert_eq!(good.call(&["SET", "big", &too_long[..limits::VALUE_BYTES]]).text, "+OK");
+
+    let mut browser = open();
+    browser.expect(&[("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nDEL big", "-ERR")]);
+    assert_eq!(browser.read(), None);
+
+    // It asks for more than the node's memory, and reads none of it.
+    let (mut hog, mut requests) = (open(), Vec::new());
+    (0..600).for_each(|_| encode(&mut requests, &["GET", "big"]));
+    hog.write(&requests).unwrap();
+    let pings = "PING\r\n".repeat(100_000);
+    assert!((0..10_000).any(|_| hog.write(pings.as_bytes()).is_err()), "the hog was never cut off");
+
+    let mut crowd: Vec<Wire> = (0..10).map(|_| open()).collect();
+    assert_eq!(crowd.last_mut().unwrap().read().unwrap().text, "-ERR max number of clients reached");
+    good.expect(&[("STRLEN big", ":1048576"), ("QUIT", "+OK")]);
+    assert_eq!(good.read(), None);
+}

@@ -1,0 +1,132 @@
+//! A cluster as `onetrip init` makes it. `onetrip-transport` tests the peer port's refusals one by one.
+
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
+
+use onetrip_client::{Client, Error, Options, Reply, Secret};
+use onetrip_lab::process::{binary, spawn_tied, wait_for};
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+fn onetrip(dir: &Path, args: &str) -> Output {
+    Command::new(binary("onetrip").unwrap()).current_dir(dir).args(args.split(' ')).output().unwrap()
+}
+
+struct Server(Child);
+
+impl Server {
+    fn start(dir: &Path, name: &str) -> Server {
+        let config = dir.join(name).join("onetrip.toml");
+        let settings = "log_level = 'trace'\nworkers = 1\nio_threads = 1\nmemory_mb = 256\n";
+        std::fs::write(&config, settings.to_owned() + &std::fs::read_to_string(&config).unwrap()).unwrap();
+        let mut command = Command::new(binary("onetrip").unwrap());
+        command.arg("serve").arg("--config").arg(config).stdout(Stdio::null());
+        command.stderr(std::fs::File::create(dir.join(format!("{name}.log"))).unwrap());
+        Server(spawn_tied(command).unwrap())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_made_by_init_lets_in_only_its_own() {
+    let root = tempfile::tempdir().unwrap();
+    // Addresses of our own, so that the usual ports are free on them.
+    let host =
+        |last: u8| format!("127.{}.{}.{last}", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+    let init = |dir| {
+        format!(
+            "init --dir {dir} --shards 2 --data-dir data --node a={} --node b={} --node c={}",
+            host(1),
+            host(2),
+            host(3)
+        )
+    };
+    assert!(onetrip(root.path(), &init("ours")).status.success());
+    assert!(!onetrip(root.path(), &init("ours")).status.success(), "it must not overwrite keys");
+    assert!(onetrip(root.path(), &init("theirs")).status.success());
+    let (dir, at) = (&root.path().join("ours"), format!("{}:7001", host(1)));
+    assert!(onetrip(dir, &format!("init --dir . --add a={}", host(4))).status.success());
+    let _servers = ["a-1", "b-1", "c-1", "a-2"].map(|name| Server::start(dir, name));
+
+    let tool = |args: &str, user: &str, ca: &str| {
+        onetrip(dir, &format!("{args} --at {at} --user {user} --password-file {user}.password --tls-ca {ca}"))
+    };
+    let serves = || Ok(tool("verify", "admin", "ca.pem").status.success().then_some(()));
+    wait_for(Duration::from_secs(60), serves).unwrap().expect("the cluster never served");
+    assert!(tool("status", "reader", "ca.pem").status.success());
+    assert!(!tool("status", "reader", "../theirs/ca.pem").status.success());
+    let add = format!("node add a-2 --region a --peer {}:9001", host(4));
+    assert!(String::from_utf8_lossy(&tool(&add, "default", "ca.pem").stderr).contains("NOPERM"));
+    assert!(tool(&add, "admin", "ca.pem").status.success());
+
+    let password = |user: &str| std::fs::read_to_string(dir.join(format!("{user}.password"))).unwrap();
+    let open = || Wire::open_with(&at, Some(&dir.join("ca.pem")));
+    open().expect(&[
+        ("GET k", "-NOAUTH"),
+        ("HELLO 3", "-NOAUTH"),
+        (&format!("AUTH {}", password("reader")), "-WRONGPASS"),
+        ("ONETRIP STATUS", "-NOAUTH"),
+        (&format!("AUTH {}", password("default")), "+OK"),
+        ("SET k v", "+OK"),
+        ("RESET", "+RESET"),
+        ("GET k", "-NOAUTH"),
+    ]);
+    open().expect(&[
+        (&format!("HELLO 3 AUTH reader {}", password("reader")), "%"),
+        ("SET k w", "-NOPERM"),
+        ("ONCE t GET k", "-NOPERM"),
+        ("EVAL \"return redis.call('DEL', KEYS[1])\" 1 k", "-NOPERM"),
+        ("EVAL_RO \"return redis.call('DEL', KEYS[1])\" 1 k", "-ERR"),
+        ("MULTI", "+OK"),
+        ("DEL k", "-NOPERM"),
+        ("EXEC", "-EXECABORT"),
+        ("GET k", "$v"),
+    ]);
+    let mut plain = Wire::open(&at);
+    plain.write(b"PING\r\n").unwrap();
+    assert_eq!(plain.read(), None);
+
+    let connect = |password: String, ca: &str| {
+        let (login, tls_ca) = (Some(("reader".into(), Secret::new(password))), Some(dir.join(ca)));
+        Client::connect(Options { login, tls_ca, ..Options::new([format!("{}:9001", host(1))]) })
+    };
+    assert!(connect(password("admin"), "ca.pem").await.is_err());
+    assert!(connect(password("reader"), "../theirs/ca.pem").await.is_err());
+    let reader = connect(password("reader"), "ca.pem").await.unwrap();
+    assert!(
+        matches!(reader.pipeline().call(&["DEL", "k"]).await, Err(Error::Invalid(why)) if why.starts_with("NOPERM"))
+    );
+    let mut lie = onetrip_commands::Command::parse(&["DEL", "k"], onetrip_client::moment()).unwrap();
+    lie.read_only = true;
+    // The read behind it makes the client send it as a write too.
+    let stream = onetrip_client::StreamId::fresh();
+    for sent in [reader.submit_on(stream, lie.clone()), reader.submit_on(stream, lie)] {
+        assert!(Reply::decode(&sent.await.unwrap().reply).is_error());
+    }
+    assert_eq!(reader.pipeline().call(&["GET", "k"]).await, Ok(Reply::bulk("v")));
+
+    let log = std::fs::read_to_string(dir.join("a-1.log")).unwrap();
+    assert!(log.contains("wrong user name or password"));
+    assert!(["admin", "default", "reader"].iter().all(|user| !log.contains(&password(user))));
+}
+
+#[test]
+fn a_lab_with_a_password_and_no_tls_rejoins_a_wiped_node() {
+    let cluster =
+        Cluster::start("three-regions", |options| UpOptions { password: Some("sesame".into()), ..options });
+    let node = cluster.node(2);
+    Wire::open(&node.resp).expect(&[("SET k v", "-NOAUTH"), ("AUTH sesame", "+OK"), ("SET k v", "+OK")]);
+    cluster.fault(Fault::wipe([&node.name])).unwrap();
+    cluster.fault(Fault::start([&node.name])).unwrap();
+    let read = || Ok(cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?)).ok());
+    assert_eq!(wait_for(Duration::from_secs(60), read).unwrap().unwrap().bytes(), Some(&b"v"[..]));
+}
