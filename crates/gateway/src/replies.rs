@@ -42,6 +42,9 @@ pub struct Replies {
     slots: VecDeque<Slot>,
     first_ticket: u64,
     bytes: usize,
+    /// A running mean of the replies' sizes. A short command can ask for a long reply, so each counts
+    /// for at least this much while it is under way.
+    usual_bytes: usize,
     inbox: Arc<Inbox>,
     /// Swapped with the inbox's list, so that neither is allocated again.
     arrived: Outcomes,
@@ -72,7 +75,7 @@ impl Recipient for Inbox {
 impl Replies {
     pub fn new(thread: IoThread) -> Replies {
         let inbox = Arc::new(Inbox { state: Mutex::default(), thread });
-        Replies { slots: VecDeque::new(), first_ticket: 0, bytes: 0, inbox, arrived: Vec::new() }
+        Replies { slots: VecDeque::new(), first_ticket: 0, bytes: 0, usual_bytes: 0, inbox, arrived: Vec::new() }
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {
@@ -81,7 +84,7 @@ impl Replies {
 
     /// Holds a place for the outcome that will be given to this recipient with this ticket.
     pub fn expect(&mut self, purpose: Purpose, version: Version, bytes: usize) -> (Arc<dyn Recipient>, u64) {
-        self.push_slot(Slot { reply: None, purpose, version, bytes });
+        self.push_slot(Slot { reply: None, purpose, version, bytes: bytes.max(self.usual_bytes) });
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
@@ -101,6 +104,7 @@ impl Replies {
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
             self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
+            self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
             slot.reply = Some(reply_of(outcome));
         }
     }

@@ -26,7 +26,8 @@ pub fn ping(args: Vec<Bytes>) -> Reply {
 pub fn select(database: &[u8]) -> Reply {
     match parse_integer(database) {
         Some(0) => Reply::OK,
-        Some(_) => Reply::error("ERR DB index is out of range"),
+        Some(index) if i32::try_from(index).is_ok() => Reply::error("ERR DB index is out of range"),
+        Some(_) => Reply::error("ERR value is out of range, value must between -2147483648 and 2147483647"),
         None => Reply::error("ERR value is not an integer or out of range"),
     }
 }

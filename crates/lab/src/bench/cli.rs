@@ -134,7 +134,12 @@ pub struct ClusterFileArgs {
 
 impl ClusterFileArgs {
     pub fn run(self) -> Result<()> {
-        let mut cluster = Cluster { nodes: Vec::new(), topology: Topology::load(&self.topology)?, lab: None };
+        let mut cluster = Cluster {
+            nodes: Vec::new(),
+            topology: Topology::load(&self.topology)?,
+            lab: None,
+            login: Default::default(),
+        };
         for node in &self.nodes {
             let (region, resp) =
                 node.split_once('=').with_context(|| format!("{node:?} is not REGION=HOST:PORT"))?;

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use onetrip_transport::MaybeTls;
 
+use crate::login;
 use crate::resp::{self, Frame};
 
 /// Beyond this many unanswered requests, a connection takes no more.
@@ -17,7 +19,9 @@ const MAX_IN_FLIGHT: usize = 4096;
 pub(super) struct Connection<R> {
     pub address: SocketAddr,
     token: Token,
-    stream: Option<TcpStream>,
+    stream: Option<MaybeTls<TcpStream>>,
+    /// The first reply will be to AUTH.
+    logging_in: bool,
     /// Some bytes were written. Until then, a failure cannot have applied anything.
     used: bool,
     writable: bool,
@@ -30,7 +34,17 @@ pub(super) struct Connection<R> {
 impl<R> Connection<R> {
     pub fn new(address: SocketAddr, token: Token) -> Connection<R> {
         let (unsent, unparsed, in_flight) = Default::default();
-        Connection { address, token, stream: None, used: false, writable: false, unsent, unparsed, in_flight }
+        Connection {
+            address,
+            token,
+            stream: None,
+            logging_in: false,
+            used: false,
+            writable: false,
+            unsent,
+            unparsed,
+            in_flight,
+        }
     }
 
     /// Starts to connect, unless that has been done.
@@ -39,7 +53,11 @@ impl<R> Connection<R> {
             let mut stream = TcpStream::connect(self.address)?;
             stream.set_nodelay(true)?;
             registry.register(&mut stream, self.token, Interest::READABLE | Interest::WRITABLE)?;
-            self.stream = Some(stream);
+            let (stream, auth) = login::open(self.address, stream)?;
+            let mut first = Vec::new();
+            auth.iter().for_each(|auth| resp::encode(&mut first, auth));
+            self.unsent.splice(..0, first);
+            (self.stream, self.logging_in) = (Some(stream), auth.is_some());
         }
         Ok(())
     }
@@ -91,22 +109,30 @@ impl<R> Connection<R> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         self.writable |= event.is_writable();
         let ended = event.is_read_closed() || event.is_error();
-        let mut readable = event.is_readable() || ended;
+        // TLS may hold bytes of its own, both ways, and only reading until it would block moves them all.
+        let exhaust = ended || stream.is_tls();
+        let mut readable = event.is_readable() || exhaust;
         while readable {
             let length = match stream.read(scratch) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 result => result?,
             };
-            readable = ended || length == scratch.len();
+            readable = exhaust || length == scratch.len();
             let now = Instant::now();
             self.unparsed.extend_from_slice(&scratch[..length]);
             let mut parsed = 0;
             while let Some((reply, length)) = resp::parse(&self.unparsed[parsed..])? {
+                parsed += length;
+                if std::mem::take(&mut self.logging_in) {
+                    if reply.is_ok() {
+                        continue;
+                    }
+                    return Err(io::Error::other(format!("cannot log in: {reply}")));
+                }
                 let unasked =
                     || io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"));
                 answered(self.in_flight.pop_front().ok_or_else(unasked)?.1, &reply, now);
-                parsed += length;
             }
             self.unparsed.drain(..parsed);
         }

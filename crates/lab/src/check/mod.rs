@@ -85,12 +85,12 @@ pub fn run(args: Args) -> Result<()> {
     println!("Checking for {} s with seed {seed}, in {}", args.seconds, dir.display());
 
     let options = UpOptions {
-        env: Vec::new(),
         dir: dir.clone(),
         topology: args.topology.clone(),
         nodes_per_region: args.nodes_per_region,
         base_port: Some(args.base_port),
         set: args.set.clone(),
+        ..UpOptions::default()
     };
     let coverage = Check::start(&options, &args, seed)?.run(args.seconds * SECOND)?;
     let fast_path = !args.set.iter().any(|it| it.starts_with("write_path") && !it.contains("best"));

@@ -12,7 +12,8 @@ use crate::Cluster;
 use crate::wire::Wire;
 
 fn onetrip(dir: &Path, args: &str) -> Output {
-    Command::new(binary("onetrip").unwrap()).current_dir(dir).args(args.split(' ')).output().unwrap()
+    let mut command = Command::new("timeout");
+    command.arg("120").arg(binary("onetrip").unwrap()).current_dir(dir).args(args.split(' ')).output().unwrap()
 }
 
 struct Server(Child);
