@@ -75,7 +75,14 @@ impl Recipient for Inbox {
 impl Replies {
     pub fn new(thread: IoThread) -> Replies {
         let inbox = Arc::new(Inbox { state: Mutex::default(), thread });
-        Replies { slots: VecDeque::new(), first_ticket: 0, bytes: 0, usual_bytes: 0, inbox, arrived: Vec::new() }
+        Replies {
+            slots: VecDeque::new(),
+            first_ticket: 0,
+            bytes: 0,
+            usual_bytes: 0,
+            inbox,
+            arrived: Vec::new(),
+        }
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {

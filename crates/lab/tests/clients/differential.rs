@@ -2,7 +2,7 @@
 //!
 //! `onetrip-commands` compares single commands in depth. This covers what lies around them: both protocol
 //! versions, pipelines, MULTI, WATCH, the script cache and SCAN. `docs/redis-differences.md` lists what is
-//! meant to differ; of that, only the order of hash fields and keys needs allowing for here.
+//! meant to differ; of that, only the order of fields and keys, and scripts in blocks, are allowed for here.
 
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -52,14 +52,13 @@ impl Generator {
             _ => DATA_COMMANDS,
         };
         let template = *templates.split('|').collect::<Vec<_>>().choose(&mut self.random).unwrap();
-        // A block learns of a script when the command is queued, where Redis does when it runs.
-        if in_block && template.starts_with("EVAL ") {
-            return self.command(in_block);
-        }
-        template.split(' ').map(|word| self.word(word)).collect()
+        // We look a block's scripts up as they are queued, and Redis as they run. So blocks keep to the
+        // edition that is loaded before anything else.
+        let edition = if in_block { 0 } else { self.edition };
+        template.split(' ').map(|word| self.word(word, edition)).collect()
     }
 
-    fn word(&mut self, word: &str) -> String {
+    fn word(&mut self, word: &str, edition: usize) -> String {
         let random = &mut self.random;
         let mut pick = |choices: &[&str]| choices.choose(random).unwrap().to_string();
         match word {
@@ -68,8 +67,8 @@ impl Generator {
             "V" => pick(&["", "x", "a b", "line\r\nbreak", "41", "-3", "9223372036854775807", "0x1"]),
             "N" => pick(&["1", "-5", "0", "9223372036854775807", "x"]),
             "T" => pick(&["1500000", "2500000"]),
-            "S" => format!("{} -- {}", pick(&SCRIPTS), self.edition),
-            "H" => sha1_hex(self.word("S").as_bytes()),
+            "S" => format!("{} -- {edition}", pick(&SCRIPTS)),
+            "H" => sha1_hex(self.word("S", edition).as_bytes()),
             _ => word.into(),
         }
     }
@@ -181,10 +180,13 @@ fn compare(topology: &str, keys: &[&str], pipelines: usize, longest: usize) {
     let nodes = cluster.cluster().unwrap().nodes;
     let twin = |address: &str| Twin { ours: Wire::open(address), theirs: Wire::open(&redis.1), block: None };
     let mut twins = [twin(&nodes[0].resp), twin(&nodes[nodes.len() - 1].resp)];
+    for wire in [&mut Wire::open(&nodes[0].resp), &mut Wire::open(&redis.1)] {
+        SCRIPTS.iter().for_each(|script| _ = wire.call(&["SCRIPT", "LOAD", &format!("{script} -- 0")]));
+    }
     let keys = keys.iter().map(|key| key.to_string()).collect();
     let mut generator = Generator { random: StdRng::seed_from_u64(7), keys, edition: 0 };
     for round in 0..pipelines {
-        generator.edition = round / 10;
+        generator.edition = 1 + round / 10;
         let length = generator.random.random_range(1..=longest);
         twins[round % 2].run_pipeline(&mut generator, length);
     }
