@@ -1,6 +1,6 @@
 //! One roster's players at play: turns arrivals into requests, and sees each through.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -20,7 +20,10 @@ use super::workload::{self, Commands, GuildOp, HOT_GUILD, PlayerOp};
 
 /// A gateway answers UNKNOWN well before this, so a connection this silent is dead.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
-const REPEAT_AFTER: Duration = Duration::from_millis(100);
+/// A failed write waits for half its age before it is repeated, within these bounds.
+const REPEAT_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+/// The most arrivals, and the most repeats, that one pass sends.
+const BURST: usize = 256;
 /// With `--retry`, a write is repeated until it is this old. That bounds the queue of repeats.
 const REPEAT_FOR: Duration = Duration::from_secs(30);
 const MOVES: [Series; 3] = [Series::Move1, Series::Move2, Series::Move3];
@@ -44,7 +47,8 @@ pub(super) struct Crowd {
     /// The active players, busiest first. A visitor who moves in takes the rank of one who logs off.
     ranks: Vec<u32>,
     next_visitor: usize,
-    repeats: VecDeque<(Instant, Request)>,
+    /// By when each is to be sent, and its token.
+    repeats: BTreeMap<(Instant, u64), Request>,
     /// Connections that were given requests since the last flush.
     unflushed: Vec<usize>,
     /// Requests answered or failed while a connection was borrowed.
@@ -87,20 +91,19 @@ impl Crowd {
             players: vec![Player::default(); roster.len()],
             ranks: (0..residents as u32).collect(),
             next_visitor: residents,
-            repeats: VecDeque::new(),
+            repeats: BTreeMap::new(),
             unflushed: Vec::new(),
             finished: Vec::new(),
         }
     }
 
-    /// Connects ahead of the run. A connection that fails is opened again when it is next needed.
     pub fn connect(&mut self, registry: &Registry) {
-        self.gateways.own_connections().for_each(|index| _ = self.gateways.connections[index].open(registry));
+        self.gateways.connect(registry);
     }
 
     pub fn next_due(&self) -> Option<Instant> {
         let arrival = Some(self.arrivals.next_due).filter(|&due| due < self.books.window.end);
-        arrival.into_iter().chain(self.repeats.front().map(|&(due, _)| due)).min()
+        arrival.into_iter().chain(self.repeats.keys().next().map(|&(due, _)| due)).min()
     }
 
     pub fn is_done(&self) -> bool {
@@ -109,7 +112,7 @@ impl Crowd {
 
     /// Sends what was due by `now`, but only so much that replies are not kept waiting.
     pub fn send_due(&mut self, now: Instant, registry: &Registry) {
-        for _ in 0..256 {
+        for _ in 0..BURST {
             let Some((arrival, due)) = self.arrivals.pop(now.min(self.books.window.end), &mut self.rng)
             else {
                 break;
@@ -119,7 +122,9 @@ impl Crowd {
             }
             self.arrive(arrival, due, now);
         }
-        while let Some((_, request)) = self.repeats.pop_front_if(|(due, _)| *due <= now) {
+        for _ in 0..BURST {
+            let Some(entry) = self.repeats.first_entry().filter(|entry| entry.key().0 <= now) else { break };
+            let request = entry.remove();
             self.books.tally.repeats += 1;
             self.send(request, now);
         }
@@ -222,6 +227,11 @@ impl Crowd {
         if let Some(player) = self.ordered_player(request) {
             player.in_flight -= 1;
         }
+        if let Op::Player(player, _) = request.op
+            && self.players[player].in_flight == 0
+        {
+            self.books.ledger.settle(player);
+        }
     }
 
     pub fn handle_event(&mut self, index: usize, event: &Event, scratch: &mut [u8], now: Instant) {
@@ -249,8 +259,10 @@ impl Crowd {
 
     fn finish(&mut self, request: Request, outcome: Result<(), Failure>, now: Instant) {
         if let Err(failure) = outcome {
-            if request.token.is_some() && now < request.due + REPEAT_FOR {
-                return self.repeats.push_back((now + REPEAT_AFTER, Request { is_repeat: true, ..request }));
+            if let Some(token) = request.token.filter(|_| now < request.due + REPEAT_FOR) {
+                let wait = ((now - request.due) / 2).clamp(REPEAT_AFTER[0], REPEAT_AFTER[1]);
+                self.repeats.insert((now + wait, token), Request { is_repeat: true, ..request });
+                return;
             }
             self.books.give_up(&request, failure);
         }

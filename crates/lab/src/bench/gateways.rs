@@ -4,11 +4,12 @@
 //! A real game has thousands of connections; with our few hundred, that would inflate the tail. So
 //! traffic that is expected to be slow has connections of its own, and requests go round the others.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use mio::Token;
+use mio::{Registry, Token};
 
 use super::connection::Connection;
 
@@ -18,6 +19,9 @@ const DOWN_FOR: Duration = Duration::from_millis(250);
 const BATCH: usize = 4;
 /// How many connections are tried before settling for the least delayed.
 const CANDIDATES: usize = 8;
+/// A connection that has waited this long gives its turn to a spare, as a client's pool would grow.
+const STUCK_AFTER: Duration = Duration::from_millis(600);
+const SPARES_PER_CONNECTION: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Traffic {
@@ -28,16 +32,38 @@ pub(super) enum Traffic {
 }
 
 struct Pool {
-    connections: Range<usize>,
-    /// The connection last chosen, in which pass, and for how many requests.
-    current: usize,
+    /// The connections that take turns. The last has the current turn.
+    turns: VecDeque<usize>,
+    /// Unopened, or retired from taking turns while they were stuck.
+    spares: VecDeque<usize>,
+    /// The pass in which the current turn began, and how many requests it has had.
     pass: Instant,
     batched: usize,
+}
+
+impl Pool {
+    /// Gives the turn to the next connection that is on time, or else the least delayed of a few.
+    fn next_turn(&mut self, overdue: Duration, waiting: impl Fn(usize) -> Duration) {
+        let candidates = 0..CANDIDATES.min(self.turns.len());
+        for position in candidates.clone() {
+            if waiting(self.turns[position]) > STUCK_AFTER {
+                self.spares.rotate_left(1);
+                if waiting(self.spares[0]).is_zero() {
+                    std::mem::swap(&mut self.turns[position], &mut self.spares[0]);
+                }
+            }
+        }
+        let delay = |&position: &usize| waiting(self.turns[position]);
+        let on_time = candidates.clone().find(|position| delay(position) < overdue);
+        let chosen = on_time.or_else(|| candidates.min_by_key(delay)).expect("a pool is never empty");
+        self.turns.rotate_left(chosen + 1);
+    }
 }
 
 struct Gateway {
     /// Indexed by `Traffic`.
     pools: [Pool; 3],
+    connections: Range<usize>,
     down_until: Instant,
 }
 
@@ -61,22 +87,33 @@ impl<R> Gateways<R> {
     ) -> Self {
         let now = Instant::now();
         let mut connections = Vec::new();
-        let mut pool = |address, size| {
-            let range = connections.len()..connections.len() + size;
-            connections
-                .extend(range.clone().map(|index| Connection::new(address, Token(first_token + index))));
-            Pool { current: range.start, connections: range, pass: now, batched: 0 }
+        let gateway = |&address: &SocketAddr| {
+            let first = connections.len();
+            let mut add = |count: usize| {
+                let added = connections.len()..connections.len() + count;
+                connections
+                    .extend(added.clone().map(|index| Connection::new(address, Token(first_token + index))));
+                added.collect()
+            };
+            let pools = [per_gateway, per_gateway.div_ceil(4), per_gateway.div_ceil(4)].map(|size| Pool {
+                turns: add(size),
+                spares: add(size * SPARES_PER_CONNECTION),
+                pass: now,
+                batched: 0,
+            });
+            Gateway { pools, connections: first..connections.len(), down_until: now }
         };
-        let sizes = [per_gateway, per_gateway.div_ceil(4), per_gateway.div_ceil(4)];
-        let gateways = (own.iter().chain(fallback))
-            .map(|&address| Gateway { pools: sizes.map(|size| pool(address, size)), down_until: now })
-            .collect();
+        let gateways = own.iter().chain(fallback).map(gateway).collect();
         Gateways { connections, gateways, own: own.len(), overdue }
     }
 
-    /// The connections to the region's own gateways.
-    pub fn own_connections(&self) -> Range<usize> {
-        0..self.gateways[self.own - 1].pools[Traffic::Guild as usize].connections.end
+    /// Connects to the region's own gateways. A connection that fails is opened again when needed.
+    pub fn connect(&mut self, registry: &Registry) {
+        for &index in
+            self.gateways[..self.own].iter().flat_map(|gateway| &gateway.pools).flat_map(|pool| &pool.turns)
+        {
+            _ = self.connections[index].open(registry);
+        }
     }
 
     /// A connection to the gateway that `affinity` always picks while it is up. None if all are down.
@@ -86,19 +123,16 @@ impl<R> Gateways<R> {
             own.chain(self.own..self.gateways.len()).find(|&index| self.gateways[index].down_until <= now)?;
         let pool = &mut self.gateways[gateway].pools[traffic as usize];
         if pool.pass != now || pool.batched >= BATCH {
-            let Range { start, end } = pool.connections;
-            let next = (1..=CANDIDATES).map(|step| start + (pool.current - start + step) % (end - start));
-            let waiting = |&index: &usize| self.connections[index].waiting(now);
-            let on_time = next.clone().find(|index| waiting(index) < self.overdue);
-            (pool.current, pool.pass, pool.batched) = (on_time.or_else(|| next.min_by_key(waiting))?, now, 0);
+            pool.next_turn(self.overdue, |index| self.connections[index].waiting(now));
+            (pool.pass, pool.batched) = (now, 0);
         }
         pool.batched += 1;
-        Some(pool.current)
+        pool.turns.back().copied()
     }
 
     pub fn mark_down(&mut self, connection: usize, now: Instant) {
-        let holds =
-            |gateway: &&mut Gateway| gateway.pools.iter().any(|pool| pool.connections.contains(&connection));
-        self.gateways.iter_mut().filter(holds).for_each(|gateway| gateway.down_until = now + DOWN_FOR);
+        for gateway in self.gateways.iter_mut().filter(|gateway| gateway.connections.contains(&connection)) {
+            gateway.down_until = now + DOWN_FOR;
+        }
     }
 }

@@ -31,10 +31,12 @@ struct Doubt {
     /// The wallet may hold this much less, or more, than the account says.
     less: i64,
     more: i64,
-    /// Sessions, gear and items of these versions may turn up.
+    /// Sessions and gear of these versions may turn up.
     versions: Vec<u32>,
-    /// Those of them that are items still in doubt.
+    /// As may items of these.
     items: Vec<u32>,
+    /// Writes whose repeat has been answered, and which `settle` has yet to take out of doubt.
+    repeated: Vec<PlayerOp>,
 }
 
 pub(super) struct Ledger {
@@ -103,19 +105,28 @@ impl Ledger {
         }
     }
 
-    /// Takes the reply to a repeat of a doubted write: it has now been applied exactly once, though
-    /// where among the player's other writes is not known.
+    /// Takes the reply to a repeat of a doubted write: it has now been applied exactly once.
     pub fn resolve<B: AsRef<[u8]>>(&mut self, player: usize, op: PlayerOp, reply: &Frame<B>) -> Verdict {
-        let doubt = self.doubts.get_mut(&player).expect("a write is doubted before it is repeated");
-        doubt.less -= (-op.gold()).max(0);
-        doubt.more -= op.gold().max(0);
-        if let PlayerOp::Purchase { version, .. } = op {
-            doubt.items.retain(|&item| item != version);
-        }
-        if op.gold() != 0 {
-            self.book(player, op);
-        }
+        self.doubts.get_mut(&player).expect("a write is doubted before it is repeated").repeated.push(op);
         check_shape(op, reply)
+    }
+
+    /// Takes resolved writes out of doubt. Call it only while the player has nothing in flight: a
+    /// repeat travels on another connection, so it may be answered ahead of requests that ran before it.
+    pub fn settle(&mut self, player: usize) {
+        while let Some(doubt) = self.doubts.get_mut(&player)
+            && let Some(op) = doubt.repeated.pop()
+        {
+            doubt.less -= (-op.gold()).max(0);
+            doubt.more -= op.gold().max(0);
+            if let PlayerOp::Purchase { version, .. } = op {
+                doubt.items.retain(|&item| item != version);
+            }
+            // Sums do not depend on order. Which session or gear came last stays unknown.
+            if op.gold() != 0 {
+                self.book(player, op);
+            }
+        }
     }
 
     /// Checks the final state: the replies to MGET of wallet and session, and HGETALL of the inventory.
@@ -265,6 +276,10 @@ mod tests {
         ledger.audit(0, ID, &state(-10, &[1])).unwrap();
         ledger.audit(0, ID, &state(-20, &[1])).unwrap_err();
         ledger.resolve(0, BUY, &gold(-10)).unwrap();
+        // A read that was in flight all along may still show the wallet from before.
+        ledger.confirm(0, ID, PlayerOp::GetWallet, &gold(0)).unwrap();
+        ledger.settle(0);
+        ledger.confirm(0, ID, PlayerOp::GetWallet, &gold(0)).unwrap_err();
         ledger.audit(0, ID, &state(0, &[])).unwrap_err();
         ledger.audit(0, ID, &state(-10, &[1])).unwrap();
     }

@@ -176,7 +176,12 @@ impl<'a> Study<'a> {
         let met = verdicts.iter().filter(|&&met| met).count();
         let checked =
             if findings.runs.is_empty() { "" } else { " Every reply and the final state were right." };
-        println!("{met} of {} targets met.{checked} Saved in {}", verdicts.len(), file.display());
+        let score = if verdicts.is_empty() {
+            "Done.".into()
+        } else {
+            format!("{met} of {} targets met.", verdicts.len())
+        };
+        println!("{score}{checked} Saved in {}", file.display());
         Ok(())
     }
 }
