@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::check::Violation;
 use crate::coverage::Coverage;
-use crate::schedule;
+use crate::schedule::{self, Options};
 
 #[derive(Default)]
 pub struct Findings {
@@ -22,6 +22,7 @@ pub struct Findings {
 
 pub struct Campaign<'a> {
     pub seeds: Range<u64>,
+    pub options: Options,
     pub threads: usize,
     /// Runs first on each thread.
     pub prepare: &'a (dyn Fn() + Sync),
@@ -40,7 +41,7 @@ impl Campaign<'_> {
             let mut executor = Executor::default();
             let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
             for seed in seeds.take_while(|seed| self.seeds.contains(seed)) {
-                let report = schedule::run(seed, &mut executor, false);
+                let report = schedule::run(seed, &mut executor, self.options);
                 self.progress.inc(1);
                 let mut findings = findings.lock();
                 findings.schedules += 1;

@@ -22,6 +22,7 @@ stats! {
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
     Scripts OnceRepeats WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
+    HostileMessages
     Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull RuleChanging Paused ColdRequests
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared

@@ -9,6 +9,7 @@ use clap::{Parser, Subcommand};
 use indicatif::ProgressBar;
 use onetrip_commands::Executor;
 use onetrip_sim::campaign::Campaign;
+use onetrip_sim::schedule::Options;
 use onetrip_sim::{sabotage, scenario, schedule};
 
 #[global_allocator]
@@ -22,6 +23,9 @@ struct Arguments {
     /// Default: one for each core.
     #[arg(long, global = true)]
     threads: Option<usize>,
+    /// Adds a client that sends malformed and lying messages to each schedule.
+    #[arg(long, global = true)]
+    hostile: bool,
 }
 
 #[derive(Subcommand)]
@@ -68,9 +72,10 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let threads =
         arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let options = Options { traced: false, hostile: arguments.hostile };
     let passed = match arguments.command {
-        Command::Run { seeds, first, max_failures } => run(first, seeds, max_failures, threads),
-        Command::Replay { seed, rule } => sabotage::switch_on(rule) && replay(seed),
+        Command::Run { seeds, first, max_failures } => run(first, seeds, options, max_failures, threads),
+        Command::Replay { seed, rule } => sabotage::switch_on(rule) && replay(seed, options),
         Command::Scenario { files, accept, trace, rule } => {
             sabotage::switch_on(rule) && files.iter().all(|file| perform(file, accept, trace))
         }
@@ -79,10 +84,11 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(first: u64, seeds: u64, max_failures: usize, threads: usize) -> bool {
+fn run(first: u64, seeds: u64, options: Options, max_failures: usize, threads: usize) -> bool {
     let started = Instant::now();
     let campaign = Campaign {
         seeds: first..first.saturating_add(seeds),
+        options,
         threads,
         prepare: &|| {},
         is_enough: &|findings| findings.failures.len() >= max_failures,
@@ -104,8 +110,8 @@ fn run(first: u64, seeds: u64, max_failures: usize, threads: usize) -> bool {
     failed == 0
 }
 
-fn replay(seed: u64) -> bool {
-    let report = schedule::run(seed, &mut Executor::default(), true);
+fn replay(seed: u64, options: Options) -> bool {
+    let report = schedule::run(seed, &mut Executor::default(), Options { traced: true, ..options });
     let verdict = report.verdict.as_ref().map_or_else(ToString::to_string, |()| "every promise held".into());
     // A reader that has seen enough may close the pipe.
     let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", report.trace.unwrap_or_default());

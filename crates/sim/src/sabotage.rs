@@ -6,6 +6,7 @@ use onetrip_protocol::sabotage::{Break, broken};
 use crate::campaign::{Campaign, Findings};
 use crate::check::{Promise, Violation};
 use crate::scenario;
+use crate::schedule::Options;
 
 /// Switches the named break on for this thread. Says why not, if it cannot.
 pub fn switch_on(name: Option<String>) -> bool {
@@ -42,6 +43,7 @@ fn is_wrong_answer(violation: &Violation) -> bool {
 fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<(String, Violation)> {
     let campaign = Campaign {
         seeds: 0..seeds,
+        options: Options::default(),
         threads,
         prepare: &|| _ = set(Some(rule)),
         is_enough: &|findings: &Findings| findings.failures.values().any(is_wrong_answer),

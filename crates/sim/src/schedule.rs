@@ -18,8 +18,15 @@ pub struct Report {
     pub trace: Option<String>,
 }
 
-/// A pure function of the seed.
-pub fn run(seed: u64, executor: &mut Executor, traced: bool) -> Report {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub traced: bool,
+    /// Adds a client that sends malformed and lying messages.
+    pub hostile: bool,
+}
+
+/// A pure function of the seed and the options.
+pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile }: Options) -> Report {
     let mut dice = Dice::new(seed);
     let setup = Setup::random(&mut dice);
     // Mostly, the cluster is given the time to found itself and to elect.
@@ -28,6 +35,9 @@ pub fn run(seed: u64, executor: &mut Executor, traced: bool) -> Report {
     let heal_us = first_fault_us + dice.between(2_000_000..=7_000_000);
     let mut workload = Workload::new(&setup, dice.fork(), founded_us / 2);
     let mut faults = Faults::new(dice.fork(), first_fault_us);
+    if hostile {
+        faults.let_intruder_in();
+    }
     let mut world = World::new(&setup, dice, executor, traced);
     world.env.note(format_args!("{setup:?}"));
     let verdict = panics::catch(traced, || {

@@ -4,6 +4,7 @@
 //! by the fast path or a new leader asking for records, because the windows that matter are short.
 
 mod disks;
+mod intruder;
 mod links;
 
 use onetrip_protocol::ids::NodeId;
@@ -95,6 +96,8 @@ enum Plan {
     Resume(NodeId),
     Lift(FilterId),
     ShowMap,
+    /// Also plans the next one.
+    Intrude,
 }
 
 pub struct Faults {
@@ -126,6 +129,11 @@ impl Faults {
         }
     }
 
+    /// Adds a hostile client to the other faults.
+    pub fn let_intruder_in(&mut self) {
+        self.agenda.plan(0, Plan::Intrude);
+    }
+
     pub fn next_us(&self) -> Option<u64> {
         self.agenda.next_us()
     }
@@ -150,6 +158,10 @@ impl Faults {
                 Plan::Start(node) => world.start(node),
                 Plan::Resume(node) => world.resume(node),
                 Plan::Lift(filter) => world.lift_filters(|id, _| id == filter),
+                Plan::Intrude => {
+                    intruder::attack(world, &mut self.dice);
+                    self.agenda.plan(now_us + self.dice.between(0..=500_000), Plan::Intrude);
+                }
                 Plan::ShowMap => {
                     world.show_map(self.dice.below(world.machines.len()) as NodeId);
                     self.agenda.plan(now_us + 200_000, Plan::ShowMap);

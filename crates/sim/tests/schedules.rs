@@ -1,0 +1,44 @@
+//! A few random schedules. `./test` runs many more through the simulator's own command line.
+
+use onetrip_commands::Executor;
+use onetrip_sim::coverage::{Coverage, Stat};
+use onetrip_sim::schedule::{self, Options};
+
+fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
+    let (mut executor, mut coverage) = (Executor::default(), Coverage::default());
+    for seed in seeds {
+        let report = schedule::run(seed, &mut executor, options);
+        assert_eq!(report.verdict, Ok(()), "seed {seed}");
+        coverage.add_schedule(&report.coverage);
+    }
+    coverage
+}
+
+#[test]
+fn schedules_keep_every_promise_and_reach_every_rare_path() {
+    let coverage = run_all(0..500, Options::default());
+    for &stat in Stat::ALL.iter().filter(|&&stat| stat != Stat::HostileMessages) {
+        assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
+    }
+}
+
+#[test]
+fn a_hostile_client_harms_only_itself() {
+    let coverage = run_all(0..200, Options { hostile: true, ..Options::default() });
+    assert!(coverage.total(Stat::HostileMessages) > 100_000);
+}
+
+/// The second run is on another thread, whose hash maps are seeded otherwise, and with a used interpreter.
+#[test]
+fn a_seed_replays_exactly() {
+    let traced = Options { traced: true, ..Options::default() };
+    let first: Vec<_> = (0..40).map(|seed| schedule::run(seed, &mut Executor::default(), traced)).collect();
+    let again = move || {
+        let mut executor = Executor::default();
+        for (seed, first) in (0..).zip(first) {
+            assert!(schedule::run(seed, &mut executor, traced).trace == first.trace, "seed {seed}");
+            assert_eq!(schedule::run(seed, &mut executor, Options::default()).coverage, first.coverage);
+        }
+    };
+    std::thread::spawn(again).join().unwrap();
+}
