@@ -251,6 +251,8 @@ pub enum PeerBody {
     },
     /// A replica that hears from no leader asks where it stands, and to be let in if it should be.
     Knock,
+    /// From a leader whose node the map no longer gives the shard to, where no newcomer would knock unasked.
+    Invite,
     /// The answer to a knock from outside: as of committed entry `index`, the receiver is no member.
     NotMember {
         index: Index,

@@ -12,8 +12,10 @@ use crate::world::{Notice, World};
 /// The time that a calm cluster gets for each stage of settling.
 const PATIENCE_US: u64 = 60_000_000;
 const POLL_US: u64 = 100_000;
-/// A client learns that its session has expired by being refused, so its first write after the faults may be.
-const TRIES: usize = 3;
+/// A calm cluster may still refuse: a client learns that way that its session has expired, and it backs
+/// off for a second once it has filled a tiny log.
+const TRIES: usize = 4;
+const BETWEEN_TRIES_US: u64 = 1_100_000;
 
 /// Wrong clocks stay wrong.
 pub fn settle_and_check(world: &mut World, recorder: &mut Recorder) -> Result<(), Violation> {
@@ -88,6 +90,8 @@ impl Ending<'_, '_> {
             if blocks.is_empty() {
                 return Ok(());
             }
+            let again_us = self.world.env.now_us + BETWEEN_TRIES_US;
+            self.wait_for(|world, _| (world.env.now_us < again_us).then(String::new))?;
         }
         Err(Promise::Settles.broken("a calm cluster refuses requests"))
     }

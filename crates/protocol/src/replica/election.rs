@@ -42,18 +42,13 @@ pub struct Election {
     last_leader: Option<(ReplicaId, u64)>,
     campaigns: u32,
     lost_elections: u32,
-    knock_at_us: u64,
+    /// When next to knock or, as a leader, to invite.
+    call_at_us: u64,
 }
 
 impl Election {
     pub fn new(seed: u64, now: Now) -> Election {
-        Election {
-            random: seed,
-            last_leader: None,
-            campaigns: 0,
-            lost_elections: 0,
-            knock_at_us: now.mono_us,
-        }
+        Election { random: seed, last_leader: None, campaigns: 0, lost_elections: 0, call_at_us: now.mono_us }
     }
 
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
@@ -64,7 +59,7 @@ impl Election {
         if core.known_leader() == Some(from) {
             self.last_leader = Some((from, now.mono_us));
             (self.campaigns, self.lost_elections) = (0, 0);
-            self.knock_at_us = now.mono_us + core.settings.election_timeout_us;
+            self.call_at_us = now.mono_us + core.settings.election_timeout_us;
         }
     }
 
@@ -73,6 +68,10 @@ impl Election {
         if role == StateRole::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
             core.raft.tick();
+            let is_owner = cx.surroundings.owners.contains(&core.id.node());
+            if !is_owner && self.is_time_to_call(core, cx.now) {
+                call(core, cx, PeerBody::Invite);
+            }
             return;
         }
         let members = &core.committed.members;
@@ -93,10 +92,18 @@ impl Election {
             self.lost_elections += u32::from(role == StateRole::Candidate);
             self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         }
-        if cx.now.mono_us >= self.knock_at_us {
-            self.knock_at_us = cx.now.mono_us + core.settings.election_timeout_us;
-            knock(core, cx);
+        // A replica that hears from no leader may be new, or may have been replaced. Only a leader can say.
+        if self.is_time_to_call(core, cx.now) {
+            call(core, cx, PeerBody::Knock);
         }
+    }
+
+    fn is_time_to_call(&mut self, core: &Core, now: Now) -> bool {
+        let is_time = now.mono_us >= self.call_at_us;
+        if is_time {
+            self.call_at_us = now.mono_us + core.settings.election_timeout_us;
+        }
+        is_time
     }
 
     fn timeout_ticks(&self, core: &Core, cx: &Context, base: usize) -> usize {
@@ -112,13 +119,13 @@ impl Election {
     }
 }
 
-/// A replica that hears from no leader may be new, or may have been replaced. Only a leader can say.
-fn knock(core: &Core, cx: &mut Context) {
+/// Sends `body` to every node that has, or should have, a replica of the shard.
+fn call(core: &Core, cx: &mut Context, body: PeerBody) {
     let members = core.committed.members.all().map(ReplicaId::node);
     let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
     nodes.sort_unstable();
     nodes.dedup();
     for node in nodes.into_iter().filter(|&node| node != core.id.node()) {
-        cx.out.to_peers.push(PeerMessage { from: core.id, to: Recipient::Node(node), body: PeerBody::Knock });
+        cx.out.to_peers.push(PeerMessage { from: core.id, to: Recipient::Node(node), body: body.clone() });
     }
 }

@@ -13,7 +13,10 @@ type Set = u128;
 
 /// The workload leaves a lease alone before it has been used this often.
 pub const MAX_USES: usize = Set::BITS as usize;
+/// A search that gets this long fails the schedule.
+const MAX_POSITIONS: usize = 1_000_000;
 
+#[derive(Clone, Copy)]
 struct Use {
     operation: OpId,
     action: Action,
@@ -32,9 +35,11 @@ struct Reply {
 
 pub fn check(history: &History, key: KeyId) -> Result<(), Violation> {
     let uses = uses_of(history, key);
-    assert!(uses.len() <= MAX_USES);
-    let mut search = Search { uses: &uses, dead_ends: BTreeSet::new() };
-    if search.extend(0, None) {
+    let seen: Vec<_> = uses.iter().filter_map(|used| used.reply?.holder).collect();
+    let is_known = |used: &Use| used.reply.is_some() || seen.contains(&used.operation);
+    let (known, unheard): (Vec<_>, _) = uses.iter().copied().partition(is_known);
+    assert!(known.len() <= MAX_USES);
+    if (Search { uses: known, unheard, dead_ends: BTreeSet::new() }).can_finish(Position::default()) {
         return Ok(());
     }
     let lines = uses.iter().map(|used| match used.reply {
@@ -79,58 +84,72 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
     uses
 }
 
-struct Search<'a> {
-    uses: &'a [Use],
-    dead_ends: BTreeSet<(Set, Option<usize>)>,
+struct Search {
+    /// Those that were answered, or whose value was seen.
+    uses: Vec<Use>,
+    /// Writes that nobody knows anything of. All that one can explain is a value's vanishing.
+    unheard: Vec<Use>,
+    dead_ends: BTreeSet<Position>,
 }
 
-impl Search<'_> {
-    /// Whether the order can be finished, given the uses placed or dropped and the one whose value stands.
-    fn extend(&mut self, settled: Set, holder: Option<usize>) -> bool {
-        let uses = self.uses;
-        let open = move || (0..uses.len()).filter(move |position| settled & 1 << position == 0);
-        let Some(first_answer) = open().filter_map(|at| uses[at].reply).map(|reply| reply.at).min() else {
-            return true;
-        };
-        if !self.dead_ends.insert((settled, holder)) {
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    placed: Set,
+    /// The use whose value stands.
+    holder: Option<usize>,
+    /// How many vanishings have been put down to unheard writes.
+    excuses: usize,
+}
+
+impl Search {
+    fn can_finish(&mut self, from: Position) -> bool {
+        let open: Vec<_> = (0..self.uses.len()).filter(|at| from.placed & 1 << at == 0).collect();
+        let replies = open.iter().filter_map(|&at| self.uses[at].reply);
+        let Some(first_answer) = replies.map(|reply| reply.at).min() else { return true };
+        if !self.dead_ends.insert(from) {
             return false;
         }
-        let ready = || open().filter(|&at| uses[at].began < first_answer);
-        let value = holder.map(|at| uses[at].operation);
-        let absence_wanted = ready().any(|at| uses[at].reply.is_some_and(|reply| reply.holder.is_none()));
-        for next in ready() {
-            // Whatever its pipeline sent earlier can no longer happen later.
-            let overtaken = || open().filter(|&at| at < next && uses[at].stream == uses[next].stream);
-            if overtaken().any(|at| uses[at].reply.is_some()) {
+        assert!(self.dead_ends.len() < MAX_POSITIONS, "the search for a lease's order gave up");
+        let mut moves = Vec::new();
+        for &next in open.iter().filter(|&&at| self.uses[at].began < first_answer) {
+            let is_pipelined_before =
+                |&at: &usize| at < next && self.uses[at].stream == self.uses[next].stream;
+            let Some(to) = self.place(from, next, &open).filter(|_| !open.iter().any(is_pipelined_before))
+            else {
                 continue;
+            };
+            // Nothing is gained by putting off a read that fits.
+            if to.holder == from.holder && !self.uses[next].action.writes() {
+                return self.can_finish(to);
             }
-            let fits = match uses[next].reply {
-                Some(reply) if reply.holder == value => true,
-                Some(reply) => reply.holder.is_none() && self.may_have_expired(holder, reply.latest_clock_ms),
-                // An unanswered write need only be placed where it explains something.
-                None => self.is_seen(next, settled) || absence_wanted && holder.is_some(),
-            };
-            let holder = match (uses[next].action, uses[next].reply) {
-                (Action::Swap { .. }, _) => Some(next),
-                (Action::Read, Some(Reply { holder: Some(_), .. })) => holder,
-                _ => None,
-            };
-            if fits && self.extend(overtaken().fold(settled | 1 << next, |set, at| set | 1 << at), holder) {
-                return true;
+            moves.push(to);
+        }
+        moves.into_iter().any(|to| self.can_finish(to))
+    }
+
+    fn place(&self, from: Position, next: usize, open: &[usize]) -> Option<Position> {
+        let (used, value) = (&self.uses[next], from.holder.map(|at| self.uses[at].operation));
+        let mut to = Position { placed: from.placed | 1 << next, ..from };
+        if let Some(reply) = used.reply.filter(|reply| reply.holder != value) {
+            let may_expire = |used: &Use| matches!(used.action, Action::Swap { until_ms: Some(until) } if until <= reply.latest_clock_ms);
+            let is_excuse =
+                |used: &&Use| used.began < reply.at && (used.action == Action::Take || may_expire(used));
+            to.excuses += usize::from(!may_expire(&self.uses[from.holder?]));
+            to.holder = None;
+            let lacks_excuse =
+                to.excuses > from.excuses && to.excuses > self.unheard.iter().filter(is_excuse).count();
+            if reply.holder.is_some() || lacks_excuse {
+                return None;
             }
         }
-        false
-    }
-
-    fn may_have_expired(&self, holder: Option<usize>, latest_clock_ms: u64) -> bool {
-        holder.is_some_and(
-            |at| matches!(self.uses[at].action, Action::Swap { until_ms: Some(until) } if until <= latest_clock_ms),
-        )
-    }
-
-    fn is_seen(&self, write: usize, settled: Set) -> bool {
-        let value = Some(self.uses[write].operation);
-        let mut open = self.uses.iter().enumerate().filter(|(at, _)| settled & 1 << at == 0);
-        open.any(|(_, used)| used.reply.is_some_and(|reply| reply.holder == value))
+        to.holder = match used.action {
+            Action::Swap { .. } => Some(next),
+            Action::Take => None,
+            _ => to.holder,
+        };
+        // A value never comes back.
+        let saw_it =
+            |&at: &usize| at != next && self.uses[at].reply.is_some_and(|reply| reply.holder == value);
+        (value.is_none() || to.holder == from.holder || !open.iter().any(saw_it)).then_some(to)
     }
 }

@@ -40,7 +40,11 @@ pub fn attack(world: &mut World, dice: &mut Dice) {
             let message = if dice.chance(0.1) { self::message(dice) } else { message.clone() };
             if dice.chance(0.8) {
                 world.env.coverage.count(Stat::HostileMessages);
-                world.env.send(Host::of_client(CLIENT), Host::Node(node), Message::Request(shard, CLIENT, message));
+                world.env.send(
+                    Host::of_client(CLIENT),
+                    Host::Node(node),
+                    Message::Request(shard, CLIENT, message),
+                );
             }
         }
     }
@@ -54,7 +58,13 @@ fn message(dice: &mut Dice) -> ToReplica {
     match dice.below(10) {
         0 => ToReplica::Probe { ticket: number(dice) },
         1..=3 => {
-            let read = Read { session, ticket: number(dice), began_at: number(dice), follows, command: command(dice) };
+            let read = Read {
+                session,
+                ticket: number(dice),
+                began_at: number(dice),
+                follows,
+                command: command(dice),
+            };
             ToReplica::Read { read, view }
         }
         _ => {
@@ -70,10 +80,16 @@ fn message(dice: &mut Dice) -> ToReplica {
             let request = maybe_mangle(codec::encode(&request), 0.1, dice);
             // Declaring an honest key is a way to write it, and no offence.
             let is_honest = |key: &Key| key.user_name().is_some_and(|name| name.starts_with(b"{p"));
-            if codec::decode::<Request>(&request).is_ok_and(|request| request.command.keys.iter().any(is_honest)) {
+            if codec::decode::<Request>(&request)
+                .is_ok_and(|request| request.command.keys.iter().any(is_honest))
+            {
                 return ToReplica::AskView;
             }
-            ToReplica::Write { request, record: dice.chance(0.8), execute: dice.chance(0.8).then_some(execute) }
+            ToReplica::Write {
+                request,
+                record: dice.chance(0.8),
+                execute: dice.chance(0.8).then_some(execute),
+            }
         }
     }
 }
@@ -94,7 +110,8 @@ fn command(dice: &mut Dice) -> Command {
     command.keys.retain(|key| key.tag() != b"p0");
     for _ in 0..dice.pick(&[0, 0, 1, 2]) {
         let length = dice.pick(&[0, 1, 2, 3, 8, 8, 300]);
-        let bytes: Vec<u8> = (0..length).map(|_| dice.pick(&[0, 0, 1, 2, 3, 4, b'{', b'}', 0x10, 0xff])).collect();
+        let bytes: Vec<u8> =
+            (0..length).map(|_| dice.pick(&[0, 0, 1, 2, 3, 4, b'{', b'}', 0x10, 0xff])).collect();
         command.keys.push(codec::decode(&codec::encode(&bytes)).expect("any bytes pass for a key"));
     }
     if dice.chance(0.9) {

@@ -47,6 +47,9 @@ impl Gateway {
         };
         self.shards = (0..map.shards()).map(client).collect();
         env.note(format_args!("c{} starts in region {} as client {}", self.number, self.region, self.client));
+        for node in &map.nodes {
+            env.send(Host::Gateway(self.number), Host::Node(node.id), Message::Connect);
+        }
         let first_tick_us = env.now_us + env.dice.between(0..=TICK_US);
         env.agenda.plan(first_tick_us, Event::GatewayTick { gateway: self.number, life: self.life });
     }

@@ -63,7 +63,14 @@ impl Machine {
                 env.send(Host::Node(self.id), from, Message::SnapshotReceived { shard, transfer, ok });
             }
             Message::SnapshotReceived { shard, transfer, ok } => self.end_snapshot(env, shard, transfer, ok),
-            Message::Connect | Message::Heartbeat(..) | Message::Answer(..) => {}
+            Message::Connect => {
+                for (&shard, hosted) in self.process.iter().flat_map(|process| &process.replicas) {
+                    let Some(view) = hosted.replica.view() else { continue };
+                    let message = ToClient { from: hosted.replica.id(), body: ClientBody::View(view) };
+                    env.send(Host::Node(self.id), from, Message::Answer(shard, None, message));
+                }
+            }
+            Message::Heartbeat(..) | Message::Answer(..) => {}
         }
     }
 

@@ -54,7 +54,7 @@ pub enum Message {
         transfer: u64,
         ok: bool,
     },
-    /// Tells a gateway that its link to the sender has come up.
+    /// The link between a gateway and a node has come up.
     Connect,
     Request(ShardId, ClientId, ToReplica),
     /// For one client, or for whichever is at that gateway.
@@ -109,7 +109,7 @@ impl Message {
                 PeerBody::FetchRecords { .. } => Kind::FetchRecords,
                 PeerBody::Records { .. } => Kind::Records,
                 PeerBody::Orphans { .. } => Kind::Orphans,
-                PeerBody::Knock | PeerBody::NotMember { .. } => Kind::Knock,
+                PeerBody::Knock | PeerBody::Invite | PeerBody::NotMember { .. } => Kind::Knock,
             },
             Message::Snapshot(..) | Message::SnapshotReceived { .. } => Kind::Snapshot,
             Message::Connect => Kind::Connect,

@@ -32,6 +32,9 @@ use crate::coverage::{Coverage, Stat};
 use crate::dice::Dice;
 use crate::setup::{Setup, Weather};
 
+/// Many times what the longest healthy run takes.
+const MAX_EVENTS: u64 = 1_000_000;
+
 pub struct World<'a> {
     pub env: Env<'a>,
     /// By node id.
@@ -68,6 +71,7 @@ impl<'a> World<'a> {
             };
             self.env.now_us = at_us;
             self.env.coverage.count(Stat::Events);
+            assert!(self.env.coverage.total(Stat::Events) < MAX_EVENTS, "something is busy for ever");
             self.dispatch(event);
         }
     }
