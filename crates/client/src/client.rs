@@ -15,6 +15,7 @@ use crate::{ClientSettings, Error, Pending, Recipient, Stats};
 #[derive(Clone)]
 pub struct Client {
     shards: Arc<Shards>,
+    settings: Arc<ClientSettings>,
 }
 
 /// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one stream
@@ -32,7 +33,7 @@ impl StreamId {
 
 impl Client {
     pub(crate) fn start(network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Client {
-        Client { shards: Shards::start(network, map, settings) }
+        Client { shards: Shards::start(network, map, settings), settings: Arc::new(settings.clone()) }
     }
 
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
@@ -52,6 +53,10 @@ impl Client {
 
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         self.shards.set_map(map);
+    }
+
+    pub fn settings(&self) -> &ClientSettings {
+        &self.settings
     }
 
     pub fn stats(&self) -> Stats {

@@ -52,6 +52,18 @@ impl Batch {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+
+    /// Runs of whole items, each cut as soon as it is over `bytes`.
+    pub(crate) fn pieces(&self, bytes: usize) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let mut after = if rest.len() > bytes { rest } else { &[] };
+            while !after.is_empty() && rest.len() - after.len() <= bytes {
+                (_, _, after) = split_item(after)?;
+            }
+            rest.split_off(..rest.len() - after.len()).filter(|piece| !piece.is_empty())
+        })
+    }
 }
 
 pub(crate) fn push_item(buffer: &mut Vec<u8>, shard: ShardId, write: impl FnOnce(&mut Vec<u8>)) {

@@ -73,9 +73,9 @@ impl Link {
         Link(Arc::new(Shared { queue: Mutex::default(), bound_bytes, thread }))
     }
 
-    /// Queues all of `batch`, or none of it and returns false.
+    /// False if `batch` was dropped, or the end of a long one.
     pub fn send(&self, batch: &Batch) -> bool {
-        batch.is_empty() || self.append(|buffer| buffer.extend_from_slice(batch.as_bytes()))
+        batch.pieces(FRAME_TARGET_BYTES).all(|piece| self.append(|buffer| buffer.extend_from_slice(piece)))
     }
 
     /// Encodes one message straight into the queue.

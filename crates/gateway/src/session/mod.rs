@@ -26,10 +26,8 @@ use crate::replies::{Purpose, Replies};
 use crate::resp::{self, Parsed, ProtocolError, Version};
 use crate::scan;
 
-/// Bounds on one connection's commands under way. They are half of what the client takes for one shard,
-/// so that a deep pipeline is slowed down before it, or anybody else, is refused.
-const MAX_UNANSWERED: usize = 16_384;
-const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+/// About what the client charges for a command beyond its program.
+const COMMAND_OVERHEAD_BYTES: usize = 448;
 const REQUEST_BYTES_BEFORE_LOGIN: usize = 4 << 10;
 
 /// An error ends the command, and is its reply.
@@ -74,8 +72,10 @@ impl Session {
     }
 
     pub fn wants_commands(&self) -> bool {
-        let has_room =
-            self.replies.len() < MAX_UNANSWERED && self.replies.held_bytes() < MAX_UNANSWERED_BYTES;
+        // Half of what the client takes for one shard, so that a deep pipeline is slowed down before it, or
+        // anybody else, is refused.
+        let bounds = self.shared.client.settings();
+        let has_room = self.replies.len() < bounds.max_pending / 2 && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
         has_room && !self.closing && self.suspended.is_none()
     }
 
@@ -253,7 +253,7 @@ impl Session {
     }
 
     fn submit(&mut self, command: Command, purpose: Purpose) {
-        let (recipient, ticket) = self.replies.expect(purpose, self.version, command.program.len());
+        let (recipient, ticket) = self.replies.expect(purpose, self.version, command.program.len() + COMMAND_OVERHEAD_BYTES);
         if self.shared.draining.load(Relaxed) {
             let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
             return recipient.complete(ticket, Err(why));

@@ -71,8 +71,8 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     let (mut hog, mut requests) = (open(), Vec::new());
     (0..600).for_each(|_| encode(&mut requests, &["GET", "big"]));
     hog.write(&requests).unwrap();
-    let pings = "PING\r\n".repeat(100_000);
-    assert!((0..10_000).any(|_| hog.write(pings.as_bytes()).is_err()), "the hog was never cut off");
+    encode(&mut requests, &["ECHO", &too_long[..limits::VALUE_BYTES]]);
+    assert!((0..1000).any(|_| hog.write(&requests).is_err()), "the hog was never cut off");
 
     let mut crowd: Vec<Wire> = (0..10).map(|_| open()).collect();
     assert_eq!(crowd.last_mut().unwrap().read().unwrap().text, "-ERR max number of clients reached");

@@ -54,6 +54,18 @@ async fn a_refused_boot_is_heard_only_on_the_node_channel() {
 }
 
 #[tokio::test]
+async fn a_batch_too_long_for_one_frame_delivers_its_start() {
+    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    b.link_to(0, &a.address);
+    let (mut batch, message) = (Batch::default(), vec![7; 50_000]);
+    (0..3000).for_each(|shard| batch.push_encoded(shard, &message));
+    b.endpoint.send(0, Lane::Log, &batch);
+    for shard in 0..1000 {
+        assert!(a.next().await == Heard::Peer(1, Lane::Log, shard, message.clone().into()), "item {shard}");
+    }
+}
+
+#[tokio::test]
 async fn a_link_to_a_stuck_node_drops_rather_than_grows() {
     let stuck = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let node = TestNode::start(1, Security::default());

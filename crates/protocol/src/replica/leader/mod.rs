@@ -56,6 +56,8 @@ pub struct Leader {
     misplaced_since_us: Option<u64>,
     settled: bool,
     last_warm_token: u64,
+    /// The size of the values read since the last flush.
+    read_bytes: usize,
     hot_key: Option<Key>,
 }
 
@@ -91,6 +93,7 @@ impl Leader {
             settled: false,
             // Tokens of an earlier term may still come back.
             last_warm_token: core.term() << 40,
+            read_bytes: 0,
             hot_key: None,
         };
         match recovery {
@@ -213,6 +216,7 @@ impl Leader {
     }
 
     pub fn flush(&mut self, core: &mut Core, cx: &mut Context) {
+        self.read_bytes = 0;
         if self.tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
             self.tail.close(core, cx.now);
         }

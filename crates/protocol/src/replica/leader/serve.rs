@@ -1,7 +1,7 @@
 //! Runs reads and writes on arrival, and gives each its verdict.
 
 use bytes::Bytes;
-use onetrip_commands::{Effects, Key, Outcome};
+use onetrip_commands::{Effects, Key, Outcome, Reply};
 
 use super::homes::Tags;
 use super::parked::{Blocker, Work};
@@ -18,6 +18,10 @@ use crate::state::Standing;
 
 /// Woken requests run in slices, so that other shards on the thread get their turn.
 const WOKEN_PER_FLUSH: usize = 256;
+/// A short read can ask for a long value. Beyond this, reads go unanswered and are sent again.
+const READ_BYTES_PER_FLUSH: usize = 32 << 20;
+/// A logged read with a longer reply than this may use only half of the tail.
+const LONG_READ_BYTES: usize = 16 << 10;
 
 impl Leader {
     pub fn handle_write(&mut self, core: &mut Core, cx: &mut Context, request: Request, execute: Execute) {
@@ -52,6 +56,7 @@ impl Leader {
             Work::Write { request, witnesses } => {
                 self.write(core, cx, &work, request, *witnesses, may_read_disk)
             }
+            Work::Read(_) if self.read_bytes >= READ_BYTES_PER_FLUSH => Ok(()),
             Work::Read(read) => self.read(core, cx, &work, read, may_read_disk),
         };
         let Err(blocker) = outcome else { return };
@@ -100,7 +105,15 @@ impl Leader {
             }
             Standing::Completed => return Ok(()),
         }
-        let (reply, mut effects) = self.execute(core, cx, work, may_read_disk)?;
+        let (mut reply, mut effects) = self.execute(core, cx, work, may_read_disk)?;
+        // A client never gives up a shadow, so a pipeline of long reads would keep the log full for minutes.
+        // Replay may give the value instead, which contradicts nothing: a read that failed had no effect.
+        if request.command.read_only
+            && reply.len() > LONG_READ_BYTES
+            && self.tail.bytes(core) > core.settings.tail_bytes / 2
+        {
+            reply = Reply::error("TRYAGAIN too many long reads of one key are pipelined").encode();
+        }
         let keys = &request.command.keys;
         let tags = Tags::read(keys, &self.tail.over(cx.store));
         self.check_warm(cx)?;
@@ -225,6 +238,7 @@ impl Leader {
             self.behind_all_logged(core, cx, read.session.client)
         };
         core.counters.reads += 1;
+        self.read_bytes += reply.len();
         let (ticket, logged_up_to) = (read.ticket, self.tail.state().logged_up_to(read.session));
         core.tell_client(
             cx,

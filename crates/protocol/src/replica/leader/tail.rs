@@ -133,9 +133,12 @@ impl Tail {
             .is_some_and(|oldest| now.mono_us > oldest.at_us + core.settings.election_timeout_us)
     }
 
+    pub fn bytes(&self, core: &Core) -> usize {
+        core.raft.store().tail_bytes() + core.raft.raft.raft_log.unstable.entries_size + self.open.bytes()
+    }
+
     pub fn is_full(&self, core: &Core) -> bool {
-        let unsaved = core.raft.raft.raft_log.unstable.entries_size;
-        core.raft.store().tail_bytes() + unsaved + self.open.bytes() >= core.settings.tail_bytes
+        self.bytes(core) >= core.settings.tail_bytes
     }
 
     pub fn unordered_writes(&self) -> usize {
