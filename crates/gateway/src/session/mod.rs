@@ -75,7 +75,8 @@ impl Session {
         // Half of what the client takes for one shard, so that a deep pipeline is slowed down before it, or
         // anybody else, is refused.
         let bounds = self.shared.client.settings();
-        let has_room = self.replies.len() < bounds.max_pending / 2 && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
+        let has_room = self.replies.len() < bounds.max_pending / 2
+            && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
         has_room && !self.closing && self.suspended.is_none()
     }
 
@@ -253,7 +254,8 @@ impl Session {
     }
 
     fn submit(&mut self, command: Command, purpose: Purpose) {
-        let (recipient, ticket) = self.replies.expect(purpose, self.version, command.program.len() + COMMAND_OVERHEAD_BYTES);
+        let (recipient, ticket) =
+            self.replies.expect(purpose, self.version, command.program.len() + COMMAND_OVERHEAD_BYTES);
         if self.shared.draining.load(Relaxed) {
             let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
             return recipient.complete(ticket, Err(why));
