@@ -23,6 +23,7 @@ use crate::{
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_QUEUE_BYTES: usize = 64 << 20;
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 
@@ -33,6 +34,8 @@ pub struct Dialer {
     region: Option<Region>,
     tls: Option<ClientTls>,
     pub(crate) traffic: Arc<Traffic>,
+    /// The most that waits on a log link. Other lanes get a part of it.
+    pub(crate) queue_bytes: usize,
 }
 
 /// What the dialing end hears from a link. Called on IO threads, so it must not block.
@@ -62,6 +65,15 @@ impl Dialer {
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             traffic: Arc::default(),
+            queue_bytes: DEFAULT_QUEUE_BYTES,
+        }
+    }
+
+    pub(crate) fn queue_bound_bytes(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Control => self.queue_bytes / 8,
+            Lane::Client => self.queue_bytes / 2,
+            Lane::Log | Lane::Recovery | Lane::Snapshot => self.queue_bytes,
         }
     }
 
@@ -70,7 +82,7 @@ impl Dialer {
         let credentials =
             login.map_or(Credentials::Anonymous, |(name, password)| Credentials::User { name, password });
         let hello = Hello { cluster: None, target: None, credentials, client: None };
-        Dialer { hello, region: None, tls, traffic: Arc::default() }
+        Dialer { hello, region: None, tls, traffic: Arc::default(), queue_bytes: DEFAULT_QUEUE_BYTES }
     }
 
     /// From now on dials only nodes of `cluster`, and from `region`.
@@ -142,7 +154,7 @@ impl Dialer {
     }
 
     pub(crate) fn link(&self, route: Route, pool: &IoPool, events: Option<Arc<dyn LinkEvents>>) -> Link {
-        let link = Link::new(pool.pick().clone(), queue_bound_bytes(route.lane));
+        let link = Link::new(pool.pick().clone(), self.queue_bound_bytes(route.lane));
         link.thread().spawn(self.clone().keep_connected(route, link.clone(), events));
         link
     }
@@ -194,12 +206,4 @@ pub(crate) struct Route {
     pub lane: Lane,
     /// Whether to connect before there is anything to send.
     pub eager: bool,
-}
-
-pub(crate) fn queue_bound_bytes(lane: Lane) -> usize {
-    match lane {
-        Lane::Control => 8 << 20,
-        Lane::Client => 32 << 20,
-        Lane::Log | Lane::Recovery | Lane::Snapshot => 64 << 20,
-    }
 }

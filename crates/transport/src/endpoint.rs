@@ -13,7 +13,7 @@ use onetrip_protocol::node::{ClusterMap, Member};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::dial::{Route, queue_bound_bytes};
+use crate::dial::Route;
 use crate::{
     Access, Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL, Refusal, Security, Stream,
     TrafficReport, listen, pump,
@@ -81,7 +81,7 @@ pub(crate) struct Shared {
     pub shards: AtomicU16,
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
-    dialer: Dialer,
+    pub dialer: Dialer,
     pub pool: IoPool,
     pub handler: OnceLock<Arc<dyn Handler>>,
     peers: RwLock<HashMap<NodeId, (Peer, [Link; PEER_LANES.len()])>>,
@@ -103,15 +103,18 @@ impl LinkEvents for ControlEvents {
 }
 
 impl Endpoint {
-    pub fn new(membership: Membership, security: Security, pool: IoPool) -> Endpoint {
+    /// `queue_bytes` is the most that waits on one log link. Other lanes get a part of it.
+    pub fn new(membership: Membership, security: Security, pool: IoPool, queue_bytes: usize) -> Endpoint {
         let Membership { cluster, node, region, boot } = membership;
+        let mut dialer = Dialer::for_node(cluster, Some((node, boot)), region, &security);
+        dialer.queue_bytes = queue_bytes;
         Endpoint(Arc::new(Shared {
             membership,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
             map: RwLock::default(),
             shards: AtomicU16::new(0),
             refused: RwLock::default(),
-            dialer: Dialer::for_node(cluster, Some((node, boot)), region, &security),
+            dialer,
             security,
             pool,
             handler: OnceLock::new(),
@@ -238,7 +241,7 @@ impl Endpoint {
     pub fn local_link(&self, client: ClientId, events: Arc<dyn LinkEvents>) -> Link {
         let thread = self.0.pool.pick();
         let [requests, answers] =
-            [(); 2].map(|()| Link::new(thread.clone(), queue_bound_bytes(Lane::Client)));
+            [(); 2].map(|()| Link::new(thread.clone(), self.0.dialer.queue_bound_bytes(Lane::Client)));
         let node = self.0.membership.node;
         thread.spawn(pump::run_local(answers.clone(), move |frame| events.frame(node, frame)));
         let (endpoint, link, back) = (self.clone(), requests.clone(), answers.clone());

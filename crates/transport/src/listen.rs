@@ -13,7 +13,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::dial::queue_bound_bytes;
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::security::Screen;
@@ -179,7 +178,7 @@ async fn serve(
             if access < Access::Member {
                 stream.limit = MAX_USER_FRAME_BYTES;
             }
-            let link = Link::new(thread, queue_bound_bytes(Lane::Client));
+            let link = Link::new(thread, endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
             let outcome = pump::run(stream, Lane::Client, &link, |frame| {
                 if access < Access::Member {

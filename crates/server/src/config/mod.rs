@@ -231,6 +231,7 @@ impl Config {
             election_timeout_us: self.election_timeout_ms * 1000,
             batch_delay_us: self.batch_delay_us,
             tail_bytes: resources.tail_bytes_per_shard,
+            checkpoint_bytes: (resources.tail_bytes_per_shard / 4).min(1 << 20),
             retained_log_bytes: resources.retained_log_bytes_per_shard,
             witness_bytes: resources.witness_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())

@@ -7,12 +7,16 @@ use onetrip_storage::DiskSettings;
 use super::Config;
 
 const MIB: usize = 1 << 20;
+/// The program itself, stacks, and the buffers that every link and thread keeps.
+const FIXED_BYTES: usize = 96 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Resources {
     pub workers: usize,
     pub io_threads: usize,
-    /// The whole budget. The shares below add up to less, which leaves room for stacks and fragmentation.
+    /// The whole budget. The shares below add up to far less, because they count bytes of data: a leader
+    /// keeps its tail twice over, a follower may take twice its share, and the allocator has its slack.
+    /// `journal/memory.md` has the measurements.
     pub memory_bytes: usize,
     pub disk: DiskSettings,
     pub retained_log_bytes_per_shard: u64,
@@ -20,6 +24,8 @@ pub struct Resources {
     pub inbox_bytes: usize,
     /// The buffers of all Redis connections. Never too small for one request of the largest size.
     pub connection_bytes: usize,
+    /// What waits on one link for log entries.
+    pub link_bytes: usize,
     pub tail_bytes_per_shard: usize,
     pub witness_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
@@ -40,9 +46,9 @@ impl Resources {
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
         let neighbours = config.nodes.iter().filter(|node| node.region == config.region_name()).count();
         let own_shards = usize::from(config.shards).div_ceil(neighbours);
-        let percent = |percent: usize| memory_bytes / 100 * percent;
+        let percent = |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
         let workers = config.workers.unwrap_or((cores / 2).clamp(1, 32)).min(config.shards.into());
-        let mut disk = DiskSettings::new(percent(35));
+        let mut disk = DiskSettings::new(percent(28));
         disk.store_threads = (workers / 4).max(1);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
         Resources {
@@ -51,11 +57,12 @@ impl Resources {
             memory_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             disk,
-            inbox_bytes: percent(5).min(256 * MIB),
+            inbox_bytes: percent(4).min(256 * MIB),
+            link_bytes: (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
-            tail_bytes_per_shard: (percent(15) / own_shards).clamp(MIB, 256 * MIB),
-            witness_bytes_per_shard: (percent(20) / own_shards).clamp(MIB, 1024 * MIB),
-            pending_bytes_per_shard: (percent(10) / usize::from(config.shards)).clamp(MIB, 64 * MIB),
+            tail_bytes_per_shard: (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB),
+            witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
+            pending_bytes_per_shard: (percent(4) / usize::from(config.shards)).clamp(MIB / 4, 64 * MIB),
         }
     }
 }

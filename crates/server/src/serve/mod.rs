@@ -101,6 +101,7 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     };
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
+    process::fit_allocators_to(resources.memory_bytes);
     let (id, contacts) = match config.founder_id().or(saved_id) {
         Some(id) => (id, None),
         None => newcomer::learn_id(&config, security).await.map(|(id, map)| (id, Some(map)))?,
@@ -115,7 +116,7 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     let cluster = node.map().map(|map| map.cluster);
     let membership = Membership { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, Duration::from_micros(config.io_pace_us))?;
-    let endpoint = Endpoint::new(membership, security.clone(), pool);
+    let endpoint = Endpoint::new(membership, security.clone(), pool, resources.link_bytes);
     match contacts {
         Some(map) => endpoint.set_map(&map),
         None if cluster.is_none() => endpoint.set_peers(&config.founders_as_peers()),

@@ -8,18 +8,18 @@ use foldhash::HashMap;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
 use onetrip_storage::{CellsId, ShardSave};
-use onetrip_transport::Batch;
+use onetrip_transport::{Batch, Endpoint};
 
 use super::Host;
 use super::inbox::{Event, SyncedSave};
 use super::warm::WarmJob;
 
-/// A batch that grew beyond this in a burst is not reused.
-const KEPT_BATCH_BYTES: usize = 256 << 10;
+/// A batch this large is sent at once, and not reused.
+const FULL_BATCH_BYTES: usize = 128 << 10;
 const KEPT_BATCHES: usize = 128;
 
-#[derive(Default)]
 pub struct Outgoing {
+    endpoint: Endpoint,
     to_peers: Batches<(NodeId, Lane)>,
     to_clients: Batches<ClientId>,
     to_all_clients: Batch,
@@ -30,8 +30,19 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    pub fn new(endpoint: Endpoint) -> Outgoing {
+        let (to_peers, to_clients, to_all_clients, saves, once_synced, removals, warms) = Default::default();
+        Outgoing { endpoint, to_peers, to_clients, to_all_clients, saves, once_synced, removals, warms }
+    }
+
     pub fn send_to_peer(&mut self, shard: ShardId, message: &PeerMessage) {
-        self.to_peers.of((message.to.node(), message.body.lane())).push(shard, message);
+        let (node, lane) = (message.to.node(), message.body.lane());
+        let batch = self.to_peers.of((node, lane));
+        batch.push(shard, message);
+        // After a stall, one turn may have whole tails to send. Only the link puts a bound on that.
+        if batch.as_bytes().len() >= FULL_BATCH_BYTES {
+            self.endpoint.send(node, lane, &mem::take(batch));
+        }
     }
 
     pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
@@ -59,10 +70,10 @@ impl Outgoing {
     pub fn hand_over(&mut self, host: &Arc<Host>, worker: usize) {
         // Views before the answers that name them.
         if !self.to_all_clients.is_empty() {
-            host.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
+            self.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
         }
-        self.to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
-        self.to_peers.send(|(node, lane), batch| host.endpoint.send(node, lane, batch));
+        self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
+        self.to_peers.send(|(node, lane), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
             let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
             host.disk.save(mem::take(&mut self.saves), move || inbox.tell(Event::Synced(synced)));
@@ -97,7 +108,7 @@ impl<K: Eq + Hash> Batches<K> {
     fn send(&mut self, mut send: impl FnMut(K, &Batch) -> bool) {
         for (to, mut batch) in self.open.drain() {
             send(to, &batch);
-            if batch.as_bytes().len() <= KEPT_BATCH_BYTES && self.spare.len() < KEPT_BATCHES {
+            if batch.as_bytes().len() < FULL_BATCH_BYTES && self.spare.len() < KEPT_BATCHES {
                 batch.clear();
                 self.spare.push(batch);
             }

@@ -68,7 +68,7 @@ impl Worker {
         Worker {
             replicas: (0..host.settings.shards).map(|_| None).collect(),
             executor: Executor::default(),
-            outgoing: Outgoing::default(),
+            outgoing: Outgoing::new(host.endpoint.clone()),
             world: Arc::default(),
             now: host.now(),
             next_tick_us: 0,

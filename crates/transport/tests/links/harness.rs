@@ -61,8 +61,12 @@ impl TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let membership = Membership { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
-        let endpoint =
-            Endpoint::new(membership, security, IoPool::start(1, Duration::from_micros(200)).unwrap());
+        let endpoint = Endpoint::new(
+            membership,
+            security,
+            IoPool::start(1, Duration::from_micros(200)).unwrap(),
+            64 << 20,
+        );
         let (sender, heard) = unbounded_channel();
         endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
         endpoint.set_map(&map(&address));
