@@ -77,7 +77,8 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     let mut crowd: Vec<Wire> = (0..10).map(|_| open()).collect();
     assert_eq!(crowd.last_mut().unwrap().read().unwrap().text, "-ERR max number of clients reached");
     // The shard may still be shedding the load that the hog put on it.
-    let length = || Ok(Some(good.call(&["STRLEN", "big"]).text).filter(|text| !text.starts_with("-TRYAGAIN")));
+    let length =
+        || Ok(Some(good.call(&["STRLEN", "big"]).text).filter(|text| !text.starts_with("-TRYAGAIN")));
     assert_eq!(wait_for(Duration::from_secs(30), length).unwrap().unwrap(), ":1048576");
     good.expect(&[("QUIT", "+OK")]);
     assert_eq!(good.read(), None);

@@ -13,7 +13,13 @@ use crate::wire::Wire;
 
 fn onetrip(dir: &Path, args: &str) -> Output {
     let mut command = Command::new("timeout");
-    command.arg("120").arg(binary("onetrip").unwrap()).current_dir(dir).args(args.split(' ')).output().unwrap()
+    command
+        .arg("120")
+        .arg(binary("onetrip").unwrap())
+        .current_dir(dir)
+        .args(args.split(' '))
+        .output()
+        .unwrap()
 }
 
 struct Server(Child);

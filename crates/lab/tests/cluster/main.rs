@@ -6,5 +6,6 @@ mod disks;
 mod everyday;
 mod failures;
 mod harness;
+mod lab;
 mod load;
 mod membership;

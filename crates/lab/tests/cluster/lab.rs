@@ -1,0 +1,50 @@
+//! The lab's own promises, and its benchmark on a real cluster.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use onetrip_lab::bench::{self, Load, Report, Share};
+use onetrip_lab::{Cluster, Fault, NodeState, local, process};
+
+use crate::harness::{TestCluster, eventually};
+
+fn is_running(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[test]
+fn nodes_die_with_a_killed_lab_even_when_paused() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut up = Command::new(env!("CARGO_BIN_EXE_onetrip-lab"));
+    up.args(["up", "--topology=three-regions", "--base-port=0", "--set=shards=2", "--dir"]).arg(dir.path());
+    up.stdout(Stdio::null());
+    let mut up = process::spawn_tied(up).unwrap();
+    let load = |dir: &Path| Cluster::load(dir.join("cluster.json")).ok();
+    let pids: Vec<u32> =
+        eventually("it serves", || load(dir.path())).nodes.iter().flat_map(|node| node.pid).collect();
+
+    // A wrong name changes nothing, even for the right names beside it.
+    local::apply(dir.path(), Fault::kill(["eu-1", "mars-1"])).unwrap_err();
+    local::apply(dir.path(), Fault::pause(["eu-1"])).unwrap();
+    assert_eq!(load(dir.path()).unwrap().node("eu-1").unwrap().state, NodeState::Paused);
+    assert!(pids.len() == 3 && pids.iter().all(|&pid| is_running(pid)));
+
+    up.kill().unwrap();
+    up.wait().unwrap();
+    eventually("every node has ended", || pids.iter().all(|&pid| !is_running(pid)).then_some(()));
+}
+
+#[test]
+fn the_benchmark_finds_nothing_wrong_when_leaders_die_under_it() {
+    let lab = TestCluster::start();
+    let load = Load { warmup: 0, retry: true, hot_rate: 20, hot_read_rate: 20, ..Load::reference(200, 3) };
+    let victim = lab.leaders().remove(0);
+    let (outcome, ()) = bench::run(&lab.cluster().unwrap(), &load, &Share::default(), |window| {
+        window.sleep_until(1.0);
+        lab.fault(Fault::kill([victim]))
+    })
+    .unwrap();
+    let report = Report::new(&outcome);
+    report.verdict().unwrap();
+    assert!(report.checks.replies > 0 && report.checks.players_read_back >= 1400);
+}
