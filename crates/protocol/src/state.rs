@@ -128,9 +128,10 @@ impl State {
         self.standing(id) == Standing::New
     }
 
-    /// No write of the session above this is logged.
+    /// Every write of the session above this could still be logged, so nothing has run behind it.
     pub fn logged_up_to(&self, id: SessionId) -> Seq {
         match self.sessions.get(&id) {
+            Some(session) if session.closed => Seq::MAX,
             Some(session) => session.replies.keys().next_back().map_or(session.completed_below, |&seq| seq),
             None if id.born_ms < self.horizon_ms => Seq::MAX,
             None => 0,
