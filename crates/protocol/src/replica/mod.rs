@@ -35,7 +35,7 @@ use crate::state::State;
 
 pub struct Replica {
     core: Core,
-    /// Invariant: present exactly while Raft says that we lead, and made anew for each term.
+    /// Invariant: present exactly while Raft says that we lead and that term is on disk; new for each term.
     leader: Option<Leader>,
     election: Election,
     saves: Saves,
@@ -247,7 +247,9 @@ impl Replica {
         let leads = self.core.raft.raft.state == StateRole::Leader;
         let term = self.core.term();
         self.leader.take_if(|leader| !leads || leader.view().version.term != term);
-        if leads && self.leader.is_none() {
+        // A lone voter wins before its term is on disk. Were it to crash then, it would lead that term
+        // again with another log, and clients would take the new commits for those they were promised.
+        if leads && self.leader.is_none() && self.saves.synced_term() == term {
             self.core.counters.elections_won += 1;
             self.leader = Some(Leader::elected(&mut self.core, cx, self.election.last_leader()));
         }

@@ -45,6 +45,10 @@ impl Saves {
         self.unsaved.push(reply);
     }
 
+    pub fn synced_term(&self) -> Term {
+        self.synced_term
+    }
+
     pub fn in_progress(&self) -> bool {
         !self.in_flight.is_empty()
     }
@@ -59,6 +63,7 @@ impl Replica {
             }
             synced.replies.into_iter().for_each(|reply| send(&self.core, cx, reply));
         }
+        self.follow_raft_role(cx);
     }
 
     /// One round of Raft's work. True if there was any, in which case there may be more.

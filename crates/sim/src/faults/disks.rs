@@ -68,7 +68,9 @@ impl Faults {
         let is_detectable = |(node, id, backup): &(NodeId, DiskId, Disk)| {
             let mut peers = world.machines.iter().filter(|peer| peer.region != machine.region);
             let knows_better = |&(disk, stamp): &(DiskId, u64)| disk == *id && stamp > backup.stamp;
-            *node == victim && !machine.destroyed && peers.all(|peer| peer.disk.heard.get(node).is_some_and(knows_better))
+            *node == victim
+                && !machine.destroyed
+                && peers.all(|peer| peer.disk.heard.get(node).is_some_and(knows_better))
         };
         if let Some(position) = self.disks.backups.iter().position(is_detectable) {
             if self.disks.claim(world, victim) {

@@ -19,12 +19,14 @@ const PATIENCE_US: u64 = 15_000_000;
 /// The leader starts on n0, and stays wherever the story puts it for as long as any story lasts.
 pub fn read_setup(mut words: Words) -> Setup {
     assert_eq!(words.word(), "cluster", "a scenario's first command is `cluster`");
-    let mut setup = Setup::calm(if words.line.contains("regions=3") { 3 } else { 5 });
+    let mut setup = Setup::calm(
+        [1, 3].into_iter().find(|count| words.line.contains(&format!("regions={count}"))).unwrap_or(5),
+    );
     setup.replica.leader_regions = Regions::NONE.with(0);
     setup.replica.placement_delay_us = 40_000_000;
     while let Some((name, value)) = words.option() {
         match (name, value) {
-            ("regions", "3" | "5") => {}
+            ("regions", "1" | "3" | "5") => {}
             ("write_path", "textbook") => setup.replica.write_path = WritePath::Textbook,
             ("write_path", "direct") => setup.replica.write_path = WritePath::Direct,
             ("shards", _) => setup.shards = words.number(value) as u16,
