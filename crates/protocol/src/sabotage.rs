@@ -80,7 +80,15 @@ breaks! {
 }
 
 #[cfg(debug_assertions)]
-thread_local!(static ACTIVE: std::cell::Cell<Option<Break>> = const { std::cell::Cell::new(None) });
+thread_local!(static ACTIVE: std::cell::Cell<Option<Break>> = named_by_environment().into());
+
+/// This is how `scripts/break-real-cluster` reaches every thread of a server built with `--profile sim`.
+#[cfg(debug_assertions)]
+fn named_by_environment() -> Option<Break> {
+    let name = std::env::var("ONETRIP_BREAK").ok()?;
+    let rule = Break::ALL.iter().find(|rule| format!("{rule:?}") == name);
+    Some(*rule.expect("ONETRIP_BREAK names no rule"))
+}
 
 /// Switches one break on for this thread.
 #[cfg(debug_assertions)]

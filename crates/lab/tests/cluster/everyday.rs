@@ -80,3 +80,17 @@ fn a_rolling_restart_fails_no_retried_write() {
         }
     });
 }
+
+/// The leaders return to us-east just as the command finishes.
+#[test]
+fn a_dead_leader_is_replaced_under_load() {
+    let cluster = TestCluster::with(|options| options.set("shards", 16));
+    under_load(&cluster, |_| {
+        cluster.apply(Fault::kill(["us-east-1"]));
+        cluster.apply(Fault::Add { region: "us-east".into() });
+        let peer = cluster.node("us-east-2").peer;
+        let replace = ["node", "replace", "us-east-1", "--with", "us-east-2", "--peer", &peer];
+        let output = cluster.onetrip("eu-1", &replace).unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    });
+}

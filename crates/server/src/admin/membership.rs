@@ -1,5 +1,7 @@
 //! Changing the cluster map, by compare-and-set on a hidden key of the store itself.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail, ensure};
 use onetrip_commands::{Command, Reply};
 use onetrip_protocol::codec;
@@ -10,12 +12,12 @@ use crate::serve::Server;
 
 const MAP_KEY: &str = "cluster map";
 const MOST_ATTEMPTS: usize = 8;
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
 pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u64> {
     if let MapChange::Remove { name } = &change {
-        let left = ClusterStatus::gather(server).await?.shards_that_may_need(name);
-        ensure!(left == 0, "{left} shards may still count on {name}; wait until they have moved");
+        confirm_unneeded(server, name).await?;
     }
     let known = server.outlook().map.clone().context("this node has not joined its cluster yet")?;
     let mut found = server.run(Command::system_get(MAP_KEY)).await?;
@@ -39,4 +41,21 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
         found = outcome;
     }
     bail!("others are changing the cluster map at the same time; try again")
+}
+
+/// A shard that is between leaders can't say whom it counts on. That is likely just now, since leaders move
+/// to a node as soon as it has its shards.
+async fn confirm_unneeded(server: &Server, name: &str) -> anyhow::Result<()> {
+    let deadline = Instant::now() + HAND_OVER_PATIENCE;
+    loop {
+        let left = ClusterStatus::gather(server).await?.shards_that_may_need(name);
+        if left == 0 {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{left} shards may still count on {name}; wait until they have moved"
+        );
+        tokio::time::sleep(HAND_OVER_PATIENCE / 20).await;
+    }
 }

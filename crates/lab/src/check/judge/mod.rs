@@ -16,7 +16,8 @@ pub use coverage::Coverage;
 use super::history::{Group, History};
 
 /// How long the search for one group's order may take. It usually takes a millisecond.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
+const SEARCH_PATIENCE: Duration = Duration::from_secs(20);
+const FAILED_SEARCHES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
@@ -60,12 +61,18 @@ impl fmt::Display for Breach {
     }
 }
 
+/// Empty if every promise held, and otherwise not necessarily complete.
 pub fn judge(history: &History) -> Vec<Breach> {
-    let mut breaches = Vec::new();
-    for group in &history.groups {
-        breaches.extend(effects::check(group));
-        breaches.extend(service::check(group, &history.timeline));
-        breaches.extend(order::check(group, SEARCH_PATIENCE));
+    let direct = |group| effects::check(group).into_iter().chain(service::check(group, &history.timeline));
+    let breaches: Vec<Breach> = history.groups.iter().flat_map(direct).collect();
+    // Showing that there is no order can take far longer than finding one.
+    if !breaches.is_empty() {
+        return breaches;
     }
-    breaches
+    history
+        .groups
+        .iter()
+        .filter_map(|group| order::check(group, SEARCH_PATIENCE))
+        .take(FAILED_SEARCHES)
+        .collect()
 }

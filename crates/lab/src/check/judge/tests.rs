@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Promise::{self, *};
-use super::{Coverage, judge, order};
+use super::{Coverage, SEARCH_PATIENCE, judge, order};
 use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, Span, Timeline};
 use crate::check::op::{Keys, Op, Slot};
 
@@ -28,8 +28,14 @@ fn history(requests: impl IntoIterator<Item = (Span, Op, Outcome)>) -> History {
     History { groups: vec![group], timeline: Timeline::default() }
 }
 
+/// What the judge finds, and then what the search would have found had the judge needed it.
 fn broken(history: &History) -> Vec<Promise> {
-    judge(history).into_iter().map(|breach| breach.promise).collect()
+    let search = order::check(&history.groups[0], SEARCH_PATIENCE);
+    let judged = judge(history);
+    assert!(search.is_none() || !judged.is_empty());
+    let mut promises: Vec<Promise> = judged.into_iter().chain(search).map(|breach| breach.promise).collect();
+    promises.dedup();
+    promises
 }
 
 fn int(value: i64) -> Outcome {
