@@ -35,6 +35,7 @@ pub fn checks() -> Vec<Check> {
         CommitRecordExpires,
         WriteBackWithoutLock,
         UnlockAfterUnknown,
+        RetryAfterUnknown,
         RetryKeepsItsId,
         LockSentTwice,
         AlwaysWait,

@@ -50,6 +50,8 @@ enum Break {
     CommitRecordExpires,
     WriteBackWithoutLock,
     UnlockAfterUnknown,
+    /// A coordinator that missed the decision's answer takes a resolver's "aborted" for the truth.
+    RetryAfterUnknown,
     RetryKeepsItsId,
     LockSentTwice,
     TokenOnDecidingShard,
@@ -212,6 +214,12 @@ impl Model for Transactions {
             Property::<Self>::always("every lock resolves, all or nothing", Self::resolves_to_truth),
             Property::<Self>::always("a token applies once", |model, state| {
                 members(state.applied).filter(|applied| model.transactions[*applied].once).count() <= 1
+            }),
+            Property::<Self>::always("only a failed attempt is retried", |_, state| {
+                state
+                    .attempts
+                    .chunks(TRIES)
+                    .all(|tries| tries.iter().filter(|it| it.known_committed).count() <= 1)
             }),
             Property::<Self>::always("no deadlock", |model, state| !model.has_deadlock(state)),
             Property::<Self>::sometimes("all finish and leave nothing behind", |model, state| {

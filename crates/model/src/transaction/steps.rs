@@ -16,7 +16,10 @@ impl Transactions {
     pub(super) fn steps_of(&self, state: &State, id: AttemptId, steps: &mut Vec<Step>) {
         let attempt = &state.attempts[id];
         let to_lock = self.shards_to_lock(id);
-        let has_failed = |it: &Attempt| it.phase == Phase::Over && !it.known_committed;
+        let has_failed = |it: &Attempt| {
+            it.phase == Phase::Over
+                && (!it.known_committed || it.known_aborted && self.breaks(Break::RetryAfterUnknown))
+        };
         match attempt.phase {
             Phase::Unborn if id.is_multiple_of(TRIES) || has_failed(&state.attempts[id - 1]) => {
                 return steps.push(Step::Begin(id));
