@@ -14,7 +14,7 @@ pub enum Error {
     /// It is wrong as it stands, and was not applied.
     #[error("{0}")]
     Invalid(String),
-    /// It ran, and answered with this error. As in Redis, a script keeps what it wrote before failing.
+    /// It ran, and answered with this error. A script that returns an error keeps what it wrote.
     #[error("{0}")]
     Failed(String),
 }
