@@ -27,7 +27,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 1024;
 /// Clients other than the cluster's own gateways.
 const MAX_CLIENTS: usize = 4096;
-const MAX_USER_FRAME_BYTES: usize = 32 << 20;
+const MAX_USER_FRAME_BYTES: usize = 16 << 20;
 
 /// What an accepted dialer came for.
 enum Purpose {

@@ -94,6 +94,9 @@ async fn a_foreign_certificate_is_refused_both_ways() {
     let secured = |issuer, trusted| Security { tls: Some(tls(issuer, trusted).0), ..Security::default() };
     let (node, lane) = (TestNode::start(0, secured(&ours, &ours)), Lane::Control as u8);
     assert_eq!(outcome(member(&secured(&ours, &ours)), &node, lane).await, Ok(Access::Member));
+    // While an authority is being replaced, both are trusted.
+    let midway = TestNode::start(0, secured(&ours, &theirs));
+    assert_eq!(outcome(member(&secured(&theirs, &ours)), &midway, lane).await, Ok(Access::Member));
     // It trusts us, so only our check of its certificate can stop it.
     assert!(member(&secured(&theirs, &ours)).open(&node.address, None, lane).await.is_err());
     assert!(member(&Security::default()).open(&node.address, None, lane).await.is_err());
