@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::bench::PURCHASE;
 use crate::cluster::{Cluster, Node};
@@ -48,6 +48,8 @@ pub fn show(cluster: &Cluster) -> Result<()> {
 fn shop(node: &Node) -> Result<String> {
     let mut client = Client::connect(&node.resp)?;
     let [wallet, inventory] = ["wallet", "inventory"].map(|name| format!("{{demo:{}}}:{name}", node.region));
+    let loaded = client.call(&["SCRIPT", "LOAD", PURCHASE])?;
+    let sha = String::from_utf8_lossy(loaded.bytes().with_context(|| loaded.to_string())?);
     let mut gold = 100;
     let funded = client.call(&["SET", &wallet, &gold.to_string()])?;
     ensure!(funded.is_ok(), "{funded}");
@@ -57,7 +59,7 @@ fn shop(node: &Node) -> Result<String> {
     for item in ITEMS {
         let sent = Instant::now();
         let left =
-            client.call(&["EVAL", PURCHASE, "2", &wallet, &inventory, &PRICE.to_string(), item, "1"])?;
+            client.call(&["EVALSHA", &sha, "2", &wallet, &inventory, &PRICE.to_string(), item, "1"])?;
         times += &format!("{:8.1} ms", sent.elapsed().as_secs_f64() * 1000.0);
         gold -= PRICE;
         ensure!(left.int() == Some(gold), "the purchase of a {item} gave {left}, not {gold}");
