@@ -6,6 +6,7 @@
 mod etcd;
 mod failover;
 mod findings;
+mod growth;
 mod latency;
 mod links;
 mod plot;
@@ -55,6 +56,10 @@ enum Name {
     LeaderHandover,
     /// Each region, and each pair of regions, goes down
     RegionsDown,
+    /// The leaders' region gets one more node
+    AddNode,
+    /// A dead node is replaced
+    ReplaceNode,
     /// Twice the load that the cluster can take
     Overload,
     /// Plain writes on each write_path and on etcd, for `plot`
@@ -120,6 +125,8 @@ impl Args {
                 Name::LeaderDeath => failover::death,
                 Name::LeaderHandover => failover::handover,
                 Name::RegionsDown => failover::regions_down,
+                Name::AddNode => growth::add_node,
+                Name::ReplaceNode => growth::replace_node,
                 Name::Overload => saturation::overload,
                 Name::Compare => latency::compare,
             };

@@ -77,10 +77,15 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     let mut security = config.security()?;
     let resp = listen("resp_listen", config.resp_listen)?;
-    let server = start_node(config, &security).await?;
+    let server = tokio::select! {
+        biased;
+        server = start_node(config, &security) => server?,
+        error = turn_clients_away(&resp, || "it waits for `onetrip node add`".into()) => return Err(error.into()),
+    };
+    let why = || server.outlook().waiting_for.clone().unwrap_or_default();
     let client = tokio::select! {
         client = server.wait_for_client() => client,
-        error = turn_clients_away(&resp, &server) => return Err(error.into()),
+        error = turn_clients_away(&resp, why) => return Err(error.into()),
     };
     security.tls.take_if(|_| !server.config.resp_tls);
     let admin = Arc::new(AdminCommands(server.clone()));
@@ -195,7 +200,7 @@ fn start_shards(
 }
 
 /// Tells Redis clients why there is no service yet, rather than leaving them to time out.
-async fn turn_clients_away(listener: &TcpListener, server: &Server) -> std::io::Error {
+async fn turn_clients_away(listener: &TcpListener, why: impl Fn() -> String) -> std::io::Error {
     tokio::time::sleep(QUIET_START).await;
     let listener = match listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
         Ok(listener) => listener,
@@ -206,7 +211,7 @@ async fn turn_clients_away(listener: &TcpListener, server: &Server) -> std::io::
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let why = server.outlook().waiting_for.clone().unwrap_or_default();
+        let why = why();
         // Reading on makes the close an orderly one, which a reset would not be.
         tokio::spawn(tokio::time::timeout(Duration::from_secs(1), async move {
             socket.write_all(format!("-TRYAGAIN this node is starting: {why}\r\n").as_bytes()).await?;

@@ -48,7 +48,6 @@ pub enum Event {
         replica: Box<Replica>,
         cells: CellsId,
     },
-    Discard(ShardId),
     World(Arc<World>),
     ClientConnected(ClientId),
     RequestDigest {

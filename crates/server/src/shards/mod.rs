@@ -188,11 +188,6 @@ impl Shards {
         Ok(self.create(vec![NewReplica { shard, id, state: None }])?.pop())
     }
 
-    /// Stops and deletes the shard's replica, as if it had retired.
-    pub fn discard(&self, shard: ShardId) {
-        self.host.inbox(shard).tell(Event::Discard(shard));
-    }
-
     /// `owners` is by shard, then by region.
     pub fn set_surroundings(&self, geography: Geography, owners: Vec<Vec<NodeId>>, leaving: Vec<NodeId>) {
         let world = Arc::new(World { geography, owners, leaving });

@@ -156,11 +156,6 @@ impl Worker {
                     }
                 }
             }
-            Event::Discard(shard) => {
-                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
-                    hosted.retire();
-                }
-            }
             Event::RequestDigest { shard, id } => {
                 if let Some(hosted) = of_shard(&mut self.replicas, shard) {
                     hosted.request_digest(&mut step, id);
