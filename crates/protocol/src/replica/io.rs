@@ -187,7 +187,7 @@ pub struct Status {
     pub unordered_writes: usize,
     pub witness_records: usize,
     pub witness_bytes: usize,
-    /// The key most recently found hot, lossily as text.
+    /// A user's key that was found hot in the last few seconds, lossily as text.
     pub hot_key: Option<String>,
     pub counters: Counters,
 }

@@ -13,6 +13,8 @@ use crate::admin::ClusterStatus;
 const POLL_EVERY: Duration = Duration::from_millis(300);
 /// Between lines of progress when there is no terminal for a bar.
 const PRINT_EVERY: Duration = Duration::from_secs(5);
+/// With no shard moved and no byte copied for this long, something needs the operator.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -89,11 +91,21 @@ fn watch(
     let (total, copied_before) = (left(&status), copied(&status));
     let bar = progress_bar(total, &format!("shards moved {way}"));
     let mut next_print = Instant::now();
+    let mut last_progress = ((total, copied_before), Instant::now());
     while left(&status) > 0 {
         let done = total.saturating_sub(left(&status));
         let down = status.nodes.iter().filter(|node| !node.up && node.owns > 0);
         let down: String = down.map(|node| format!("; {} is down", node.name)).collect();
         let note = format!("{} copied{down}", HumanBytes(copied(&status).saturating_sub(copied_before)));
+        let progress = (left(&status), copied(&status));
+        if progress != last_progress.0 {
+            last_progress = (progress, Instant::now());
+        }
+        anyhow::ensure!(
+            last_progress.1.elapsed() < PATIENCE,
+            "{done} of {total} shards moved {way}, and then nothing for {PATIENCE:?}{down}. The cluster keeps \
+             trying; look at `onetrip status`, and run this again to carry on"
+        );
         if bar.is_hidden() && Instant::now() >= next_print {
             next_print = Instant::now() + PRINT_EVERY;
             eprintln!("{done}/{total} shards moved {way}, {note}");

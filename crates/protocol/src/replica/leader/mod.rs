@@ -34,6 +34,9 @@ use crate::entry::Op;
 use crate::ids::{ClientId, Index, MAX_REGIONS, Now, ReplicaId};
 use crate::message::{ClientBody, PeerBody, View, ViewVersion};
 
+/// Operators see a hot key for this long after it has cooled.
+const HOT_KEY_SHOWN_US: u64 = 10_000_000;
+
 pub struct Leader {
     phase: Phase,
     view: Arc<View>,
@@ -58,7 +61,8 @@ pub struct Leader {
     last_warm_token: u64,
     /// The size of the values read since the last flush.
     read_bytes: usize,
-    hot_key: Option<Key>,
+    /// With when it was last found hot.
+    hot_key: Option<(Key, u64)>,
 }
 
 enum Phase {
@@ -190,6 +194,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
+        self.hot_key.take_if(|(_, found_us)| cx.now.mono_us > *found_us + HOT_KEY_SHOWN_US);
         self.followers.tick(core, cx.now);
         self.traffic.tick();
         self.conflicts.prune(core.committed.index);
@@ -244,8 +249,10 @@ impl Leader {
             && status.learners.is_empty()
             && core.committed.index >= self.opened_at;
         status.unordered_writes = self.tail.unordered_writes();
-        status.hot_key =
-            self.hot_key.as_ref().map(|key| String::from_utf8_lossy(&key.as_bytes()[1..]).into_owned());
+        status.hot_key = self
+            .hot_key
+            .as_ref()
+            .and_then(|(key, _)| Some(String::from_utf8_lossy(key.user_name()?).into_owned()));
     }
 }
 

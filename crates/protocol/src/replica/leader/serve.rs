@@ -126,7 +126,7 @@ impl Leader {
         for key in keys {
             if self.conflicts.note(key, Some(id), index, committed) {
                 advice.hot = true;
-                self.hot_key = Some(key.clone());
+                self.hot_key = Some((key.clone(), cx.now.mono_us));
             }
             self.parked.wake_key(key);
         }
