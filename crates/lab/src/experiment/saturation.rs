@@ -49,7 +49,7 @@ pub(super) fn hot_key(study: &mut Study) -> Result<()> {
 pub(super) fn hot_key_limit(study: &mut Study) -> Result<()> {
     const SLACK_MS: f64 = 50.0;
     let rig = study.rig(&[&study.pinned_leaders().0])?;
-    let Load { rate: first, seconds, .. } = study.load(25_000, 8);
+    let Load { rate: first, seconds, .. } = study.load(26_000, 8);
     let mut held = 0;
     for hot_rate in rising_rates(first) {
         let outcome = study.bench("one key", &rig, &Load { hot_rate, ..Load::reference(100, seconds) })?;

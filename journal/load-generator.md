@@ -1,0 +1,36 @@
+# A load generator that checks every answer
+
+**Problem.** It must offer 100,000 writes and as many reads a second from a few cores, on time to a fraction of a millisecond,
+check every reply exactly, stay sound when writes end in UNKNOWN, and split over machines. And it must not make the tail that it reports.
+
+## Checking without a history
+A linearizability checker is far too slow here (`onetrip-lab check` has one). Instead each player has one owner, and all its requests
+in flight share one connection, so every reply has exactly one right value, known from a few dozen bytes of state. Values are a stamp
+followed by noise derived from it: incompressible, and checkable without a copy. Guild deposits are of one coin each, so a bank's replies
+must sum to n(n+1)/2, which adds up across generators. A write with an unknown outcome widens what that player may show. With `--retry`
+its repeat under ONCE narrows the wallet and the items again, so "none lost or doubled" is exact after a failover.
+
+It does bite: deleting 300 keys from a Redis under it gave 330 wrong answers.
+
+**A false alarm.** The first runs with a leader killed behind a long stall reported 181 and 5,707 wrong wallets. The generator was at fault.
+A repeat travels on another connection, so its reply can overtake the reply to a read that ran *before* it, and the ledger then expected
+that read to show the write. A repeated write now leaves doubt only once its player has nothing in flight. The final state is checked as strictly as before.
+
+## Not making the tail
+Redis replies come in order. One reply that is 50 ms late delays all sent behind it in those 50 ms, so with few connections the 1% of
+guild writes, which take the ordered path, would decide the players' p99. Hence:
+- guild traffic and players who have just moved have connections of their own;
+- there is a connection for every 50 requests a second, up to 512 a region, taken in turn, skipping any that is overdue;
+- a connection stuck for 600 ms is swapped for a spare, as a client's pool would grow. Otherwise a long stall blocks them all, one by one.
+
+These numbers were reasoned, not tuned; `--connections` changes the count. More connections cost the gateway more system calls, which
+shows in CPU a write. Repeats first came every 100 ms, and made a storm of 7 million in one run at 20,000 writes/s; they now back off.
+
+## Roaming across machines
+Handing a live player from one region's generator to another's would need a channel between generators. Instead each creates its own
+*visitors* beforehand through another region's gateway, and a move is a visitor's first write, taking over the activity of a resident who logs off.
+So a mover never has writes still pending from its old region. The simulator and `check` cover that case.
+
+## Cost
+Threads wake every 200 µs at most, which adds about 0.3 ms to what is reported (measured against a local Redis, its own time included).
+At 30,000 writes and 30,000 reads a second the generator used 0.7 cores, and sent 99% of requests within 0.3 ms of their time.
