@@ -7,3 +7,8 @@ One line each: what went wrong, what found it, and its regression test.
 - A request sent after a key's time to live, while the shard had no leader, saw the dead value: it reached only witnesses, and replay never expired anything. Replay now expires what is overdue by the request's own clock, and the leader gives no fast verdict where that clock and its own disagree. Found by `onetrip-lab check`. `crates/sim/scenarios/replay_does_not_revive_an_expired_key.txt` and `key_overdue_by_the_clients_clock_alone_is_not_fast.txt`
 - On an idle shard, a learner that had the whole log stayed in Raft's probing state, so it was never made a voter and a wiped node did not become whole until the next write. Found by wiping the leader of an idle lab cluster (2 runs in 6). `crates/sim/scenarios/learner_of_an_idle_shard_is_let_in.txt`
 - `onetrip node replace` could fail at its last step, because leaders were moving to the new node and a shard between leaders counted as still needing the old one. It now waits that out. Found by `onetrip-lab check`. `a_dead_leader_is_replaced_under_load` sets up the race, but can't force it.
+- Every snapshot install panicked: raft 0.7 refuses to be told that an index is applied before it is synced. Found by the simulator's first run. `crates/sim/scenarios/snapshot_frees_witness_records.txt`
+- A move never finished if the shard's leader was on the node being drained, since a newcomer knocked only at the nodes in the map. Such a leader now invites them. Found by the simulator. `crates/sim/scenarios/leader_on_a_drained_node_lets_its_heir_in.txt`
+- **A one-node cluster could lose an acknowledged write.** A lone voter wins its election before the term is on disk, so after a power loss it led the same term again, and a client took the commit of another entry for that of its own. It now leads only once the term is synced. Found by the simulator (6 schedules in 20,000). `crates/sim/scenarios/lone_voter_leads_only_once_its_term_is_on_disk.txt`
+- Of two pipelined reads, the first could see more than the second: closing the session let the second run without the first one's logged copy, and the first one's retry still counted. Found by the simulator (2 in 3,000). `crates/sim/scenarios/read_does_not_answer_from_behind_a_closed_session.txt`
+- With a tail smaller than a checkpoint, committed entries filled it while they waited for a lazy checkpoint, and an idle shard refused writes for seconds. Found by the simulator. `crates/sim/scenarios/lazy_checkpoints_do_not_fill_the_tail.txt`

@@ -17,6 +17,10 @@ macro_rules! breaks {
 breaks! {
     /// A witness accepts before its record is on disk.
     AcceptBeforeSync,
+    /// A witness accepts a repeat at once, though the first copy may not be on disk.
+    AcceptRepeatBeforeSync,
+    /// A full witness evicts a record.
+    EvictWhenFull,
     /// A witness accepts a record that conflicts with one it holds.
     WitnessIgnoresConflicts,
     /// The leader gives a fast verdict despite an uncommitted conflict.
@@ -39,6 +43,10 @@ breaks! {
     DirectAckLastIndex,
     /// A follower acknowledges to clients before its disk has the entries.
     DirectAckBeforeSync,
+    /// The client believes a commit index of any term.
+    CommittedAnyTerm,
+    /// Any majority stands in for a tag's named witnesses.
+    AnyMajorityForNamed,
     /// The leader runs a request before those it follows.
     IgnoreFollows,
     /// A request completes before those it follows.
@@ -53,6 +61,10 @@ breaks! {
     RecoverFromMinority,
     /// A new leader replays all that any witness holds.
     ReplayAnyRecord,
+    /// A new leader takes a silent witness to hold nothing.
+    SilenceIsAbsence,
+    /// A new leader replays a request without those it follows.
+    ReplayIgnoresFollows,
     /// A new leader replays each session backwards.
     ReplayOutOfOrder,
     /// A new leader skips a record whose holder has gone quiet.
@@ -65,14 +77,26 @@ breaks! {
     DropOnNewTerm,
     /// A witness drops old records instead of offering them to the leader.
     DropOnTimer,
+    /// A witness forgets its records when it restarts.
+    DropOnRestart,
     /// A read completes without a majority's term.
     ReadWithoutQuorum,
+    /// A read is confirmed by replicas of any term.
+    ProbeAnyTerm,
     /// A read returns an uncommitted write at once.
     ReadUncommitted,
     /// The leader runs a logged request again.
     NoDeduplication,
     /// A forgotten session looks new.
     NoHorizon,
+    /// A write that has timed out is reported as not applied.
+    TimeoutIsTryAgain,
+    /// An expiry conflicts with nothing.
+    ExpiryWithoutConflict,
+    /// A founder with an empty disk takes up its old replica ids.
+    ReuseReplicaId,
+    /// Peers vouch for an old copy of a disk.
+    TrustOldDisk,
     /// Voters change while the fast path is open.
     SwapWithoutPause,
     /// The client counts answers from replicas that are not the view's voters.

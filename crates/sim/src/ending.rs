@@ -35,7 +35,13 @@ pub fn settle_and_check(world: &mut World, recorder: &mut Recorder) -> Result<()
     ending.wait_for(|world, _| unsettled(world).or((world.env.now_us < stragglers_us).then(String::new)))?;
     let reads = ending.final_reads();
     ending.insist(reads)?;
-    check::check(&ending.recorder.history)
+    check::check(&recorder.history)?;
+    match world.machines.iter().find(|machine| machine.rolled_back) {
+        Some(machine) => {
+            Err(Promise::Settles.broken(format!("n{} still has an old copy of its disk", machine.id)))
+        }
+        None => Ok(()),
+    }
 }
 
 struct Ending<'a, 'w> {
@@ -123,9 +129,6 @@ impl Ending<'_, '_> {
 fn unsettled(world: &World) -> Option<String> {
     if let Some(gateway) = world.gateways.iter().find(|gateway| gateway.pending() > 0) {
         return Some(format!("c{} has {} requests under way", gateway.number, gateway.pending()));
-    }
-    if let Some(machine) = world.machines.iter().find(|machine| machine.rolled_back) {
-        return Some(format!("n{} still has an old copy of its disk", machine.id));
     }
     (0..world.env.setup.shards)
         .find_map(|shard| Some(format!("s{shard}: {}", unsettled_shard(world, shard)?)))

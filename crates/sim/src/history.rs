@@ -5,6 +5,7 @@
 //! needed. *Leases* are overwritten, deleted and expired.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 /// A position in [`History::operations`], and the value that the operation writes.
 pub type OpId = usize;
@@ -98,8 +99,8 @@ pub struct Send {
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub at: Moment,
-    /// The latest time that any node's clock had shown by then.
-    pub latest_clock_ms: u64,
+    /// No clock showed a time outside this while the operation was under way.
+    pub clocks_ms: RangeInclusive<u64>,
     pub outcome: Outcome,
 }
 
@@ -138,8 +139,8 @@ impl History {
         self.sends.len() - 1
     }
 
-    pub fn record_answer(&mut self, send: usize, outcome: Outcome, latest_clock_ms: u64) {
-        let answer = Answer { at: self.next_moment(), latest_clock_ms, outcome };
+    pub fn record_answer(&mut self, send: usize, outcome: Outcome, clocks_ms: RangeInclusive<u64>) {
+        let answer = Answer { at: self.next_moment(), clocks_ms, outcome };
         assert!(self.sends[send].answer.replace(answer).is_none(), "one send was answered twice");
     }
 

@@ -62,7 +62,7 @@ enum Command {
     Breaks {
         /// Default: all.
         rules: Vec<String>,
-        /// How many random schedules to try for each, before the scenarios.
+        /// How many random schedules to try for each.
         #[arg(long, default_value_t = 20_000)]
         seeds: u64,
     },

@@ -5,6 +5,7 @@ use onetrip_protocol::client::{Completion, Failure};
 
 use crate::check::{Promise, Violation};
 use crate::coverage::Stat;
+use crate::dice::Dice;
 use crate::history::{History, OpId, Outcome, Step, Watched};
 use crate::redis::{self, Form};
 use crate::world::World;
@@ -25,13 +26,20 @@ pub struct Call {
     is_answered: bool,
 }
 
+struct Manner {
+    form: Form,
+    /// It has a ONCE token.
+    once: bool,
+    first_sent_us: u64,
+}
+
 #[derive(Default)]
 pub struct Recorder {
     pub history: History,
     /// By ticket.
     pub calls: Vec<Call>,
-    /// By operation, with whether it has a ONCE token.
-    forms: Vec<(Form, bool)>,
+    /// By operation.
+    manners: Vec<Manner>,
 }
 
 impl Recorder {
@@ -42,14 +50,16 @@ impl Recorder {
         once: bool,
         watched: Option<Watched>,
     ) -> OpId {
-        self.forms.push((form, once));
+        self.manners.push(Manner { form, once, first_sent_us: u64::MAX });
         self.history.add_operation(steps, watched)
     }
 
     /// Returns its ticket.
     pub fn send(&mut self, world: &mut World, operation: OpId, caller: Caller) -> usize {
-        let (form, once) = &self.forms[operation];
-        let command = redis::command(&self.history, operation, form, *once, moment(world, caller));
+        let Manner { form, once, first_sent_us } = &mut self.manners[operation];
+        *first_sent_us = world.env.now_us.min(*first_sent_us);
+        let command =
+            redis::command(&self.history, operation, form, *once, moment(world, caller, self.calls.len()));
         // A connection does not outlive its gateway.
         let life = u64::from(world.gateways[caller.gateway].life);
         let send =
@@ -64,7 +74,8 @@ impl Recorder {
     }
 
     pub fn watch(&mut self, world: &mut World, key: usize, caller: Caller) -> usize {
-        let command = Command::watch(self.history.keys[key].name.as_bytes(), moment(world, caller));
+        let command =
+            Command::watch(self.history.keys[key].name.as_bytes(), moment(world, caller, self.calls.len()));
         self.submit(world, command.expect("keys are short"), caller, None)
     }
 
@@ -86,7 +97,7 @@ impl Recorder {
         let outcome = match result {
             Ok(completion) => {
                 let reply = Reply::decode(&completion.reply);
-                let seen = redis::read_reply(&self.history, operation, &self.forms[operation].0, &reply);
+                let seen = redis::read_reply(&self.history, operation, &self.manners[operation].form, &reply);
                 let strange = || format!("{} was answered {reply:?}", self.history.describe(operation));
                 Outcome::Done(seen.ok_or_else(|| Promise::Serializable.broken(strange()))?)
             }
@@ -96,7 +107,7 @@ impl Recorder {
         let how = result.as_ref().map(|completion| completion.path);
         world.env.note(format_args!("ANSWER {} {outcome:?} {how:?}", self.history.describe(operation)));
         world.env.coverage.add(Stat::WatchesFailed, (outcome == Outcome::Done(Vec::new())).into());
-        self.history.record_answer(send, outcome, world.latest_clock_ms());
+        self.history.record_answer(send, outcome, world.clocks_since(self.manners[operation].first_sent_us));
         Ok(())
     }
 
@@ -112,6 +123,6 @@ impl Recorder {
     }
 }
 
-fn moment(world: &mut World, caller: Caller) -> Moment {
-    Moment { now_ms: world.gateway_clock_ms(caller.gateway), seed: world.env.dice.bits() }
+fn moment(world: &World, caller: Caller, ticket: usize) -> Moment {
+    Moment { now_ms: world.gateway_clock_ms(caller.gateway), seed: Dice::new(ticket as u64).bits() }
 }

@@ -23,13 +23,12 @@ pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
         return false;
     }
     let mut missed = 0;
+    println!("{:<26}{:<32}in a scenario", "break", "in a random schedule");
     for &rule in &rules {
-        let catch = by_schedule(rule, seeds, threads).or_else(|| by_scenario(rule));
-        missed += usize::from(catch.is_none());
-        let (place, promise) = catch.map_or(("NOT CAUGHT".into(), String::new()), |(place, violation)| {
-            (place, format!("{:?}", violation.promise))
-        });
-        println!("{:<28} {promise:<16} {place}", format!("{rule:?}"));
+        let catches = [by_schedule(rule, seeds, threads), by_scenario(rule)];
+        missed += usize::from(catches == [None, None]);
+        let [schedule, scenario] = catches.map(|catch| catch.unwrap_or("-".into()));
+        println!("{:<26}{schedule:<32}{scenario}", format!("{rule:?}"));
     }
     println!("{} of {} breaks were caught", rules.len() - missed, rules.len());
     missed == 0
@@ -37,10 +36,10 @@ pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
 
 /// A failed assertion or a hang would not show that the checks of the clients' record bite.
 fn is_wrong_answer(violation: &Violation) -> bool {
-    !matches!(violation.promise, Promise::NoPanic | Promise::Settles)
+    !matches!(violation.promise, Promise::NoPanic | Promise::Settles | Promise::SoundDisksStay)
 }
 
-fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<(String, Violation)> {
+fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<String> {
     let campaign = Campaign {
         seeds: 0..seeds,
         options: Options::default(),
@@ -51,15 +50,15 @@ fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<(String, Viola
     };
     let (seed, violation) =
         campaign.run().failures.into_iter().find(|(_, violation)| is_wrong_answer(violation))?;
-    Some((format!("seed {seed}"), violation))
+    Some(format!("{:?}, seed {seed}", violation.promise))
 }
 
-fn by_scenario(rule: Break) -> Option<(String, Violation)> {
+fn by_scenario(rule: Break) -> Option<String> {
     set(Some(rule));
     let catch = scenario::files().into_iter().find_map(|file| {
         let script = std::fs::read_to_string(&file).expect("a scenario can be read");
         let violation = scenario::perform(&script, false).verdict.err().filter(is_wrong_answer)?;
-        Some((format!("scenario {}", file.file_stem()?.display()), violation))
+        Some(format!("{:?}, {}", violation.promise, file.file_stem()?.display()))
     });
     set(None);
     catch

@@ -56,13 +56,18 @@ impl<T> ShardClient<T> {
                 let term = if broken(Break::MixTerms) { self.term() } else { term };
                 self.confirm(Id::Write(id.seq), from, term, out);
             }
-            ClientBody::Probed { ticket, term } => self.confirm(Id::Read(ticket), from, term, out),
+            ClientBody::Probed { ticket, term } => {
+                let term = if broken(Break::ProbeAnyTerm) { self.term() } else { term };
+                self.confirm(Id::Read(ticket), from, term, out);
+            }
             ClientBody::Matched { term, index } => {
                 if self.counts(from, if broken(Break::DirectAckAnyTerm) { self.term() } else { term }) {
                     self.note_matched(from, index, out);
                 }
             }
-            ClientBody::Committed { term, index } if term == self.term() => {
+            ClientBody::Committed { term, index }
+                if term == self.term() || broken(Break::CommittedAnyTerm) =>
+            {
                 self.progress.by_leader = self.progress.by_leader.max(index);
                 self.complete_ordered(out);
             }

@@ -5,6 +5,7 @@ use super::pending::{Id, Kind, Pending};
 use super::{Failure, Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Regions};
 use crate::message::{Execute, ToReplica};
+use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
@@ -111,7 +112,9 @@ impl<T> ShardClient<T> {
                     );
                     continue;
                 }
-                let unknown = Failure::Unknown("the shard did not confirm the write in time");
+                let failure =
+                    if broken(Break::TimeoutIsTryAgain) { Failure::TryAgain } else { Failure::Unknown };
+                let unknown = failure("the shard did not confirm the write in time");
                 out.done.extend(pending.token.take().map(|token| (token, Err(unknown))));
             }
             let is_with_leader = matches!(id, Id::Write(_)) && pending.answer.is_some();

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, Regions};
+use crate::sabotage::{Break, broken};
 
 /// Drawn at random when an empty data folder is first used.
 pub type DiskId = u64;
@@ -55,6 +56,7 @@ impl Marks {
         match self.0.get(&node).and_then(|marks| marks.iter().find(|mark| mark.disk == boot.disk)) {
             None => Opinion::None,
             Some(mark) if mark.boot == Some(boot.id) || boot.stamp >= mark.stamp => Opinion::Vouch,
+            Some(_) if broken(Break::TrustOldDisk) => Opinion::Vouch,
             Some(mark) => Opinion::Stale { seen: mark.stamp },
         }
     }

@@ -35,7 +35,10 @@ impl Checkpoints {
     }
 
     pub fn flush(&mut self, core: &Core, cx: &mut Context) {
-        if self.due_us.is_some_and(|due_us| due_us <= cx.now.mono_us) {
+        // Being lazy must never be what fills the tail.
+        let log = core.raft.store();
+        let is_needed = log.tail_bytes() > core.settings.tail_bytes / 2 && !self.in_progress(log);
+        if self.due_us.is_some_and(|due_us| is_needed || due_us <= cx.now.mono_us) {
             self.issue(core, cx, None);
         }
     }

@@ -157,11 +157,12 @@ impl Replica {
         if !core.committed.is_new(id) {
             return;
         }
+        let is_hasty = broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
         match core.witness.record(term, request, bytes) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;
                 let accepted = ClientBody::Recorded { id, term };
-                if broken(Break::AcceptBeforeSync) {
+                if is_hasty || broken(Break::AcceptBeforeSync) {
                     return core.tell_client(cx, id.session.client, accepted);
                 }
                 // A repeat waits too: its first copy may not be on disk yet.

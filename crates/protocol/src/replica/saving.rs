@@ -133,9 +133,13 @@ impl Replica {
         for message in ready.take_persisted_messages() {
             if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
                 matched = matched.max(Some((message.term, message.index)));
-                if broken(Break::DirectAckLastIndex) {
-                    matched = Some((message.term, core.raft.raft.raft_log.last_index()));
-                }
+            }
+            if broken(Break::DirectAckLastIndex) && message.msg_type == MessageType::MsgHeartbeatResponse {
+                let matched =
+                    ClientBody::Matched { term: message.term, index: core.raft.raft.raft_log.last_index() };
+                let clients =
+                    core.raft.store().tail().flat_map(|entry| entry::clients(entry::data_of(entry)));
+                self.saves.unsaved.extend(clients.map(|client| Reply::Client(client, matched.clone())));
             }
             // A heartbeat's answer promises only the term, so a slow disk need not look like a dead node.
             if message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.saves.synced_term

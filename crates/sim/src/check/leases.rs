@@ -30,6 +30,7 @@ struct Use {
 struct Reply {
     at: Moment,
     holder: Option<OpId>,
+    earliest_clock_ms: u64,
     latest_clock_ms: u64,
 }
 
@@ -67,9 +68,12 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
         let Some(began) = history.began(operation) else { continue };
         let action = details.steps[step].action;
         let reply = match history.acknowledged(operation).map(|(answer, seen)| (answer, seen.get(step))) {
-            Some((answer, Some(&Seen::Holder(holder)))) => {
-                Some(Reply { at: answer.at, holder, latest_clock_ms: answer.latest_clock_ms })
-            }
+            Some((answer, Some(&Seen::Holder(holder)))) => Some(Reply {
+                at: answer.at,
+                holder,
+                earliest_clock_ms: *answer.clocks_ms.start(),
+                latest_clock_ms: *answer.clocks_ms.end(),
+            }),
             None if action.writes() => None,
             _ => continue,
         };
@@ -129,6 +133,14 @@ impl Search {
 
     fn place(&self, from: Position, next: usize, open: &[usize]) -> Option<Position> {
         let (used, value) = (&self.uses[next], from.holder.map(|at| self.uses[at].operation));
+        let is_overdue = |at: usize, reply: Reply| matches!(self.uses[at].action, Action::Swap { until_ms: Some(until) } if until < reply.earliest_clock_ms);
+        if from
+            .holder
+            .zip(used.reply)
+            .is_some_and(|(at, reply)| reply.holder == value && is_overdue(at, reply))
+        {
+            return None;
+        }
         let mut to = Position { placed: from.placed | 1 << next, ..from };
         if let Some(reply) = used.reply.filter(|reply| reply.holder != value) {
             let may_expire = |used: &Use| matches!(used.action, Action::Swap { until_ms: Some(until) } if until <= reply.latest_clock_ms);

@@ -21,6 +21,8 @@ pub enum Promise {
     /// TRYAGAIN means not applied, now or later.
     RefusalIsFinal,
     ReplicasAgree,
+    /// Only a disk that has forgotten something is set aside.
+    SoundDisksStay,
     /// Once faults stop, all is answered, witnesses and locks are empty, and every region votes.
     Settles,
     /// No assertion fails, in the protocol or in its dealings with the host.

@@ -25,7 +25,7 @@ impl Story {
     }
 
     fn answer(&mut self, operation: OpId, outcome: Outcome) {
-        self.0.record_answer(self.0.operations[operation].sends[0], outcome, 100);
+        self.0.record_answer(self.0.operations[operation].sends[0], outcome, 50..=100);
     }
 
     fn call(&mut self, key: usize, action: Action, seen: Seen) -> OpId {
@@ -98,11 +98,23 @@ fn transactions_are_whole_and_in_one_order() {
 
 #[test]
 fn a_lease_ends_no_sooner_than_its_time_and_never_comes_back() {
-    for (until_ms, comes_back, is_lawful) in [(100, false, true), (101, false, false), (100, true, false)] {
+    for (until_ms, comes_back, is_lawful) in
+        [(100, false, true), (49, false, true), (101, false, false), (100, true, false)]
+    {
         let mut story = Story::new();
         let write = story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
         story.call(LEASE, Action::Read, Seen::Holder(None));
         story.call(LEASE, Action::Read, Seen::Holder(comes_back.then_some(write)));
+        assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
+    }
+}
+
+#[test]
+fn a_lease_is_not_seen_once_every_clock_is_past_it() {
+    for (until_ms, is_lawful) in [(50, true), (49, false)] {
+        let mut story = Story::new();
+        let write = story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
+        story.call(LEASE, Action::Read, Seen::Holder(Some(write)));
         assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
     }
 }

@@ -79,7 +79,9 @@ fn message(dice: &mut Dice) -> ToReplica {
             let execute = Execute { view, witnesses: Regions(dice.bits() as u8) };
             let request = maybe_mangle(codec::encode(&request), 0.1, dice);
             // Declaring an honest key is a way to write it, and no offence.
-            let is_honest = |key: &Key| key.user_name().is_some_and(|name| name.starts_with(b"{p"));
+            let is_honest = |key: &Key| {
+                key.user_name().is_some_and(|name| name.starts_with(b"{p") || name.starts_with(b"p"))
+            };
             if codec::decode::<Request>(&request)
                 .is_ok_and(|request| request.command.keys.iter().any(is_honest))
             {

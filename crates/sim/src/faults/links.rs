@@ -34,6 +34,25 @@ impl Faults {
         self.cut(world, inside, outside, end_us);
     }
 
+    pub(super) fn strand(&mut self, world: &mut World, victim: NodeId) {
+        let wake_us =
+            world.env.now_us + world.env.setup.replica.election_timeout_us * self.dice.between(2..=4);
+        let end_us = wake_us + self.dice.spread(100_000..=1_000_000);
+        let (node, client) = (Host::Node(victim), Host::Gateway(self.dice.below(world.gateways.len())));
+        let inside = Hosts::from_iter([node, client]);
+        world.pause(victim);
+        self.agenda.plan(wake_us, Plan::Resume(victim));
+        // The client may go on reaching the witnesses, as long as it learns of no new leader.
+        let kinds = self.dice.pick(&[&[][..], &[Kind::View]]).to_vec();
+        let from = inside.others();
+        self.filter(world, Filter { kinds, from, to: Hosts::from_iter([client]), holds: false }, end_us);
+        self.filter(
+            world,
+            Filter { kinds: Vec::new(), from, to: Hosts::from_iter([node]), holds: false },
+            end_us,
+        );
+    }
+
     /// Splits the regions in two. Clients go with their region, or reach both sides.
     pub(super) fn partition(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
         let some = Regions((self.dice.bits() & self.dice.bits()) as u8);

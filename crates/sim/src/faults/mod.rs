@@ -22,6 +22,8 @@ enum Fault {
     Pause,
     AskToStop,
     Isolate,
+    /// Freezes a node and cuts it off with a client, so that it wakes believing that it still leads.
+    Strand,
     Partition,
     /// Cuts some kinds of message between some hosts.
     Censor,
@@ -44,6 +46,7 @@ const RANDOM_FAULTS: &[(Fault, u64)] = &[
     (Fault::Pause, 2),
     (Fault::AskToStop, 1),
     (Fault::Isolate, 5),
+    (Fault::Strand, 3),
     (Fault::Partition, 4),
     (Fault::Censor, 6),
     (Fault::StallLog, 2),
@@ -63,6 +66,7 @@ const AMBUSH_FAULTS: &[(Fault, u64)] = &[
     (Fault::CrashAll, 2),
     (Fault::Pause, 2),
     (Fault::Isolate, 8),
+    (Fault::Strand, 2),
     (Fault::Partition, 4),
     (Fault::Backlog, 3),
     (Fault::StallSync, 1),
@@ -72,6 +76,7 @@ const AMBUSH_FAULTS: &[(Fault, u64)] = &[
 const CUES: &[(Cue, u64)] = &[
     (Cue::FastWrite, 6),
     (Cue::VotersChanging, 4),
+    (Cue::SwapEnding, 3),
     (Cue::SnapshotStaged, 3),
     (Cue::Checkpointed, 1),
     (Cue::Sent(Kind::Voted), 2),
@@ -216,6 +221,7 @@ impl Faults {
             }
             Fault::AskToStop => world.ask_to_stop(victim),
             Fault::Isolate => self.isolate(world, victim, end_us),
+            Fault::Strand => self.strand(world, victim),
             Fault::Partition => self.partition(world, victim, end_us),
             Fault::Censor => self.censor(world, victim, end_us),
             Fault::StallLog => self.stall_log(world, end_us),

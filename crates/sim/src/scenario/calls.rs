@@ -32,8 +32,7 @@ impl Calls {
         } else {
             let action = match verb {
                 "read" => Action::Read,
-                "append" => Action::Append,
-                "create" => Action::Create,
+                "append" | "maybe" => Action::Append,
                 "lease" => {
                     let (_for, time) = (words.word(), words.word());
                     Action::Swap {
@@ -45,7 +44,12 @@ impl Calls {
             let kind = if verb == "lease" { KeyKind::Lease } else { KeyKind::Text };
             let names = words.by_ref().filter(|word| !["to", "in"].contains(word));
             let steps = names.map(|name| Step { key: self.key(name, kind), action }).collect();
-            self.recorder.add_operation(steps, Form::Block, once, None)
+            self.recorder.add_operation(
+                steps,
+                if verb == "maybe" { Form::Script } else { Form::Block },
+                once,
+                None,
+            )
         };
         self.values.insert(operation, value.into());
         self.lines.push(words.line.into());
@@ -98,9 +102,9 @@ impl Calls {
             Seen::Ledger(writes) => {
                 format!("[{}]", writes.iter().map(|write| &*self.values[write]).collect::<Vec<_>>().join(" "))
             }
-            Seen::Length(length) => format!("length {length}"),
+            Seen::Length(_) => "declined".into(),
             Seen::AppendedAt(position) => format!("length {}", position + 1),
-            Seen::NotEmpty => "exists already".into(),
+            Seen::NotEmpty => "not empty".into(),
             Seen::Holder(holder) => holder.map_or("nil", |write| &self.values[&write]).into(),
         }
     }

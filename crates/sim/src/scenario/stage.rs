@@ -33,6 +33,9 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
             ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
             ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
+            ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
+            ("checkpoint_delay", _) => setup.replica.checkpoint_delay_us = words.duration_us(value),
+            ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
             _ => words.reject(name),
         }
@@ -72,7 +75,12 @@ impl<'a> Stage<'a> {
                 self.run(words.duration_us(time), |_| false)?;
             }
             "until" => {
-                self.world.env.awaited.extend(words.kinds().into_iter().map(Cue::Sent));
+                let is_swap = words.line.ends_with("swap-ends");
+                self.world.env.awaited.push(if is_swap {
+                    Cue::SwapEnding
+                } else {
+                    Cue::Sent(words.kinds()[0])
+                });
                 if !self.run(PATIENCE_US, |world| world.env.awaited.is_empty())? {
                     self.print(format!("waited in vain: {}", words.line));
                 }

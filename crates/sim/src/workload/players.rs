@@ -40,13 +40,21 @@ impl Players {
         let player = |number| {
             let tag = format!("p{number}");
             let more_kinds: Vec<_> = (0..dice.below(3)).map(|_| dice.weighted(&kinds)).collect();
-            let first = history.keys.len();
+            let (first, shard) = (history.keys.len(), shard_of_tag(tag.as_bytes(), setup.shards));
             for (position, kind) in [KeyKind::Text].into_iter().chain(more_kinds).enumerate() {
-                history.keys.push(KeySpec { name: format!("{{{tag}}}{position}"), kind });
+                let mut name = format!("{{{tag}}}{position}");
+                // A lease with a tag of its own leaves the tag empty when it goes.
+                if kind == KeyKind::Lease && dice.chance(0.5) {
+                    let mut names = (0..).map(|suffix| format!("{tag}.{position}.{suffix}"));
+                    name = names
+                        .find(|name| shard_of_tag(name.as_bytes(), setup.shards) == shard)
+                        .expect("they are endless");
+                }
+                history.keys.push(KeySpec { name, kind });
             }
             Player {
                 keys: (first..history.keys.len()).collect(),
-                shard: shard_of_tag(tag.as_bytes(), setup.shards),
+                shard,
                 home: (!dice.chance(guild_chance)).then(|| dice.below(setup.gateways.len())),
             }
         };

@@ -37,7 +37,10 @@ pub enum Cue {
     Sent(Kind),
     /// A client has completed a write of this leader by the fast path.
     FastWrite,
+    /// A change of members is being saved.
     VotersChanging,
+    /// The entry that ends a swap of voters is being saved.
+    SwapEnding,
     SnapshotStaged,
     Checkpointed,
 }

@@ -212,9 +212,12 @@ impl Machine {
         match task {
             Task::Save(save) => {
                 env.note(format_args!("n{} s{shard} saves {}", self.id, super::disk::describe(&save)));
-                if save.entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal) {
+                for change in save.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal) {
                     env.coverage.count(Stat::VoterChangesSaved);
-                    env.cue(Cue::VotersChanging, self.id);
+                    env.cue(
+                        if change.data.is_empty() { Cue::SwapEnding } else { Cue::VotersChanging },
+                        self.id,
+                    );
                 }
                 env.coverage.add(Stat::LogsCompacted, save.compact_log_below.is_some().into());
                 self.disk.append(shard, save);

@@ -290,7 +290,7 @@ impl Machine {
         env.coverage.count(Stat::OldDisksFoundOut);
         if !std::mem::take(&mut self.rolled_back) {
             let detail = format!("n{} gave up a sound disk: {why}", self.id);
-            env.notices.push(Notice::Broken(Promise::Durable.broken(detail)));
+            env.notices.push(Notice::Broken(Promise::SoundDisksStay.broken(detail)));
         }
         self.exit(env);
         self.disk = Disk::default();

@@ -14,6 +14,8 @@ mod message;
 mod network;
 mod store;
 
+use std::ops::RangeInclusive;
+
 use onetrip_commands::{Command, Executor};
 use onetrip_protocol::ids::{NodeId, Region, ShardId};
 use onetrip_protocol::node::{ClusterMap, MapChange};
@@ -42,8 +44,8 @@ pub struct World<'a> {
     pub gateways: Vec<Gateway>,
     /// The newest map, which stands for the copy in the store.
     pub map: ClusterMap,
-    /// The latest time shown by a clock that has since been set back.
-    latest_clock_ms: u64,
+    /// The most that any clock has been behind, and ahead.
+    wall_errors_ms: (i64, i64),
 }
 
 impl<'a> World<'a> {
@@ -52,7 +54,13 @@ impl<'a> World<'a> {
         let mut env = Env::new(setup, dice, executor);
         env.trace = traced.then(String::new);
         let map = setup.charter().map(0);
-        let mut world = World { env, machines: Vec::new(), gateways: Vec::new(), map, latest_clock_ms: 0 };
+        let mut world = World {
+            env,
+            machines: Vec::new(),
+            gateways: Vec::new(),
+            map,
+            wall_errors_ms: (-(setup.clock_skew_ms as i64), setup.clock_skew_ms as i64),
+        };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
             world.env.network.place(Host::Gateway(number), region);
@@ -208,7 +216,7 @@ impl<'a> World<'a> {
     }
 
     pub fn set_wall_error(&mut self, host: Host, error_ms: i64) {
-        self.latest_clock_ms = self.latest_clock_ms();
+        self.wall_errors_ms = (self.wall_errors_ms.0.min(error_ms), self.wall_errors_ms.1.max(error_ms));
         match host {
             Host::Node(node) => self.machines[usize::from(node)].clock.wall_error_ms = error_ms,
             Host::Gateway(gateway) => self.gateways[gateway].clock.wall_error_ms = error_ms,
@@ -219,11 +227,11 @@ impl<'a> World<'a> {
         self.gateways[gateway].clock.read(self.env.now_us).wall_ms
     }
 
-    /// The latest time that any clock has shown.
-    pub fn latest_clock_ms(&self) -> u64 {
-        let clocks = self.machines.iter().map(|machine| machine.clock);
-        let clocks = clocks.chain(self.gateways.iter().map(|gateway| gateway.clock));
-        clocks.map(|clock| clock.read(self.env.now_us).wall_ms).fold(self.latest_clock_ms, u64::max)
+    /// Bounds on all that any clock has shown since that true time.
+    pub fn clocks_since(&self, since_us: u64) -> RangeInclusive<u64> {
+        let read =
+            |wall_error_ms, at_us| Clock { speed: 1000, started_us: 0, wall_error_ms }.read(at_us).wall_ms;
+        read(self.wall_errors_ms.0, since_us)..=read(self.wall_errors_ms.1, self.env.now_us)
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {

@@ -5,6 +5,7 @@ use crate::ids::NodeId;
 use crate::node::founding::{Charter, Genesis};
 use crate::node::io::{Action, Formed, Phase};
 use crate::node::peer::Peer;
+use crate::sabotage::{Break, broken};
 
 impl Node {
     /// Why the node is not running yet, for the operator.
@@ -93,7 +94,8 @@ impl Node {
         out.push(Action::Run);
         let genesis = &self.record.formed.as_ref().expect("only a formed node is checked").genesis;
         // A log that has ever held the founding replicas has a stamp, even if they have all retired.
-        if genesis.lists(self.settings.id, self.boot.disk) && self.boot.stamp == 0 {
+        let is_founder = genesis.lists(self.settings.id, self.boot.disk) || broken(Break::ReuseReplicaId);
+        if is_founder && self.boot.stamp == 0 {
             let replicas = genesis.replicas_of(self.settings.id);
             if !replicas.is_empty() {
                 out.push(Action::Found(replicas));

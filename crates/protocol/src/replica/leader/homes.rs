@@ -42,6 +42,9 @@ impl<'a> Tags<'a> {
     pub fn rule(&self, state: &State) -> Rule {
         let quorum = if broken(Break::MajorityForSuperquorum) { majority } else { superquorum };
         self.homes().fold(Rule::default(), |rule, home| match home {
+            Some(_) if broken(Break::AnyMajorityForNamed) => {
+                Rule { at_least: rule.at_least.max(majority(state.voters.len()) as u8), ..rule }
+            }
             Some(home) => Rule { named: rule.named.union(state.witnesses[usize::from(home)]), ..rule },
             None => Rule { at_least: quorum(state.voters.len()) as u8, ..rule },
         })

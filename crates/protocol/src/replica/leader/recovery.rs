@@ -191,7 +191,8 @@ impl Recovery {
         let request = self.body(core, id).map(|body| codec::decode(body).expect("its witness decoded it"));
         assert!(request.is_some() || broken(Break::SkipMissingBody) || broken(Break::DropOnAppend));
         self.fetched.remove(&id);
-        Some((request, holders.union(Regions::all(core.settings.regions).without(self.answered))))
+        let silent = Regions::all(core.settings.regions).without(self.answered);
+        Some((request, if broken(Break::SilenceIsAbsence) { holders } else { holders.union(silent) }))
     }
 }
 
@@ -214,7 +215,8 @@ impl Leader {
         // Replay moves no home, so these are the rules at the end of the inherited log.
         let rule = Tags::read(&request.command.keys, &self.tail.over(cx.store)).rule(state);
         let could_have_completed = rule.is_met_by(may_hold)
-            && !request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }));
+            && (!request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }))
+                || broken(Break::ReplayIgnoresFollows));
         if !state.is_new(request.id) || !(could_have_completed || broken(Break::ReplayAnyRecord)) {
             return;
         }

@@ -295,7 +295,9 @@ impl Leader {
     /// An expiry conflicts like a write, since no witness has it.
     pub(super) fn log_expiry(&mut self, core: &mut Core, cx: &mut Context, keys: &[Key], effects: Effects) {
         for key in keys {
-            self.conflicts.note(key, None, self.tail.open_index(core), core.committed.index);
+            if !broken(Break::ExpiryWithoutConflict) {
+                self.conflicts.note(key, None, self.tail.open_index(core), core.committed.index);
+            }
             self.parked.wake_key(key);
         }
         self.vacancies.suspect(keys, cx.now.mono_us + core.settings.hold_timeout_us);

@@ -168,7 +168,8 @@ impl Leader {
 
     pub(super) fn adopt_orphans(&mut self, core: &mut Core, cx: &mut Context, bodies: Vec<Bytes>) {
         for request in bodies.iter().filter_map(|body| codec::decode::<Request>(body).ok()) {
-            if self.tail.state().is_new(request.id) {
+            // A refusal would make the client hold back, though it has sent nothing.
+            if self.tail.state().is_new(request.id) && !self.tail.is_full(core) {
                 self.admit(core, cx, Work::Write { request, witnesses: Regions::NONE }, self.view.version);
             }
         }

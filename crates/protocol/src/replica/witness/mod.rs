@@ -83,7 +83,11 @@ impl Witness {
                 ((term, body), rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
                 let request: Request = codec::decode(&body).map_err(|_| damaged())?;
                 let is_repeat = witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
-                if term >= state.barrier_term && state.is_new(request.id) && !is_repeat {
+                if term >= state.barrier_term
+                    && state.is_new(request.id)
+                    && !is_repeat
+                    && !broken(Break::DropOnRestart)
+                {
                     witness.insert(term, &request, &body);
                 }
             }
@@ -111,7 +115,10 @@ impl Witness {
             }
         }
         if self.bytes + body.len() + RECORD_OVERHEAD > self.max_bytes {
-            return Err(Refusal::Full);
+            if !broken(Break::EvictWhenFull) {
+                return Err(Refusal::Full);
+            }
+            self.list(term, None, 1).0.into_iter().for_each(|id| self.drop_request(id));
         }
         codec::encode_into(&(term, body.len()), &mut self.unsaved);
         self.unsaved.extend_from_slice(body);
