@@ -12,3 +12,5 @@ One line each: what went wrong, what found it, and its regression test.
 - **A one-node cluster could lose an acknowledged write.** A lone voter wins its election before the term is on disk, so after a power loss it led the same term again, and a client took the commit of another entry for that of its own. It now leads only once the term is synced. Found by the simulator (6 schedules in 20,000). `crates/sim/scenarios/lone_voter_leads_only_once_its_term_is_on_disk.txt`
 - Of two pipelined reads, the first could see more than the second: closing the session let the second run without the first one's logged copy, and the first one's retry still counted. Found by the simulator (2 in 3,000). `crates/sim/scenarios/read_does_not_answer_from_behind_a_closed_session.txt`
 - With a tail smaller than a checkpoint, committed entries filled it while they waited for a lazy checkpoint, and an idle shard refused writes for seconds. Found by the simulator. `crates/sim/scenarios/lazy_checkpoints_do_not_fill_the_tail.txt`
+- Two regions that were equally good for a leader could hand it back and forth for ever, since each node's distances differ by noise and placement weighs them twentyfold. The incumbent now gets the benefit of the doubt. Found by the simulator (1 schedule in 60,000). `geography::tests::noise_does_not_move_a_leader`
+- A leader with no room for an orphan told its client so, and that client, with nothing under way, refused all requests for a second each time. Found by the simulator. `admission::tests::a_full_log_holds_back_only_a_client_that_is_waiting_for_it`

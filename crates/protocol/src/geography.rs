@@ -7,6 +7,11 @@ use crate::ids::{MAX_REGIONS, Region, Regions};
 /// Stands in for a round trip not yet measured: further than any real one.
 const UNKNOWN_US: u64 = 1_000_000;
 
+/// A node keeps its figure for a round trip until a measurement differs from it by more than this.
+pub fn noise_us(rtt_us: u64) -> u64 {
+    rtt_us / 200 + 200
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Geography {
     /// Each the least seen lately, so that queueing does not look like distance. Zero if unknown.
@@ -48,9 +53,13 @@ impl Geography {
     /// Mostly it is how far the leader lies beyond each client's floor, weighted by `share` of traffic,
     /// because that delays every write. Between leaders inside every floor, the mean time of the ordered
     /// path decides. That part ignores traffic, so leaders do not chase the sun for a small gain.
+    ///
+    /// Nodes' figures differ by noise, so the incumbent gets the benefit of the doubt. Otherwise two that are
+    /// about as good could each think the other better, and hand the shard back and forth for ever.
     pub fn leader_cost(
         &self,
         leader: Region,
+        is_incumbent: bool,
         up: Regions,
         quorum: usize,
         share: impl Fn(Region) -> f64,
@@ -63,9 +72,29 @@ impl Geography {
             let mut acks: Vec<u64> = up.iter().map(via).collect();
             acks.sort_unstable();
             let ordered = acks.get(quorum - 1).copied().unwrap_or(UNKNOWN_US);
-            FAST_PATH_WEIGHT * share(client) * to_leader.saturating_sub(floor) as f64
-                + ordered as f64 / up.len() as f64
+            let doubt = if is_incumbent { 4 * noise_us(ordered) } else { 0 };
+            FAST_PATH_WEIGHT * share(client) * to_leader.saturating_sub(floor + doubt) as f64
+                + ordered.saturating_sub(doubt) as f64 / up.len() as f64
         };
         up.iter().map(cost_for).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Regions 0 and 1 are equally good, and each one's figure for its own distance to 2 is a little high.
+    #[test]
+    fn noise_does_not_move_a_leader() {
+        for (here, there) in [(0, 1), (1, 0)] {
+            let mut geography = Geography::default();
+            geography.set_rtt_us(0, 1, 100_000);
+            geography.set_rtt_us(here, 2, 100_000 + noise_us(100_000) as u32);
+            geography.set_rtt_us(there, 2, 100_000 - noise_us(100_000) as u32);
+            let cost =
+                |region| geography.leader_cost(region, region == here, Regions::all(3), 2, |_| 1.0 / 3.0);
+            assert!(cost(here) <= cost(there));
+        }
     }
 }

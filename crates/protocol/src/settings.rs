@@ -53,6 +53,11 @@ pub struct ReplicaSettings {
 }
 
 impl ReplicaSettings {
+    /// The size of one step of catching up or of recovery, which must get somewhere however small batches are.
+    pub(crate) fn page_bytes(&self) -> usize {
+        self.batch_bytes.max(400)
+    }
+
     pub fn new(regions: usize) -> ReplicaSettings {
         ReplicaSettings {
             regions,

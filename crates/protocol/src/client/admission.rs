@@ -31,7 +31,8 @@ impl Admission {
         pending: usize,
         bytes: usize,
     ) -> Option<&'static str> {
-        if now.mono_us < self.full_until_us {
+        // With nothing under way, what the leader had no room for was an orphan of ours, or is through.
+        if now.mono_us < self.full_until_us && pending > 0 {
             Some("the shard's log is full")
         } else if self.window.is_some_and(|window| pending >= window) {
             Some("the shard is overloaded")
@@ -71,5 +72,19 @@ impl Admission {
             let wider = self.window.map(|window| window + window / 16 + 1);
             self.window = wider.filter(|_| self.calm_periods < CALM_PERIODS_TO_OPEN);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_log_holds_back_only_a_client_that_is_waiting_for_it() {
+        let (mut admission, settings, now) =
+            (Admission::default(), ClientSettings::default(), Now::default());
+        admission.note_full(now);
+        assert!(admission.refusal(&settings, now, 1, 0).is_some());
+        assert!(admission.refusal(&settings, now, 0, 0).is_none());
     }
 }

@@ -1,6 +1,6 @@
 //! Round trips: measured from this node, and gossiped for the other pairs of regions.
 
-use crate::geography::Geography;
+use crate::geography::{Geography, noise_us};
 use crate::ids::{MAX_REGIONS, Region};
 
 /// A route that got longer shows after one or two of these.
@@ -60,7 +60,10 @@ impl Distances {
     fn report(&mut self, now_us: u64, a: Region, b: Region, rtt_us: u32) {
         let least = self.reported[usize::from(a.min(b))][usize::from(a.max(b))].add(now_us, rtt_us);
         // Noise is left out, so that leaders and witnesses don't trade places over it.
-        if self.geography.rtt_us(a, b).is_none_or(|known| a != b && known.abs_diff(least) > known / 200 + 200)
+        if self
+            .geography
+            .rtt_us(a, b)
+            .is_none_or(|known| a != b && u64::from(known.abs_diff(least)) > noise_us(known.into()))
         {
             self.geography.set_rtt_us(a, b, least);
         }

@@ -13,8 +13,6 @@ use crate::state::State;
 
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD: usize = 128;
-/// However small the batches, a follower must catch up by several entries a tick.
-const MIN_READ_BUDGET: usize = 2048;
 
 pub struct Log {
     initial: RaftState,
@@ -76,7 +74,7 @@ impl Log {
             retained_bytes: 0,
             members_changed_at: 0,
             read_budget: Cell::new(0),
-            read_budget_per_tick: (4 * settings.batch_bytes).max(MIN_READ_BUDGET) as i64,
+            read_budget_per_tick: 4 * settings.page_bytes() as i64,
         };
         let unreadable = |index| Damaged(format!("log entry {index} cannot be read"));
         if first < state.index {

@@ -184,13 +184,13 @@ impl Replica {
             // Once `term` is on disk we can accept nothing more in `of_term`, so the list is final.
             PeerBody::ListRecords { term, of_term, after } => {
                 if core.has_state() && (term == core.term() || broken(Break::ListBeforeNewTerm)) {
-                    let (ids, more) = core.witness.list(of_term, after, core.settings.batch_bytes / 16);
+                    let (ids, more) = core.witness.list(of_term, after, core.settings.page_bytes() / 16);
                     let list = PeerBody::RecordIds { term, after, ids, more };
                     self.saves.send_when_synced(Reply::Peer(from, list));
                 }
             }
             PeerBody::FetchRecords { term, ids } => {
-                let requests = core.witness.bodies(&ids, core.settings.batch_bytes);
+                let requests = core.witness.bodies(&ids, core.settings.page_bytes());
                 core.tell_peer(cx, from, PeerBody::Records { term, requests });
             }
             PeerBody::Invite if core.known_leader() != Some(from) => {

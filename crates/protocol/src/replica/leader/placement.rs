@@ -41,7 +41,9 @@ pub fn rank(core: &Core, cx: &Context, up: Regions, share: impl Fn(Region) -> f6
         let misplaced = u8::from(own_turn.is_some_and(|turn| turn != region))
             + u8::from(own_turn.is_some() && !pinned.contains(region));
         let quorum = majority(core.settings.regions);
-        f64::from(misplaced) * PINNED + cx.surroundings.geography.leader_cost(region, up, quorum, &share)
+        let is_incumbent = core.known_leader() == Some(core.id) && region == core.id.region();
+        f64::from(misplaced) * PINNED
+            + cx.surroundings.geography.leader_cost(region, is_incumbent, up, quorum, &share)
     };
     let mut ranking: Vec<_> = up.iter().map(|region| (region, cost(region))).collect();
     ranking.sort_by(|a, b| a.1.total_cmp(&b.1));

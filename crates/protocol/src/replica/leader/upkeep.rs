@@ -159,7 +159,7 @@ impl Leader {
             return;
         }
         if from == core.id {
-            let bodies = core.witness.bodies(&ids, core.settings.batch_bytes);
+            let bodies = core.witness.bodies(&ids, core.settings.page_bytes());
             self.adopt_orphans(core, cx, bodies);
         } else {
             core.tell_peer(cx, from, PeerBody::FetchRecords { term: core.term(), ids });
