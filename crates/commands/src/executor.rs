@@ -9,7 +9,7 @@ use crate::meter::Meter;
 use crate::ops::Scope;
 use crate::program::{Program, kind, malformed};
 use crate::wire::{Put, Reader};
-use crate::{Cell, Cells, Command, Effects, Key, Reply, Scan, limits, request, sha1_hex};
+use crate::{Cell, Cells, Command, Effects, Key, Reply, Scan, limits, request, sha1_hex, transaction};
 
 /// Names a request. WATCH marks keys with these, because a log index would differ on replay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +91,10 @@ impl Executor {
         let (&kind, body) = command.program.split_first().filter(|_| are_well_formed(&command.keys))?;
         if kind == kind::SCAN {
             return Some(Outcome::answer(&postcard::from_bytes::<Scan>(body).ok()?.step(cells)));
+        }
+
+        if kind == kind::STEP {
+            return transaction::execute(body, &command.keys, cells, now_ms, &mut self.lua);
         }
 
         let meter = Meter::default();

@@ -23,6 +23,7 @@ pub mod restore;
 mod scan;
 mod table;
 mod text;
+pub mod transaction;
 mod wire;
 
 pub use cells::{Cell, Cells, Effects, tag_cell};

@@ -33,8 +33,8 @@ pub const SCRIPT_STRING_BYTES: usize = 16 << 20;
 /// The work of one request. A Lua instruction is one step; calls and long strings cost more.
 pub const STEPS: usize = 5_000_000;
 
-/// The values that a transaction may read from all its shards but one. It may write as much to them.
-pub const TRANSACTION_BYTES: usize = 2 << 20;
+/// The values that a transaction may read from all its shards but one.
+pub const TRANSACTION_BYTES: usize = 4 << 20;
 
 /// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had changed.
 pub const WATCH_ABSENT_MS: u64 = 600_000;

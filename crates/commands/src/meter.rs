@@ -49,6 +49,10 @@ impl Meter {
         self.check("what the request writes, in bytes,", self.written_bytes.get(), limits::EFFECT_BYTES)
     }
 
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes.get()
+    }
+
     pub fn steps(&self) -> usize {
         self.steps.get()
     }

@@ -24,6 +24,8 @@ pub mod kind {
     pub const SCAN: u8 = 6;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
+    /// A [`crate::transaction::Step`].
+    pub const STEP: u8 = 8;
 }
 
 /// Takes the place of a verb's number.

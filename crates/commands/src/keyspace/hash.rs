@@ -20,6 +20,17 @@ const SAMPLES_PER_COUNT: u8 = 16;
 /// A hash then found to have more than this keeps an exact count from there on.
 const SMALL_HASH_FIELDS: usize = 256;
 
+impl Value {
+    pub fn uncounted_if_small(self) -> Value {
+        match self {
+            Value::Hash(Census::Exact { fields: ..=SMALL_HASH_FIELDS, .. }) => {
+                Value::Hash(Census::Sampled { additions: 0 })
+            }
+            other => other,
+        }
+    }
+}
+
 impl Slot<'_> {
     /// `None` if the key does not exist.
     fn census(&self) -> Result<Option<Census>, Reply> {
@@ -94,6 +105,11 @@ impl Slot<'_> {
             true
         })?;
         Ok((fields, name_bytes))
+    }
+
+    /// The hash's header value, with an exact count.
+    pub fn counted(&self, meter: &Meter) -> Result<Value, Reply> {
+        self.count_fields(meter).map(|(fields, name_bytes)| Value::Hash(Census::Exact { fields, name_bytes }))
     }
 
     /// `is_new` must be what [`Slot::field`] says. `now_ms` only stirs the sample.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::Key;
+use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it is
@@ -15,9 +16,37 @@ pub struct Header {
     /// Left by the first WATCH since the key last changed, and unique to that request.
     pub mark: Option<Bytes>,
     /// The transaction that has locked the key.
-    pub holder: Option<Key>,
+    pub holder: Option<AttemptId>,
     /// The oldest transaction that is waiting for it. No younger one may lock it.
-    pub claimant: Option<Key>,
+    pub claimant: Option<AttemptId>,
+    pub traffic: Traffic,
+}
+
+/// How many transactions have lately been decided on a key. It warns a gateway that has seen none of them
+/// not to lock a guild's bank. The clocks are the commands' own, so replay agrees.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Traffic {
+    second: u64,
+    /// Halved each second.
+    count: u8,
+}
+
+impl Traffic {
+    const BUSY: u8 = 12;
+
+    fn count_at(self, now_ms: u64) -> u8 {
+        self.count >> (now_ms / 1000).abs_diff(self.second).min(7)
+    }
+
+    pub fn is_busy(self, now_ms: u64) -> bool {
+        self.count_at(now_ms) >= Traffic::BUSY
+    }
+
+    pub fn note(&mut self, now_ms: u64) {
+        // Gateways' clocks straddle the turn of a second, and that must halve the count only once.
+        let now_ms = if now_ms / 1000 + 1 == self.second { now_ms.saturating_add(1000) } else { now_ms };
+        *self = Traffic { second: now_ms / 1000, count: self.count_at(now_ms).saturating_add(1) };
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -48,6 +77,7 @@ const EXPIRES: u8 = 1 << 2;
 const MARKED: u8 = 1 << 3;
 const HELD: u8 = 1 << 4;
 const CLAIMED: u8 = 1 << 5;
+const TRAFFIC: u8 = 1 << 6;
 
 impl Header {
     pub fn is_overdue(&self, now_ms: u64) -> bool {
@@ -67,13 +97,18 @@ impl Header {
         }
         for (flag, part) in [
             (MARKED, self.mark.as_deref()),
-            (HELD, self.holder.as_ref().map(Key::as_bytes)),
-            (CLAIMED, self.claimant.as_ref().map(Key::as_bytes)),
+            (HELD, self.holder.as_ref().map(|id| id.0.as_bytes())),
+            (CLAIMED, self.claimant.as_ref().map(|id| id.0.as_bytes())),
         ] {
             if let Some(part) = part {
                 out[0] |= flag;
                 out.put_bytes(part);
             }
+        }
+        if self.traffic != Traffic::default() {
+            out[0] |= TRAFFIC;
+            out.put_number(self.traffic.second);
+            out.push(self.traffic.count);
         }
         match &self.value {
             Value::Absent => {}
@@ -100,8 +135,12 @@ impl Header {
         let expire_at_ms = if flags & EXPIRES == 0 { None } else { Some(reader.number()?) };
         let mut part = |flag| if flags & flag == 0 { Some(None) } else { reader.bytes().map(Some) };
         let mark = part(MARKED)?.map(|mark| cell.slice_ref(mark));
-        let holder = part(HELD)?.map(Key::from_bytes);
-        let claimant = part(CLAIMED)?.map(Key::from_bytes);
+        let holder = part(HELD)?.map(Key::from_bytes).map(AttemptId);
+        let claimant = part(CLAIMED)?.map(Key::from_bytes).map(AttemptId);
+        let traffic = match flags & TRAFFIC {
+            0 => Traffic::default(),
+            _ => Traffic { second: reader.number()?, count: reader.byte()? },
+        };
         let mut size = || Some(u32::try_from(reader.number()?).ok()? as usize);
         let value = match flags & TYPE {
             0 => Value::Absent,
@@ -109,7 +148,7 @@ impl Header {
             2 => Value::Hash(Census::Sampled { additions: reader.byte()? }),
             _ => Value::Hash(Census::Exact { fields: size()?, name_bytes: size()? }),
         };
-        Some(Header { value, expire_at_ms, mark, holder, claimant })
+        Some(Header { value, expire_at_ms, mark, holder, claimant, traffic })
     }
 
     /// The store checksums its cells, so one that does not decode is our own bug.

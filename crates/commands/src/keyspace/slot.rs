@@ -84,6 +84,7 @@ impl<'a> Slot<'a> {
         self.touch();
         self.header.value = Value::Absent;
         self.header.expire_at_ms = None;
+        self.header.traffic = Default::default();
     }
 
     /// Comes before every change, and tells watchers of it.

@@ -95,7 +95,7 @@ fn table_to_reply(stack: Stack, meter: &Meter, depth: usize) -> Answer {
 }
 
 fn pairs(stack: Stack, meter: &Meter, depth: usize) -> Result<Vec<(Reply, Reply)>, Reply> {
-    meter.charge(stack.heap(|heap| heap.largest_table()) / 4096)?;
+    meter.charge(stack.heap(|heap| heap.largest_table()) / 2048)?;
     let mut pairs = Vec::new();
     stack.each_pair(|| {
         stack.push_copy(-2);

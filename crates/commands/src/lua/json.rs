@@ -69,7 +69,7 @@ impl Encoder<'_> {
 
     /// Zero for a table that is not an array.
     fn array_length(&self) -> Result<usize, Raise> {
-        self.meter.charge(self.stack.heap(|heap| heap.largest_table()) / 4096)?;
+        self.meter.charge(self.stack.heap(|heap| heap.largest_table()) / 2048)?;
         let (mut items, mut length, mut is_array) = (0, 0, true);
         self.stack.each_pair(|| {
             match self.stack.value(-2) {

@@ -34,7 +34,7 @@ pub fn install(stack: Stack) {
         functions.iter().for_each(|&(name, wrapper)| wrap(stack, name, wrapper));
     };
     // It may have to step over every slot of an emptied table.
-    let next = priced!(|stack| Ok(stack.heap(|heap| heap.largest_table()) / 4096));
+    let next = priced!(|stack| Ok(stack.heap(|heap| heap.largest_table()) / 2048));
     wrap_all(&[("next", next), ("unpack", priced!(|stack| Ok(span(stack, 2))))]);
 
     stack.push_field("string");

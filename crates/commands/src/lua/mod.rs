@@ -182,7 +182,7 @@ unsafe extern "C-unwind" fn count_instructions(state: *mut ffi::lua_State, _: *m
     unsafe {
         stack::host(state, |stack, run| {
             run.meter
-                .charge(INSTRUCTIONS_PER_CHECK * (1 + stack.heap(|heap| heap.largest_string() / 4096)))?;
+                .charge(INSTRUCTIONS_PER_CHECK * (1 + stack.heap(|heap| heap.largest_string() / 2048)))?;
             Ok(0)
         });
     }

@@ -1,0 +1,91 @@
+//! Taking and giving up locks.
+//!
+//! A lock blocks every command on its key, and expiry. A claim blocks only younger attempts' locks: it
+//! keeps the key for the oldest waiter, which would otherwise lose every race to a nearer gateway.
+
+use std::collections::BTreeMap;
+
+use super::{AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_record, require};
+use crate::keyspace::{Header, Slot};
+use crate::limits;
+use crate::meter::Meter;
+
+/// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the way.
+pub fn wait_for(header: &mut Header, id: &AttemptId, rival: AttemptId, oldest: &mut Option<AttemptId>) {
+    if header.claimant.as_ref().is_none_or(|claimant| id.is_older_than(claimant)) {
+        header.claimant = Some(id.clone());
+    }
+    if oldest.as_ref().is_none_or(|oldest| rival.is_older_than(oldest)) {
+        *oldest = Some(rival);
+    }
+}
+
+impl Run<'_> {
+    pub(super) fn lock(
+        &mut self,
+        id: &AttemptId,
+        wanted: &Wanted,
+        spare_busy_at_ms: Option<u64>,
+    ) -> Result<StepReply, Stop> {
+        require(is_record(&id.0) && !self.keys.iter().any(is_record))?;
+        let meter = Meter::default();
+        let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
+        for key in self.keys {
+            let mut slot = Slot::load(key, self.cells);
+            if slot.header.is_overdue(self.leader_now_ms) {
+                return Err(Stop::Overdue(key.clone()));
+            }
+            if spare_busy_at_ms.is_some_and(|now_ms| slot.header.traffic.is_busy(now_ms)) {
+                return Ok(StepReply::Busy(key.clone()));
+            }
+            let rival = match &slot.header.holder {
+                Some(holder) => Some(holder).filter(|&holder| holder != id),
+                None => slot.header.claimant.as_ref().filter(|claimant| claimant.is_older_than(id)),
+            };
+            if let Some(rival) = rival.cloned() {
+                wait_for(&mut slot.header, id, rival, &mut blocker);
+                bytes += slot.header.value.string_bytes();
+            } else {
+                slot.header.holder = Some(id.clone());
+                slot.header.claimant.take_if(|claimant| claimant == id);
+                let Ok(value) = Carried::read(&slot, wanted, bytes, &meter) else {
+                    return Ok(StepReply::TooLarge);
+                };
+                bytes += value.size();
+                carried.push(value);
+            }
+            if bytes > limits::TRANSACTION_BYTES {
+                return Ok(StepReply::TooLarge);
+            }
+            slots.push(slot);
+        }
+        self.enter(id, Some(self.keys.to_vec()));
+        slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
+        Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
+    }
+
+    pub(super) fn release(&mut self, id: &AttemptId, changes: Vec<Change>) -> Result<StepReply, Stop> {
+        let mut updates: BTreeMap<_, _> =
+            changes.into_iter().filter_map(|change| Some((change.key, change.update?))).collect();
+        self.enter(id, None);
+        for key in self.keys {
+            let mut slot = Slot::load(key, self.cells);
+            slot.header.claimant.take_if(|claimant| claimant == id);
+            if slot.header.holder.take_if(|holder| holder == id).is_some()
+                && let Some((header, edits)) = updates.remove(key)
+            {
+                let header = header.map_or(Some(Header::default()), |header| Header::decode(&header));
+                let header = header.ok_or(Stop::Malformed)?;
+                slot.header = Header {
+                    value: header.value.uncounted_if_small(),
+                    holder: None,
+                    claimant: slot.header.claimant.take(),
+                    ..header
+                };
+                slot.edits = edits;
+            }
+            slot.flush(&mut self.effects);
+        }
+        Ok(StepReply::Done)
+    }
+}
