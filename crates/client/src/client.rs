@@ -9,7 +9,7 @@ use onetrip_protocol::node::ClusterMap;
 use onetrip_transport::{Access, Endpoint};
 
 use crate::shards::{Network, Shards};
-use crate::{ClientSettings, Error, Pending, Recipient, Stats};
+use crate::{ClientSettings, Pending, Recipient, Stats};
 
 /// A connection to a whole cluster. Make one for each process, and clone it freely.
 #[derive(Clone)]
@@ -79,12 +79,9 @@ impl Client {
     /// passes through here.
     pub fn submit_to(&self, stream: StreamId, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
         let shard = match command.placement(self.shards.count()) {
-            Placement::Shard(shard) => shard,
-            Placement::Anywhere => (stream.0 % u64::from(self.shards.count())) as ShardId,
-            Placement::Several => {
-                let why = "CROSSSLOT these keys live in different shards; give them the same {hash tag}";
-                return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
-            }
+            Placement::Shard(shard) => Some(shard),
+            Placement::Anywhere => Some((stream.0 % u64::from(self.shards.count())) as ShardId),
+            Placement::Several => None,
         };
         self.shards.submit(shard, stream.0, command, recipient, ticket);
     }
@@ -93,7 +90,7 @@ impl Client {
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new();
-        self.shards.submit(shard, StreamId::fresh().0, command, recipient, 0);
+        self.shards.submit(Some(shard), StreamId::fresh().0, command, recipient, 0);
         pending
     }
 }

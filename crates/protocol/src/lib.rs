@@ -5,6 +5,7 @@
 //!
 //! - [`replica`]: one copy of one shard: Raft member, witness and, at times, leader.
 //! - [`client`]: one client's dealings with one shard.
+//! - [`transaction`]: one client's commands that span shards.
 //! - [`node`]: one node's dealings with the others: the cluster map, founding, old disks.
 
 pub mod client;
@@ -18,3 +19,4 @@ pub mod replica;
 pub mod sabotage;
 pub mod settings;
 pub mod state;
+pub mod transaction;

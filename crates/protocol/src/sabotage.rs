@@ -101,6 +101,18 @@ breaks! {
     SwapWithoutPause,
     /// The client counts answers from replicas that are not the view's voters.
     CountAnyReplica,
+    /// A committed transaction unlocks its other shards without writing to them.
+    SkipWriteBack,
+    /// A commit's record is deleted before its locks are released.
+    ForgetBeforeRelease,
+    /// A patrol unlocks an old transaction without first forbidding its commit.
+    UnlockWithoutAborting,
+    /// A patrol unlocks a committed transaction as if it had aborted.
+    PatrolIgnoresCommit,
+    /// A pipelined transaction commits even if the one before it did not.
+    DecideOutOfTurn,
+    /// A transaction starts before its stream's earlier commands on its keys are complete.
+    TransactionOvertakes,
 }
 
 #[cfg(debug_assertions)]

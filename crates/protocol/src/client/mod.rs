@@ -68,6 +68,26 @@ pub enum Failure {
     Unknown(&'static str),
 }
 
+/// A client has one of each for a shard (see [`crate::transaction::Sessions`]). They share its id, so their
+/// sessions are born in even and odd milliseconds, and their reads are numbered apart.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Plain = 0,
+    Steps = 1,
+}
+
+impl Role {
+    const FIRST_STEP_TICKET: u64 = 1 << 48;
+
+    pub fn of_session(session: SessionId) -> Role {
+        if session.born_ms.is_multiple_of(2) { Role::Plain } else { Role::Steps }
+    }
+
+    pub fn of_ticket(ticket: u64) -> Role {
+        if ticket < Role::FIRST_STEP_TICKET { Role::Plain } else { Role::Steps }
+    }
+}
+
 /// `T` is whatever the caller wants back with each result.
 pub struct ShardClient<T> {
     settings: ClientSettings,
@@ -101,7 +121,13 @@ struct Session {
 }
 
 impl<T> ShardClient<T> {
-    pub fn new(client: ClientId, region: Region, owners: Vec<NodeId>, settings: ClientSettings) -> Self {
+    pub fn new(
+        client: ClientId,
+        role: Role,
+        region: Region,
+        owners: Vec<NodeId>,
+        settings: ClientSettings,
+    ) -> Self {
         ShardClient {
             hints: Hints::new(settings.hint_slots),
             settings,
@@ -109,9 +135,13 @@ impl<T> ShardClient<T> {
             owners,
             view: None,
             ask_for_view_at_us: 0,
-            session: Session { id: SessionId { client, born_ms: 0 }, last_write_us: None, horizon_ms: 0 },
+            session: Session {
+                id: SessionId { client, born_ms: role as u64 },
+                last_write_us: None,
+                horizon_ms: 0,
+            },
             next_seq: 1,
-            next_ticket: 1,
+            next_ticket: 1 + role as u64 * Role::FIRST_STEP_TICKET,
             pending: BTreeMap::new(),
             pending_bytes: 0,
             newest_writes: HashMap::default(),
@@ -131,6 +161,25 @@ impl<T> ShardClient<T> {
         self.pending.len()
     }
 
+    pub fn leader(&self) -> Option<NodeId> {
+        self.view.as_ref().map(|view| view.leader.node())
+    }
+
+    /// Whether a command that `stream` sent on `key` may yet run.
+    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
+        // The key's incomplete writes form a chain. All those before a complete one have run for good.
+        let on_key =
+            |seq: &Seq| match self.pending.get(&Id::Write(*seq)).map(|write| (&write.kind, &write.follows)) {
+                Some((Kind::Write { keys, stream, .. }, follows)) if keys.binary_search(key).is_ok() => {
+                    Some((*stream, follows))
+                }
+                _ => None,
+            };
+        let newest = self.newest_writes.get(key).and_then(on_key);
+        let mut chain = std::iter::successors(newest, |(_, follows)| follows.iter().rev().find_map(on_key));
+        self.open_reads.contains_key(&stream_key(stream, key)) || chain.any(|(sender, _)| sender == stream)
+    }
+
     /// Commands of one `stream` that share a key take effect in the order in which they are submitted.
     pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
         if let Some(reason) =
@@ -138,6 +187,18 @@ impl<T> ShardClient<T> {
         {
             return out.done.push((token, Err(Failure::TryAgain(reason))));
         }
+        self.submit_unrefused(now, stream, command, token, out);
+    }
+
+    /// For a caller that bounds its requests by itself.
+    pub fn submit_unrefused(
+        &mut self,
+        now: Now,
+        stream: u64,
+        command: Command,
+        token: T,
+        out: &mut Outbox<T>,
+    ) {
         if !self.open_reads.is_empty() && !broken(Break::NoShadowRead) {
             for key in &command.keys {
                 if let Some(&ticket) = self.open_reads.get(&stream_key(stream, key)) {
@@ -148,7 +209,7 @@ impl<T> ShardClient<T> {
         if command.read_only {
             self.begin_read(now, stream, command, token, out);
         } else {
-            self.begin_write(now, command, Some(token), None, out);
+            self.begin_write(now, stream, command, Some(token), None, out);
         }
     }
 
@@ -163,8 +224,8 @@ impl<T> ShardClient<T> {
         for key in &read.command.keys {
             self.open_reads.remove(&stream_key(*stream, key));
         }
-        let command = read.command.clone();
-        self.begin_write(now, command, None, Some(ticket), out);
+        let (stream, command) = (*stream, read.command.clone());
+        self.begin_write(now, stream, command, None, Some(ticket), out);
     }
 
     fn begin_read(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
@@ -192,6 +253,7 @@ impl<T> ShardClient<T> {
     fn begin_write(
         &mut self,
         now: Now,
+        stream: u64,
         command: Command,
         token: Option<T>,
         shadow_of: Option<u64>,
@@ -205,8 +267,13 @@ impl<T> ShardClient<T> {
         let request = Request { id, completed_below, follows, region: self.region, command };
         let encoded = codec::encode(&request);
         let bytes = encoded.len();
-        let kind =
-            Kind::Write { session: id.session, keys: request.command.keys, request: encoded, shadow_of };
+        let kind = Kind::Write {
+            session: id.session,
+            stream,
+            keys: request.command.keys,
+            request: encoded,
+            shadow_of,
+        };
         self.begin(now, Id::Write(id.seq), (kind, bytes), request.follows, token, out);
     }
 
@@ -264,7 +331,8 @@ impl<T> ShardClient<T> {
             |last_us| now.mono_us > last_us + self.settings.rotate_idle_us && self.oldest_write().is_none();
         if self.session.last_write_us.is_none_or(is_idle) {
             let id = &mut self.session.id;
-            id.born_ms = now.wall_ms.max(self.session.horizon_ms).max(id.born_ms + 1);
+            let earliest_ms = now.wall_ms.max(self.session.horizon_ms).max(id.born_ms + 1);
+            id.born_ms = earliest_ms + (earliest_ms ^ id.born_ms) % 2;
         }
         self.session.last_write_us = Some(now.mono_us);
         self.session.id

@@ -33,6 +33,7 @@ pub struct Pending<T> {
 pub enum Kind {
     Write {
         session: SessionId,
+        stream: u64,
         keys: Vec<Key>,
         /// An encoded `Request`.
         request: Bytes,

@@ -1,10 +1,13 @@
-//! A client process: the real client state machines, one for each shard.
+//! A client process: the real client state machines, one for each shard, and the real coordinator.
 
-use onetrip_commands::{Command, Placement};
-use onetrip_protocol::client::{self, Completion, Path, ShardClient};
-use onetrip_protocol::ids::{ClientId, Region, ShardId};
+use std::collections::VecDeque;
+
+use onetrip_commands::{Command, Key, Placement};
+use onetrip_protocol::client::{self, Completion, Failure, Path};
+use onetrip_protocol::ids::{ClientId, Now, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
+use onetrip_protocol::transaction::{self, Coordinator, Sessions, Token};
 
 use super::clock::Clock;
 use super::env::{Cue, Env, Event, Notice};
@@ -25,14 +28,24 @@ pub struct Gateway {
     /// Counts the processes started. Each is a new client that knows nothing of the last.
     pub life: u32,
     client: ClientId,
-    shards: Vec<ShardClient<Ticket>>,
+    shards: Vec<Sessions<Ticket>>,
+    coordinator: Coordinator<Ticket>,
     map_version: u64,
 }
 
 impl Gateway {
     pub fn new(env: &mut Env, number: usize, region: Region, clock: Clock, map: &ClusterMap) -> Gateway {
-        let mut gateway =
-            Gateway { number, region, clock, life: 0, client: 0, shards: Vec::new(), map_version: 0 };
+        let coordinator = Coordinator::new(0, map.shards(), env.setup.client.clone());
+        let mut gateway = Gateway {
+            number,
+            region,
+            clock,
+            life: 0,
+            client: 0,
+            shards: Vec::new(),
+            coordinator,
+            map_version: 0,
+        };
         gateway.restart(env, map);
         gateway
     }
@@ -43,9 +56,10 @@ impl Gateway {
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
         let client = |shard| {
-            ShardClient::new(self.client, self.region, map.owners(shard).to_vec(), env.setup.client.clone())
+            Sessions::new(self.client, self.region, map.owners(shard).to_vec(), env.setup.client.clone())
         };
         self.shards = (0..map.shards()).map(client).collect();
+        self.coordinator = Coordinator::new(self.client, map.shards(), env.setup.client.clone());
         env.note(format_args!("c{} starts in region {} as client {}", self.number, self.region, self.client));
         for node in &map.nodes {
             env.send(Host::Gateway(self.number), Host::Node(node.id), Message::Connect);
@@ -55,16 +69,25 @@ impl Gateway {
     }
 
     pub fn pending(&self) -> usize {
-        self.shards.iter().map(ShardClient::pending).sum()
+        self.shards.iter().map(Sessions::pending).sum::<usize>() + self.coordinator.pending()
     }
 
     pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
-        let Placement::Shard(shard) = command.placement(env.setup.shards) else {
-            panic!("the workload keeps each command within one shard")
-        };
         let ticket = Ticket { number, is_write: !command.read_only };
         let now = self.clock.read(env.now_us);
-        self.step(env, shard, |client, out| client.submit(now, stream, command, ticket, out));
+        match command.placement(env.setup.shards) {
+            Placement::Shard(shard) if !self.coordinator.is_ahead_of(stream, &command) => {
+                self.step(env, shard, |client, out| {
+                    client.submit(now, stream, command, Token::Caller(ticket), out)
+                });
+            }
+            _ => {
+                env.coverage.count(Stat::Transactions);
+                self.coordinate(env, |coordinator, host| {
+                    coordinator.submit(now, stream, command, ticket, host)
+                });
+            }
+        }
     }
 
     pub fn tick(&mut self, env: &mut Env, map: Option<&ClusterMap>) {
@@ -80,6 +103,10 @@ impl Gateway {
         for shard in 0..env.setup.shards {
             self.step(env, shard, |client, out| client.tick(now, out));
         }
+        // A real node patrols the shards that it leads. Here the gateways share them out.
+        let (number, gateways, shards) = (self.number, env.setup.gateways.len(), env.setup.shards);
+        let patrols = |shard| shards > 1 && usize::from(shard) % gateways == number;
+        self.coordinate(env, |coordinator, host| coordinator.tick(now, &patrols, host));
     }
 
     pub fn receive(&mut self, env: &mut Env, Packet { from, message, .. }: Packet) {
@@ -100,34 +127,80 @@ impl Gateway {
         }
     }
 
-    fn step(
+    fn step(&mut self, env: &mut Env, shard: ShardId, call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox)) {
+        self.drive(env, |_, driver| driver.step(shard, call));
+    }
+
+    fn coordinate(
         &mut self,
         env: &mut Env,
-        shard: ShardId,
-        call: impl FnOnce(&mut ShardClient<Ticket>, &mut client::Outbox<Ticket>),
+        call: impl FnOnce(&mut Coordinator<Ticket>, &mut dyn transaction::Host<Ticket>),
     ) {
-        let mut out = client::Outbox::default();
+        self.drive(env, |coordinator, driver| call(coordinator, driver));
+    }
+
+    /// Makes one call, and then gives the coordinator the outcome of each step that has ended.
+    fn drive(&mut self, env: &mut Env, call: impl FnOnce(&mut Coordinator<Ticket>, &mut Driver)) {
+        let (now, sender) = (self.clock.read(env.now_us), (self.number, self.client));
+        let mut driver = Driver { env, now, sender, shards: &mut self.shards, steps: VecDeque::new() };
+        call(&mut self.coordinator, &mut driver);
+        while let Some((ticket, result)) = driver.steps.pop_front() {
+            self.coordinator.handle(now, ticket, result, &mut driver);
+        }
+    }
+}
+
+type Outbox = client::Outbox<Token<Ticket>>;
+
+struct Driver<'a, 'e> {
+    env: &'a mut Env<'e>,
+    now: Now,
+    /// The gateway's number and its client's id.
+    sender: (usize, ClientId),
+    shards: &'a mut [Sessions<Ticket>],
+    steps: VecDeque<(transaction::Ticket, Result<Completion, Failure>)>,
+}
+
+impl Driver<'_, '_> {
+    fn step(&mut self, shard: ShardId, call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox)) {
+        let (mut out, (number, client)) = (Outbox::default(), self.sender);
         call(&mut self.shards[usize::from(shard)], &mut out);
         for (node, request) in out.to_nodes {
-            env.send(
-                Host::Gateway(self.number),
-                Host::Node(node),
-                Message::Request(shard, self.client, request),
-            );
+            self.env.send(Host::Gateway(number), Host::Node(node), Message::Request(shard, client, request));
         }
-        for (ticket, result) in out.done {
-            env.coverage.count(match (&result, ticket.is_write) {
-                (Ok(Completion { path: Path::Fast, .. }), true) => Stat::FastWrites,
-                (Ok(Completion { path: Path::Ordered, .. }), true) => Stat::OrderedWrites,
-                (Ok(Completion { path: Path::Fast, .. }), false) => Stat::FastReads,
-                (Ok(Completion { path: Path::Ordered, .. }), false) => Stat::OrderedReads,
-                (Err(client::Failure::TryAgain(_)), _) => Stat::TryAgains,
-                (Err(client::Failure::Unknown(_)), _) => Stat::Unknowns,
-            });
-            if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. })) {
-                env.cue(Cue::FastWrite, env.executed_by[usize::from(shard)]);
+        for (token, result) in out.done {
+            match token {
+                Token::Step(ticket) => self.steps.push_back((ticket, result)),
+                Token::Caller(ticket) => {
+                    if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. })) {
+                        self.env.cue(Cue::FastWrite, self.env.executed_by[usize::from(shard)]);
+                    }
+                    transaction::Host::finish(self, ticket, result);
+                }
             }
-            env.notices.push(Notice::Answered(ticket.number, result));
         }
+    }
+}
+
+impl transaction::Host<Ticket> for Driver<'_, '_> {
+    fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool {
+        self.shards[usize::from(shard)].is_busy(stream, key)
+    }
+
+    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Ticket>) {
+        let now = self.now;
+        self.step(shard, |client, out| client.submit(now, stream, command, token, out));
+    }
+
+    fn finish(&mut self, ticket: Ticket, result: Result<Completion, Failure>) {
+        self.env.coverage.count(match (&result, ticket.is_write) {
+            (Ok(Completion { path: Path::Fast, .. }), true) => Stat::FastWrites,
+            (Ok(Completion { path: Path::Ordered, .. }), true) => Stat::OrderedWrites,
+            (Ok(Completion { path: Path::Fast, .. }), false) => Stat::FastReads,
+            (Ok(Completion { path: Path::Ordered, .. }), false) => Stat::OrderedReads,
+            (Err(Failure::TryAgain(_)), _) => Stat::TryAgains,
+            (Err(Failure::Unknown(_)), _) => Stat::Unknowns,
+        });
+        self.env.notices.push(Notice::Answered(ticket.number, result));
     }
 }

@@ -39,6 +39,8 @@ impl Leader {
         }
         if !self.parked.holds(&work) {
             self.attempt(core, cx, work, false);
+            // What waited for a lock goes before the next request, which may be for that same lock.
+            self.run_woken(core, cx, false);
         }
     }
 

@@ -2,22 +2,26 @@
 //!
 //! There is no task between a caller and the network: whoever has input for a shard, be it a caller, a
 //! link's reader or the timer, locks that shard, steps it, and queues what it says on the links.
-//! Locks are taken in the order shard, links, one link; outcomes are delivered with none held.
+//! Locks are taken in the order coordinator, shard, links, one link; outcomes are delivered with none held.
+
+mod transactions;
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use onetrip_commands::Command;
+use onetrip_protocol::client::{Failure, Outbox};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
+use onetrip_protocol::transaction::{Sessions, Token};
 use onetrip_transport::{Access, ClientKey, Dialer, Endpoint, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL};
 use parking_lot::{Mutex, RwLock};
 
+use self::transactions::Transactions;
 use crate::stats::LiveStats;
 use crate::{Completion, Error, Recipient, Stats};
-use onetrip_protocol::client::{Failure, Outbox, ShardClient};
 
 /// How to reach the cluster.
 #[derive(Clone)]
@@ -32,6 +36,7 @@ pub(crate) struct Network {
 
 pub(crate) struct Shards {
     shards: Vec<Mutex<Shard>>,
+    transactions: Transactions,
     map: Mutex<Arc<ClusterMap>>,
     /// By node id, each with the address that it dials.
     links: RwLock<Vec<Option<(String, Link)>>>,
@@ -43,8 +48,8 @@ pub(crate) struct Shards {
 }
 
 struct Shard {
-    machine: ShardClient<Waiter>,
-    out: Outbox<Waiter>,
+    machine: Sessions<Waiter>,
+    out: Outbox<Token<Waiter>>,
     /// Threads read the clock before they take the lock, but the machine's time must not go back.
     latest_us: u64,
 }
@@ -56,7 +61,7 @@ struct Waiter {
     read_only: bool,
 }
 
-type Done = Vec<(Waiter, Result<Completion, Failure>)>;
+type Done = Vec<(Token<Waiter>, Result<Completion, Failure>)>;
 
 impl Shards {
     /// Starts a client with an identity, and so sessions, of its own.
@@ -65,12 +70,13 @@ impl Shards {
         network.dialer = network.dialer.settled(map.cluster, network.region).with_client_key(key);
         let shard = |shard| {
             let machine =
-                ShardClient::new(key.id(), network.region, map.owners(shard).to_vec(), settings.clone());
+                Sessions::new(key.id(), network.region, map.owners(shard).to_vec(), settings.clone());
             Mutex::new(Shard { machine, out: Outbox::default(), latest_us: 0 })
         };
         let shards = (0..map.shards()).map(shard).collect();
         let shards = Arc::new_cyclic(|weak| Shards {
             shards,
+            transactions: Transactions::new(key.id(), map.shards(), settings),
             map: Mutex::new(map.clone()),
             links: RwLock::default(),
             network,
@@ -129,9 +135,10 @@ impl Shards {
         }
     }
 
+    /// `shard` is `None` for a command that spans several.
     pub fn submit(
         &self,
-        shard: ShardId,
+        shard: Option<ShardId>,
         stream: u64,
         command: Command,
         recipient: Arc<dyn Recipient>,
@@ -141,16 +148,26 @@ impl Shards {
         if let Err(what) = self.network.access.allows(&command) {
             return recipient.complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
         }
+        if shard.is_none() && self.network.access < Access::ReadWrite {
+            let why = "NOPERM reading several shards at once takes locks, so a read-only user must go through a gateway";
+            return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
+        }
         let (now, mut done) = (self.now(), Done::new());
         let waiter = Waiter { recipient, ticket, began_us: now.mono_us, read_only: command.read_only };
-        self.step(shard, now, &mut done, |machine, now, out| {
-            machine.submit(now, stream, command, waiter, out)
-        });
+        match shard.filter(|_| !self.transactions.is_ahead_of(stream, &command)) {
+            Some(shard) => self.step(shard, now, &mut done, |machine, now, out| {
+                machine.submit(now, stream, command, Token::Caller(waiter), out);
+            }),
+            None => self.coordinate(now, &mut done, |coordinator, now, host| {
+                coordinator.submit(now, stream, command, waiter, host);
+            }),
+        }
         self.deliver(now, done);
     }
 
     pub fn stats(&self) -> Stats {
-        self.stats.read(self.shards.iter().map(|shard| shard.lock().machine.pending()).sum())
+        let in_shards: usize = self.shards.iter().map(|shard| shard.lock().machine.pending()).sum();
+        self.stats.read(in_shards + self.transactions.pending())
     }
 
     fn now(&self) -> Now {
@@ -163,7 +180,7 @@ impl Shards {
         number: ShardId,
         now: Now,
         done: &mut Done,
-        step: impl FnOnce(&mut ShardClient<Waiter>, Now, &mut Outbox<Waiter>),
+        step: impl FnOnce(&mut Sessions<Waiter>, Now, &mut Outbox<Token<Waiter>>),
     ) {
         let Some(shard) = self.shards.get(usize::from(number)) else { return };
         let Shard { machine, out, latest_us } = &mut *shard.lock();
@@ -182,17 +199,27 @@ impl Shards {
         }
     }
 
-    fn step_all(&self, step: impl Fn(&mut ShardClient<Waiter>, Now, &mut Outbox<Waiter>)) {
+    fn step_all(&self, step: impl Fn(&mut Sessions<Waiter>, Now, &mut Outbox<Token<Waiter>>)) {
         let (now, mut done) = (self.now(), Done::new());
         (0..self.count()).for_each(|shard| self.step(shard, now, &mut done, &step));
         self.deliver(now, done);
     }
 
-    fn deliver(&self, now: Now, done: Done) {
-        for (waiter, result) in done {
-            let outcome = result.map_err(Into::into);
-            self.stats.record(waiter.read_only, now.mono_us.saturating_sub(waiter.began_us), &outcome);
-            waiter.recipient.complete(waiter.ticket, outcome);
+    fn deliver(&self, now: Now, mut done: Done) {
+        while !done.is_empty() {
+            for (token, result) in std::mem::take(&mut done) {
+                match token {
+                    Token::Step(ticket) => self.coordinate(now, &mut done, |coordinator, now, host| {
+                        coordinator.handle(now, ticket, result, host);
+                    }),
+                    Token::Caller(waiter) => {
+                        let (outcome, took_us) =
+                            (result.map_err(Into::into), now.mono_us.saturating_sub(waiter.began_us));
+                        self.stats.record(waiter.read_only, took_us, &outcome);
+                        waiter.recipient.complete(waiter.ticket, outcome);
+                    }
+                }
+            }
         }
     }
 
@@ -238,9 +265,10 @@ impl LinkEvents for Events {
 }
 
 async fn keep_ticking(shards: Weak<Shards>) {
-    loop {
+    for ticks in 1.. {
         tokio::time::sleep(Duration::from_micros(TICK_US)).await;
         let Some(shards) = shards.upgrade() else { return };
         shards.step_all(|machine, now, out| machine.tick(now, out));
+        shards.tick_transactions(ticks);
     }
 }

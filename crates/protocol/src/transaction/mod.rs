@@ -1,0 +1,199 @@
+//! Commands whose keys are in several shards.
+//!
+//! A client's [`Coordinator`] drives each through the steps of [`onetrip_commands::transaction`]: one round
+//! trip to lock the keys on every shard but the *home* shard, and one to decide there. It keeps nothing that
+//! must survive it, since another client's patrol finishes whatever it leaves behind ([`cleanup`]).
+//!
+//! - The home is the shard of the hottest key ([`heat`]), so a guild's bank is never locked.
+//! - Requests that want the same lock queue here, and then share one attempt ([`schedule`]).
+//! - An older attempt waits for a younger one. A younger one soon gives way, and starts again with the age
+//!   that it had ([`attempt`]). So there is no deadlock, and everyone becomes the oldest in time.
+//! - A stream's requests on one key take effect in order. If that key is on the home shard, each decision
+//!   follows the last without waiting for its answer, and is conditional on it.
+
+mod attempt;
+mod cleanup;
+mod heat;
+mod queue;
+mod schedule;
+mod sessions;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onetrip_commands::transaction::StepReply;
+use onetrip_commands::{Command, Key};
+
+use self::attempt::Attempt;
+use self::cleanup::Cleanup;
+use self::heat::Heat;
+use self::queue::{JobId, Queue};
+pub use self::sessions::{Sessions, Token};
+use crate::client::{Completion, Failure};
+use crate::ids::{ClientId, Now, ShardId};
+use crate::settings::ClientSettings;
+
+/// The coordinator serves all shards, so it may hold this many times what one shard's client may.
+const SHARDS_OF_ROOM: usize = 4;
+
+/// The client's [`Sessions`], and its callers. No method may call back into the coordinator.
+pub trait Host<T> {
+    /// [`Sessions::is_busy`].
+    fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool;
+    /// [`Sessions::submit`]. The outcome of a step must be given to [`Coordinator::handle`].
+    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<T>);
+    fn finish(&mut self, token: T, result: Result<Completion, Failure>);
+}
+
+/// Names a step that is under way.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    purpose: Purpose,
+    shard: ShardId,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    /// A lock, or on the home shard the decision.
+    Attempt(Serial),
+    Resolve(Serial),
+    Release(Serial),
+    Forget,
+    Survey,
+}
+
+/// Numbers attempts, and separately their endings.
+type Serial = u64;
+
+pub struct Coordinator<T> {
+    client: ClientId,
+    shards: u16,
+    settings: ClientSettings,
+    queue: Queue<T>,
+    /// Waiting jobs that something has happened to. Empty between calls.
+    stirred: BTreeSet<JobId>,
+    attempts: BTreeMap<Serial, Attempt>,
+    next_serial: Serial,
+    heat: Heat,
+    cleanup: Cleanup,
+}
+
+/// What each call works with.
+struct Context<'a, T> {
+    now: Now,
+    host: &'a mut dyn Host<T>,
+}
+
+impl<T> Context<'_, T> {
+    fn send(&mut self, purpose: Purpose, shard: ShardId, command: Command) {
+        self.host.submit(shard, 0, command, Token::Step(Ticket { purpose, shard }));
+    }
+}
+
+impl<T> Coordinator<T> {
+    pub fn new(client: ClientId, shards: u16, settings: ClientSettings) -> Self {
+        Coordinator {
+            client,
+            shards,
+            settings,
+            queue: Queue::default(),
+            stirred: BTreeSet::new(),
+            attempts: BTreeMap::new(),
+            next_serial: 0,
+            heat: Heat::default(),
+            cleanup: Cleanup::new(shards),
+        }
+    }
+
+    /// While this is zero, a command within one shard may go straight to its [`Sessions`].
+    pub fn requests(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Requests, and attempts that are still being cleaned up after.
+    pub fn pending(&self) -> usize {
+        self.queue.len() + self.cleanup.pending()
+    }
+
+    /// Whether a command within one shard must be submitted here, to stay behind a transaction.
+    pub fn is_ahead_of(&self, stream: u64, command: &Command) -> bool {
+        command.keys.iter().any(|key| self.queue.before(stream, key, JobId::MAX).is_some())
+    }
+
+    /// `command` must have keys. Those of one `stream` that share a key take effect in order.
+    pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, host: &mut dyn Host<T>) {
+        if self.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
+            || self.queue.bytes() >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
+        {
+            return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
+        }
+        let cx = &mut Context { now, host };
+        command.keys.iter().for_each(|key| self.heat.note(key));
+        let job = self.queue.push(now, stream, command, token);
+        self.stirred.insert(job);
+        self.correct_homes(cx, job);
+        self.schedule(cx);
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Now,
+        ticket: Ticket,
+        result: Result<Completion, Failure>,
+        host: &mut dyn Host<T>,
+    ) {
+        let cx = &mut Context { now, host };
+        let reply = result.and_then(|Completion { reply, path }| {
+            let unreadable = Failure::Unknown("a shard did not understand a step of the transaction");
+            Ok((StepReply::decode(&reply).ok_or(unreadable)?, path))
+        });
+        match ticket.purpose {
+            Purpose::Attempt(serial) => self.handle_step(cx, serial, ticket.shard, reply),
+            _ => self.cleanup.handle(cx, ticket, reply.ok().map(|(reply, _)| reply)),
+        }
+        self.schedule(cx);
+    }
+
+    /// `patrols` says in which shards this client looks for abandoned transactions. Each needs someone.
+    pub fn tick(&mut self, now: Now, patrols: &dyn Fn(ShardId) -> bool, host: &mut dyn Host<T>) {
+        let cx = &mut Context { now, host };
+        self.heat.tick(now);
+        self.give_up_on_old_jobs(cx);
+        self.tick_attempts(cx);
+        // Nothing tells us when a stream's plain commands complete.
+        self.stirred.extend(self.queue.waiting());
+        self.schedule(cx);
+        self.cleanup.tick(cx, patrols);
+    }
+
+    fn give_up_on_old_jobs(&mut self, cx: &mut Context<T>) {
+        let Some(born_by_us) = cx.now.mono_us.checked_sub(self.settings.give_up_after_us) else { return };
+        for id in self.queue.unanswered_since(born_by_us) {
+            match self.queue[id].attempt {
+                // The job stays until the decision is known, so that nothing behind it can overtake it.
+                Some(serial) if self.attempts[&serial].is_deciding() => {
+                    let failure = Failure::Unknown("the deciding shard did not answer in time");
+                    self.queue[id]
+                        .token
+                        .take()
+                        .into_iter()
+                        .for_each(|token| cx.host.finish(token, Err(failure)));
+                }
+                attempt => {
+                    attempt.into_iter().for_each(|serial| self.withdraw(cx, serial));
+                    self.finish(
+                        cx,
+                        id,
+                        Err(Failure::TryAgain("the transaction could not get its keys in time")),
+                    );
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
+        self.queue.stir_around(id, &mut self.stirred);
+        if let Some(token) = self.queue.remove(id).token {
+            cx.host.finish(token, result);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The requests in a coordinator's care, and who is ahead of whom on each key.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use foldhash::HashMap;
+use onetrip_commands::transaction::Wanted;
+use onetrip_commands::{Command, Key};
+
+use super::Serial;
+use crate::ids::Now;
+
+/// What a job is charged for each key, beyond its bytes.
+const KEY_OVERHEAD: usize = 256;
+
+/// In order of arrival.
+pub type JobId = u64;
+
+pub struct Job<T> {
+    pub stream: u64,
+    pub command: Command,
+    /// `None` once the caller has been told that the outcome is unknown.
+    pub token: Option<T>,
+    pub born: Now,
+    /// `None` while it waits. Set only through the queue.
+    pub attempt: Option<Serial>,
+    pub wanted: Wanted,
+    /// How often it has proved too large for a batch, or has lacked data. If ever, it runs alone.
+    pub misfits: u8,
+}
+
+#[derive(Default)]
+pub struct KeyUse {
+    /// Every job on the key, by stream.
+    lines: BTreeSet<(u64, JobId)>,
+    pub waiting: BTreeSet<JobId>,
+    /// The attempt that has locked it, or is about to. No two of one client's attempts compete for a lock.
+    pub locker: Option<Serial>,
+}
+
+pub struct Queue<T> {
+    jobs: BTreeMap<JobId, Job<T>>,
+    next_id: JobId,
+    /// Has exactly the keys of the jobs.
+    keys: HashMap<Key, KeyUse>,
+    bytes: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Queue { jobs: BTreeMap::new(), next_id: 0, keys: HashMap::default(), bytes: 0 }
+    }
+}
+
+fn size(command: &Command) -> usize {
+    command.program.len() + command.keys.iter().map(|key| KEY_OVERHEAD + key.as_bytes().len()).sum::<usize>()
+}
+
+impl<T> Queue<T> {
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, now: Now, stream: u64, command: Command, token: T) -> JobId {
+        let id = self.next_id;
+        self.next_id += 1;
+        self.bytes += size(&command);
+        for key in &command.keys {
+            let usage = self.keys.entry(key.clone()).or_default();
+            usage.lines.insert((stream, id));
+            usage.waiting.insert(id);
+        }
+        let wanted = Wanted::guess(&command);
+        self.jobs.insert(
+            id,
+            Job { stream, command, token: Some(token), born: now, attempt: None, wanted, misfits: 0 },
+        );
+        id
+    }
+
+    pub fn remove(&mut self, id: JobId) -> Job<T> {
+        let job = self.jobs.remove(&id).expect("the job is queued");
+        self.bytes -= size(&job.command);
+        for key in &job.command.keys {
+            let Some(usage) = self.keys.get_mut(key) else { continue };
+            usage.lines.remove(&(job.stream, id));
+            usage.waiting.remove(&id);
+            if usage.lines.is_empty() {
+                self.keys.remove(key);
+            }
+        }
+        job
+    }
+
+    /// Puts the job in an attempt, or with `None` back among those that wait.
+    pub fn assign(&mut self, id: JobId, attempt: Option<Serial>) {
+        let job = self.jobs.get_mut(&id).expect("the job is queued");
+        job.attempt = attempt;
+        for key in &job.command.keys {
+            let waiting = &mut self.keys.get_mut(key).expect("a job's keys are listed").waiting;
+            _ = if attempt.is_none() { waiting.insert(id) } else { waiting.remove(&id) };
+        }
+    }
+
+    /// `key` must be some job's.
+    pub fn usage(&self, key: &Key) -> &KeyUse {
+        &self.keys[key]
+    }
+
+    pub fn set_locker(&mut self, key: &Key, locker: Option<Serial>) {
+        self.keys.get_mut(key).expect("a job's keys are listed").locker = locker;
+    }
+
+    /// The stream's last job on `key` before `id`.
+    pub fn before(&self, stream: u64, key: &Key, id: JobId) -> Option<JobId> {
+        self.keys.get(key)?.lines.range((stream, 0)..(stream, id)).next_back().map(|&(_, id)| id)
+    }
+
+    /// The jobs that come just before this one in its stream, one for each key.
+    pub fn predecessors(&self, id: JobId) -> impl Iterator<Item = (&Key, JobId)> {
+        let job = &self[id];
+        job.command.keys.iter().filter_map(move |key| Some((key, self.before(job.stream, key, id)?)))
+    }
+
+    pub fn successors(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        let job = &self[id];
+        let later = (job.stream, id + 1)..=(job.stream, JobId::MAX);
+        job.command
+            .keys
+            .iter()
+            .filter_map(move |key| self.keys[key].lines.range(later.clone()).next().map(|line| line.1))
+    }
+
+    /// Adds to `stirred` the jobs that may have been waiting for this one.
+    pub fn stir_around(&self, id: JobId, stirred: &mut BTreeSet<JobId>) {
+        stirred.extend(self.successors(id));
+        let others = |key| self.keys[key].waiting.iter().find(|&&other| other != id);
+        stirred.extend(self[id].command.keys.iter().filter_map(others));
+    }
+
+    pub fn get(&self, id: JobId) -> Option<&Job<T>> {
+        self.jobs.get(&id)
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.iter().filter(|(_, job)| job.attempt.is_none()).map(|(&id, _)| id)
+    }
+
+    pub fn unanswered_since(&self, born_by_us: u64) -> Vec<JobId> {
+        let old = self.jobs.iter().take_while(|(_, job)| job.born.mono_us <= born_by_us);
+        old.filter(|(_, job)| job.token.is_some()).map(|(&id, _)| id).collect()
+    }
+}
+
+impl<T> Index<JobId> for Queue<T> {
+    type Output = Job<T>;
+
+    fn index(&self, id: JobId) -> &Job<T> {
+        &self.jobs[&id]
+    }
+}
+
+impl<T> IndexMut<JobId> for Queue<T> {
+    fn index_mut(&mut self, id: JobId) -> &mut Job<T> {
+        self.jobs.get_mut(&id).expect("the job is queued")
+    }
+}
