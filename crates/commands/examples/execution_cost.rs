@@ -31,7 +31,7 @@ fn main() {
     let mut run = |words: &[&str], now_ms, cells: &Map| {
         let command = Command::parse(words, Moment { now_ms, seed: 1 }).expect("a valid command");
         let started = Instant::now();
-        let outcome = executor.execute(&command, Version::default(), Some(now_ms), cells);
+        let outcome = executor.execute(&command, Version::default(), now_ms, cells);
         let Outcome::Done { effects, .. } = outcome else { unreachable!("nothing is overdue or locked") };
         (started.elapsed(), effects)
     };

@@ -115,7 +115,9 @@ impl Command {
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         match self.program.split_first() {
-            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH), body)) => Reader(body).number().unwrap_or(0),
+            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH | kind::STEP), body)) => {
+                Reader(body).number().unwrap_or(0)
+            }
             _ => 0,
         }
     }

@@ -53,15 +53,15 @@ impl Outcome {
 }
 
 impl Executor {
-    /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`, and with `None` never.
+    /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`.
     pub fn execute(
         &mut self,
         command: &Command,
         writer: Version,
-        leader_now_ms: Option<u64>,
+        leader_now_ms: u64,
         cells: &dyn Cells,
     ) -> Outcome {
-        match self.dispatch(command, writer, leader_now_ms.unwrap_or(0), cells) {
+        match self.dispatch(command, writer, leader_now_ms, cells) {
             Some(Outcome::Done { effects, .. }) if command.read_only && !effects.is_empty() => {
                 Outcome::answer(&malformed())
             }

@@ -46,8 +46,8 @@ fn only_the_leader_decides_that_a_key_is_overdue() {
     shard.now_ms = 11;
     let get = Command::parse(&["GET", "k"], shard.moment()).unwrap();
     let mut run = |leader_now| shard.executor.execute(&get, Version::default(), leader_now, &shard.cells);
-    assert!(matches!(run(Some(11)), Outcome::Overdue(_)));
-    assert!(matches!(run(None), Outcome::Done { reply, .. } if Reply::decode(&reply) == Reply::bulk("v")));
+    assert!(matches!(run(11), Outcome::Overdue(_)));
+    assert!(matches!(run(10), Outcome::Done { reply, .. } if Reply::decode(&reply) == Reply::bulk("v")));
 }
 
 #[test]

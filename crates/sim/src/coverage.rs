@@ -20,7 +20,7 @@ macro_rules! stats {
 stats! {
     Events SimulatedMs
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
-    Scripts OnceRepeats WatchesFailed
+    Scripts Transactions OnceRepeats WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
     Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers

@@ -1,5 +1,6 @@
 //! How every run ends: faults stop, the cluster must settle by itself, and the record is checked.
 
+use onetrip_commands::transaction::is_ledger;
 use onetrip_commands::{Key, shard_of_tag};
 use onetrip_protocol::ids::{NodeId, ShardId};
 
@@ -152,6 +153,9 @@ fn unsettled_shard(world: &World, shard: ShardId) -> Option<String> {
             Some((_, status)) if status.committed != leader.last_index => "has not committed the whole log",
             Some((_, status)) if status.stored != status.committed => "has not stored all that is committed",
             Some((_, status)) if status.witness_records > 0 => "still holds witness records",
+            Some(_) if machine.disk.replicas[&shard].contents().iter().any(|(cell, _)| is_ledger(cell)) => {
+                "has a transaction that nobody finishes"
+            }
             Some(_) => return None,
         };
         Some(format!("n{} {problem}", machine.id))

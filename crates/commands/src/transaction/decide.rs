@@ -48,7 +48,6 @@ impl<'a> Run<'a> {
         after: &[AttemptId],
         requests: &[Command],
         carried: &[Carried],
-        now_ms: u64,
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
         let (record_slot, None) = self.record(&id.0)? else { return Ok(StepReply::Aborted) };
@@ -96,7 +95,7 @@ impl<'a> Run<'a> {
             }
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.changed && slot.exists() && slot.key.user_name().is_some() {
-                slot.header.traffic.note(now_ms);
+                slot.header.traffic.note(self.now_ms);
             }
             slot.flush(&mut self.effects);
         }

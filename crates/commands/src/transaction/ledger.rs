@@ -19,6 +19,11 @@ pub struct Unfinished {
     pub keys: Vec<Key>,
 }
 
+/// A shard with no such cell has no unfinished transaction.
+pub fn is_ledger(cell: &[u8]) -> bool {
+    cell.first() == Some(&LEDGER)
+}
+
 fn decode(bucket: &[u8]) -> Vec<Unfinished> {
     postcard::from_bytes(bucket).expect("a stored ledger is well formed")
 }

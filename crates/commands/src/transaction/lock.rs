@@ -25,7 +25,7 @@ impl Run<'_> {
         &mut self,
         id: &AttemptId,
         wanted: &Wanted,
-        spare_busy_at_ms: Option<u64>,
+        spare_busy: bool,
     ) -> Result<StepReply, Stop> {
         require(is_record(&id.0) && !self.keys.iter().any(is_record))?;
         let meter = Meter::default();
@@ -35,7 +35,7 @@ impl Run<'_> {
             if slot.header.is_overdue(self.leader_now_ms) {
                 return Err(Stop::Overdue(key.clone()));
             }
-            if spare_busy_at_ms.is_some_and(|now_ms| slot.header.traffic.is_busy(now_ms)) {
+            if spare_busy && slot.header.traffic.is_busy(self.now_ms) {
                 return Ok(StepReply::Busy(key.clone()));
             }
             let rival = match &slot.header.holder {

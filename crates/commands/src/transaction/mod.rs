@@ -19,10 +19,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::{Carried, Change, Wanted};
-pub use self::ledger::Unfinished;
+pub use self::ledger::{Unfinished, is_ledger};
 use crate::key::Space;
 use crate::lua::Interpreter;
 use crate::program::kind;
+use crate::wire::{Put, Reader};
 use crate::{Cells, Command, Effects, Key, Outcome, Reply, limits, shard_of_tag};
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another attempt.
@@ -55,8 +56,8 @@ pub enum Step {
     Lock {
         id: AttemptId,
         wanted: Wanted,
-        /// If set: lock nothing if, as of this time, many transactions are being decided on one of the keys.
-        spare_busy_at_ms: Option<u64>,
+        /// Lock nothing if many transactions are being decided on one of the keys.
+        spare_busy: bool,
     },
     /// Its keys are those of `requests` on this shard, and the records of `id` and `after`.
     Decide {
@@ -66,7 +67,6 @@ pub enum Step {
         /// Run in this order, each atomically.
         requests: Vec<Command>,
         carried: Vec<Carried>,
-        now_ms: u64,
     },
     /// Aborts the attempt whose record is the one key, unless it has committed.
     Resolve,
@@ -105,10 +105,12 @@ pub enum StepReply {
 }
 
 impl Step {
-    pub fn on(&self, mut keys: Vec<Key>) -> Command {
+    pub fn on(&self, mut keys: Vec<Key>, now_ms: u64) -> Command {
         keys.sort_unstable();
         keys.dedup();
-        let program = postcard::to_extend(self, vec![kind::STEP]).expect("writing to memory cannot fail");
+        let mut program = vec![kind::STEP];
+        program.put_number(now_ms);
+        let program = postcard::to_extend(self, program).expect("writing to memory cannot fail");
         Command { keys, read_only: matches!(self, Step::Survey), program: program.into() }
     }
 
@@ -116,7 +118,7 @@ impl Step {
     pub fn survey(shard: u16, shards: u16) -> Command {
         let mut tags = (0..=u16::MAX).map(u16::to_be_bytes);
         let tag = tags.find(|tag| shard_of_tag(tag, shards) == shard).expect("two bytes reach every slot");
-        Step::Survey.on(vec![Key::hidden(Space::Decision, &tag, b"")])
+        Step::Survey.on(vec![Key::hidden(Space::Decision, &tag, b"")], 0)
     }
 }
 
@@ -146,6 +148,8 @@ struct Run<'a> {
     keys: &'a [Key],
     cells: &'a dyn Cells,
     leader_now_ms: u64,
+    /// The step's own clock.
+    now_ms: u64,
     effects: Effects,
 }
 
@@ -163,12 +167,11 @@ pub(crate) fn execute(
     leader_now_ms: u64,
     lua: &mut Interpreter,
 ) -> Option<Outcome> {
-    let mut run = Run { keys, cells, leader_now_ms, effects: Effects::new() };
-    let reply = match postcard::from_bytes(step).ok()? {
-        Step::Lock { id, wanted, spare_busy_at_ms } => run.lock(&id, &wanted, spare_busy_at_ms),
-        Step::Decide { id, after, requests, carried, now_ms } => {
-            run.decide(&id, &after, &requests, &carried, now_ms, lua)
-        }
+    let mut step = Reader(step);
+    let mut run = Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
+    let reply = match postcard::from_bytes(step.0).ok()? {
+        Step::Lock { id, wanted, spare_busy } => run.lock(&id, &wanted, spare_busy),
+        Step::Decide { id, after, requests, carried } => run.decide(&id, &after, &requests, &carried, lua),
         Step::Resolve => run.resolve(),
         Step::Release { id, changes } => run.release(&id, changes),
         Step::Forget => run.forget(),

@@ -61,7 +61,7 @@ impl Shard {
         self.seq += 1;
         let writer = Version { client: 1, born_ms: 0, seq: self.seq };
         loop {
-            match self.executor.execute(command, writer, Some(self.now_ms), &self.cells) {
+            match self.executor.execute(command, writer, self.now_ms, &self.cells) {
                 Outcome::Done { reply, effects } => {
                     self.apply(effects);
                     return Reply::decode(&reply);

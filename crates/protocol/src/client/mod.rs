@@ -161,6 +161,10 @@ impl<T> ShardClient<T> {
         self.pending.len()
     }
 
+    pub fn pending_reads(&self) -> usize {
+        self.pending.range(Id::Read(0)..).count()
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().map(|view| view.leader.node())
     }

@@ -136,9 +136,7 @@ impl Warm {
                 for key in &command.keys {
                     cells.get(&onetrip_commands::tag_cell(key.tag()));
                 }
-                if let Outcome::Overdue(key) =
-                    executor.execute(command, Default::default(), Some(*now_ms), cells)
-                {
+                if let Outcome::Overdue(key) = executor.execute(command, Default::default(), *now_ms, cells) {
                     executor.expire(&key, cells);
                 }
             }

@@ -101,11 +101,11 @@ impl Attempt {
     }
 
     fn send_lock<T>(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId) {
-        let spare_busy_at_ms = self.doubts_home.then_some(cx.now.wall_ms);
-        let step = Step::Lock { id: self.id.clone(), wanted: self.wanted.clone(), spare_busy_at_ms };
+        let step =
+            Step::Lock { id: self.id.clone(), wanted: self.wanted.clone(), spare_busy: self.doubts_home };
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
-        cx.send(Purpose::Attempt(serial), shard, step.on(part.keys.clone()));
+        cx.send(Purpose::Attempt(serial), shard, step.on(part.keys.clone(), cx.now.wall_ms));
     }
 }
 
@@ -150,8 +150,8 @@ impl<T> Coordinator<T> {
         keys.extend(after.iter().chain([&id]).map(|id| id.key().clone()));
         let requests = attempt.jobs.iter().map(|&job| self.queue[job].command.clone()).collect();
         let carried = attempt.carried().cloned().collect();
-        let step = Step::Decide { id, after, requests, carried, now_ms: cx.now.wall_ms };
-        cx.send(Purpose::Attempt(serial), home, step.on(keys));
+        let step = Step::Decide { id, after, requests, carried };
+        cx.send(Purpose::Attempt(serial), home, step.on(keys, cx.now.wall_ms));
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { followers: Vec::new(), is_doomed: false };
         self.stirred.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));

@@ -99,7 +99,7 @@ impl Cleanup {
         }
         let release = |(shard, changes): (_, Vec<Change>)| {
             let keys = changes.iter().map(|change| change.key.clone()).collect();
-            (shard, Step::Release { id: id.clone(), changes }.on(keys))
+            (shard, Step::Release { id: id.clone(), changes }.on(keys, cx.now.wall_ms))
         };
         let releases = by_shard.into_iter().map(release).collect();
         if broken(Break::ForgetBeforeRelease) {
@@ -119,7 +119,10 @@ impl Cleanup {
         self.start(
             cx,
             serial,
-            Ending { releases: parts.map(|(shard, keys)| (shard, step.on(keys))).collect(), commit: None },
+            Ending {
+                releases: parts.map(|(shard, keys)| (shard, step.on(keys, cx.now.wall_ms))).collect(),
+                commit: None,
+            },
         );
     }
 
@@ -207,7 +210,7 @@ impl Cleanup {
             cx.send(
                 Purpose::Resolve(serial),
                 id.key().shard(self.shards),
-                Step::Resolve.on(vec![id.key().clone()]),
+                Step::Resolve.on(vec![id.key().clone()], cx.now.wall_ms),
             );
             self.resolving.insert(serial, unfinished);
         }
@@ -219,9 +222,9 @@ impl Cleanup {
             cx.send(Purpose::Release(serial), shard, self.endings[&serial].releases[&shard].clone());
         }
         for (shard, records) in std::mem::take(&mut self.forgettable) {
-            records
-                .chunks(FORGET_BATCH)
-                .for_each(|keys| cx.send(Purpose::Forget, shard, Step::Forget.on(keys.into())));
+            records.chunks(FORGET_BATCH).for_each(|keys| {
+                cx.send(Purpose::Forget, shard, Step::Forget.on(keys.into(), cx.now.wall_ms))
+            });
         }
         for shard in (0..self.shards).filter(|&shard| patrols(shard)) {
             let patrol = self.patrol(shard);

@@ -41,8 +41,9 @@ impl<T> Sessions<T> {
         self.steps.set_owners(owners);
     }
 
+    /// Surveys are left out, since they never stop.
     pub fn pending(&self) -> usize {
-        self.plain.pending() + self.steps.pending()
+        self.plain.pending() + self.steps.pending() - self.steps.pending_reads()
     }
 
     /// The node that leads the shard, as far as this client knows.

@@ -138,7 +138,7 @@ impl Workload {
             }
             Sequel::Exec { look, since, mark } => {
                 let Some((_, &[Seen::Length(length)])) = self.history().acknowledged(look) else { return };
-                let other = self.players.all[self.players.draw_partner(player, &mut self.dice)].keys[0];
+                let other = self.players.all[self.players.draw_partner(&mut self.dice)].keys[0];
                 let mut steps = vec![Step { key, action: self.dice.pick(&[Action::Append, Action::Length]) }];
                 steps.extend((other != key).then_some(Step { key: other, action: Action::Append }));
                 let watched = Some(Watched { since, length });

@@ -1,7 +1,6 @@
 //! Whose keys there are, and what is done to them.
 
 use onetrip_commands::shard_of_tag;
-use onetrip_protocol::ids::ShardId;
 
 use crate::check::leases::MAX_USES;
 use crate::dice::Dice;
@@ -11,7 +10,6 @@ use crate::setup::Setup;
 
 pub struct Player {
     pub keys: Vec<KeyId>,
-    pub shard: ShardId,
     /// The gateway that it plays through. A guild has none, and is written from everywhere.
     pub home: Option<usize>,
 }
@@ -54,7 +52,6 @@ impl Players {
             }
             Player {
                 keys: (first..history.keys.len()).collect(),
-                shard,
                 home: (!dice.chance(guild_chance)).then(|| dice.below(setup.gateways.len())),
             }
         };
@@ -77,7 +74,7 @@ impl Players {
         let text = |key: KeyId| history.keys[key].kind == KeyKind::Text;
         let mut keys = vec![self.draw_key(player, dice)];
         for _ in 0..if shape == Shape::OneKey { 0 } else { dice.between(1..=2) } {
-            let other = if shape == Shape::OwnKeys { player } else { self.draw_partner(player, dice) };
+            let other = if shape == Shape::OwnKeys { player } else { self.draw_partner(dice) };
             let key = self.draw_key(other, dice);
             if !keys.contains(&key) {
                 keys.push(key);
@@ -101,9 +98,8 @@ impl Players {
         }
     }
 
-    pub fn draw_partner(&self, player: usize, dice: &mut Dice) -> usize {
-        let neighbours = (0..self.all.len()).filter(|&other| self.all[other].shard == self.all[player].shard);
-        dice.pick_from(neighbours).unwrap_or(player)
+    pub fn draw_partner(&self, dice: &mut Dice) -> usize {
+        dice.below(self.all.len())
     }
 
     /// False once a key has been used so often that checking it might take long.

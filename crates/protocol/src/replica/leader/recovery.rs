@@ -223,7 +223,7 @@ impl Leader {
         // A request that completed met no key that was overdue by its own clock, so it meets none now.
         // One that was sent while there was no leader must not see what had expired by then.
         let command = &request.command;
-        let now_ms = Some(command.clock_ms().min(cx.now.wall_ms));
+        let now_ms = command.clock_ms().min(cx.now.wall_ms);
         loop {
             let outcome =
                 cx.executor.execute(command, request.id.version(), now_ms, &self.tail.over(cx.store));

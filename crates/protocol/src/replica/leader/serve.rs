@@ -270,8 +270,7 @@ impl Leader {
         cx.store.allow_disk_reads(may_read_disk);
         let mut now_ms = cx.now.wall_ms.max(work.command().clock_ms());
         loop {
-            let outcome =
-                cx.executor.execute(work.command(), writer, Some(now_ms), &self.tail.over(cx.store));
+            let outcome = cx.executor.execute(work.command(), writer, now_ms, &self.tail.over(cx.store));
             self.check_warm(cx)?;
             match outcome {
                 Outcome::Done { reply, effects } => return Ok((reply, effects)),
