@@ -136,6 +136,10 @@ impl<T> Coordinator<T> {
 
     pub(super) fn try_decide(&mut self, cx: &mut Context<T>, serial: Serial) {
         let Some(leaders) = self.decisions_to_follow(serial) else { return };
+        // A job that was ahead of ours when they started may since have left as a plain command.
+        if self.attempts[&serial].jobs.iter().any(|&job| self.is_behind_plain(cx, job)) {
+            return;
+        }
         let mut after = Vec::new();
         for leader in leaders {
             let leader = self.attempt(leader);
@@ -304,9 +308,12 @@ impl<T> Coordinator<T> {
     pub(super) fn tick_attempts(&mut self, cx: &mut Context<T>) {
         let (mut paused, mut impatient) = (Vec::new(), Vec::new());
         for (&serial, attempt) in &mut self.attempts {
-            if matches!(attempt.phase, Phase::Ready { since_us } if cx.now.mono_us >= since_us + TURN_PATIENCE_US)
-            {
-                impatient.push(serial);
+            match attempt.phase {
+                Phase::Ready { since_us } if cx.now.mono_us >= since_us + TURN_PATIENCE_US => {
+                    impatient.push(serial)
+                }
+                Phase::Ready { .. } => self.stirred.extend(attempt.jobs.first()),
+                _ => {}
             }
             let parts = attempt.parts.iter_mut();
             paused.extend(parts.filter_map(|(&shard, part)| Some((serial, shard, part.paused_by.take()?))));

@@ -139,10 +139,16 @@ impl<T> Coordinator<T> {
             }
             None => false,
         };
-        let is_busy = |key: &Key| cx.host.is_busy(key.shard(self.shards), job.stream, key);
         can_run(&job.command)
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)
-            && (!job.command.keys.iter().any(is_busy) || broken(Break::TransactionOvertakes))
+            && !self.is_behind_plain(cx, id)
+    }
+
+    /// Plain commands are in another session, so the only way to stay behind them is to wait.
+    pub(super) fn is_behind_plain(&self, cx: &Context<T>, id: JobId) -> bool {
+        let job = &self.queue[id];
+        job.command.keys.iter().any(|key| cx.host.is_busy(key.shard(self.shards), job.stream, key))
+            && !broken(Break::TransactionOvertakes)
     }
 }
