@@ -66,10 +66,11 @@ impl<T> Sessions<T> {
     ) {
         match token {
             Token::Caller(_) => self.plain.submit(now, stream, command, token, out),
-            Token::Step(Ticket { purpose: Purpose::Attempt(_) | Purpose::Survey, .. }) => {
+            Token::Step(Ticket { purpose: Purpose::Attempt(_), .. }) => {
                 self.steps.submit(now, stream, command, token, out);
             }
-            // Refusing to unlock would only make an overload worse. The coordinator bounds these.
+            // A leader may be full of writes that wait for a lock, so nothing that leads to unlocking is
+            // refused. The coordinator bounds these.
             Token::Step(_) => self.steps.submit_unrefused(now, stream, command, token, out),
         }
     }
