@@ -72,6 +72,8 @@ impl<T> ShardClient<T> {
                 self.complete_ordered(out);
             }
             ClientBody::Committed { .. } => {}
+            // With nothing pending, it is about the client's other session, or it is stale.
+            ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
         }
     }
