@@ -123,6 +123,12 @@ impl<'a> Run<'a> {
                 |key| slots.binary_search_by_key(&key, |slot| slot.key).map_err(|_| Stop::Malformed);
             let indexes: Vec<_> = request.keys.iter().map(index_of).collect::<Result<_, _>>()?;
             require(indexes.is_sorted_by(|left, right| left < right))?;
+            // An earlier request, which had queued for long, may have left a value that is already past its
+            // time. Only the leader can expire it, so the rest must wait for another attempt.
+            if !replies.is_empty() && indexes.iter().any(|&index| slots[index].header.is_overdue(self.now_ms))
+            {
+                break;
+            }
 
             // It works on copies, which are kept only if it had all that it needed.
             let originals = || indexes.iter().map(|&index| slots[index].clone()).collect::<Vec<_>>();
