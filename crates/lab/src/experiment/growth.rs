@@ -25,7 +25,7 @@ pub(super) fn replace_node(study: &mut Study) -> Result<()> {
 }
 
 fn measure(study: &mut Study, region: &str, share: &Share, dead: Option<&str>) -> Result<()> {
-    let (rig, load) = (study.rig(&[])?, study.load(STANDARD_RATE, 50));
+    let (rig, load) = (study.rig(&[])?, study.load(STANDARD_RATE, if dead.is_some() { 25 } else { 80 }));
     let (outcome, end_s) =
         study.bench_while(&format!("{region} gets a new node"), &rig, &load, share, |window| {
             dead.map(|dead| rig.lab.fault(Fault::kill([dead]))).transpose()?;
@@ -47,7 +47,9 @@ fn measure(study: &mut Study, region: &str, share: &Share, dead: Option<&str>) -
         study.note("the load ended before the move did; give more --seconds");
     }
     study.p99_during("p99 before", &outcome, BEFORE);
-    let limit = |region| percentile(&outcome.player_writes(region, BEFORE), 99.0) + ALLOWED_RISE_MS;
+    let before =
+        |region| outcome.drove(region).then(|| percentile(&outcome.player_writes(region, BEFORE), 99.0));
+    let limit = |region| before(region).unwrap_or(0.0) + ALLOWED_RISE_MS;
     study.p99_during("p99 while shards moved", &outcome, BEFORE.end..end_s.ceil() as usize).at_most(limit);
     Ok(())
 }

@@ -58,6 +58,7 @@ pub struct Config {
     pub io_threads: Option<usize>,
     pub io_pace_us: u64,
     pub moves_at_once: usize,
+    pub move_rest_ms: u64,
     pub snapshot_mb_per_s: u64,
 
     pub log_level: String,
@@ -117,6 +118,7 @@ impl Default for Config {
             io_threads: None,
             io_pace_us: 200,
             moves_at_once: 1,
+            move_rest_ms: 3000,
             snapshot_mb_per_s: 64,
             log_level: "info".into(),
             log_format: LogFormat::Text,
@@ -216,6 +218,7 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         NodeSettings {
             moves_at_once: self.moves_at_once,
+            move_rest_us: self.move_rest_ms * 1000,
             ..NodeSettings::new(id, self.region(), self.charter())
         }
     }
