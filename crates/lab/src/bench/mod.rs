@@ -33,7 +33,7 @@ pub use cli::{BenchArgs, ClusterFileArgs, MergeArgs, PreloadArgs};
 pub use monitor::{Sample, fast_share, rise};
 pub use options::{Load, Mix, Share};
 pub use outcome::Outcome;
-pub use report::{Latency, Report};
+pub use report::{FAILED_MS, Latency, Report};
 pub use tally::{Failure, Series};
 pub use workload::PURCHASE;
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::study::{STANDARD_RATE, Study, percentile};
+use super::study::{STANDARD_RATE, Study, baseline_p99, percentile};
 use crate::bench::{Load, Outcome, Series, rise};
 
 /// Rates rise by this factor until the cluster stops keeping up.
@@ -31,7 +31,7 @@ pub(super) fn hot_key(study: &mut Study) -> Result<()> {
     study.series("", &hot, Series::HotReads, 99.0);
     study.series("", &hot, Series::HotReads, 100.0).at_most(|_| 1000.0);
     study.series("without it: ", &calm, Series::PlayerWrites, 99.0);
-    let before = |region| percentile(&calm.series(region, Series::PlayerWrites), 99.0);
+    let before = |region| baseline_p99(&calm.series(region, Series::PlayerWrites));
     study.series("with it: ", &hot, Series::PlayerWrites, 99.0).at_most(|region| before(region) + 5.0);
     study.figure(
         "writes that reached a leader",

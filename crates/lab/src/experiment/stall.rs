@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 
 use super::latency::plain;
-use super::study::{Rig, STANDARD_RATE, Study, percent_within, percentile};
+use super::study::{Rig, STANDARD_RATE, Study, baseline_p99, percent_within, percentile};
 use crate::Fault;
 use crate::bench::{Load, Outcome, Share, rise};
 
@@ -26,7 +26,7 @@ fn run(study: &mut Study, rig: &Rig, load: Load, length: usize, after: usize) ->
 }
 
 fn calm_p99(outcome: &Outcome, region: usize) -> f64 {
-    percentile(&outcome.player_writes(region, 0..CALM), 99.0)
+    baseline_p99(&outcome.player_writes(region, 0..CALM))
 }
 
 pub(super) fn short(study: &mut Study) -> Result<()> {

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use super::Args;
 use super::findings::{Figure, Findings};
-use crate::bench::{self, Load, Outcome, Report, Series, Share, Window};
+use crate::bench::{self, FAILED_MS, Load, Outcome, Report, Series, Share, Window};
 use crate::histogram::Histogram;
 use crate::status::Status;
 use crate::{Lab, NodeState, Topology, UpOptions, process};
@@ -189,6 +189,11 @@ impl<'a> Study<'a> {
 /// NaN if nothing was recorded, so that an empty run meets no target.
 pub(super) fn percentile(times: &Histogram, percent: f64) -> f64 {
     if times.count() == 0 { f64::NAN } else { times.percentile_ms(percent) }
+}
+
+/// A p99 to compare others with. NaN if it is that of failed requests, which anything would match.
+pub(super) fn baseline_p99(times: &Histogram) -> f64 {
+    Some(percentile(times, 99.0)).filter(|&p99| p99 < FAILED_MS).unwrap_or(f64::NAN)
 }
 
 /// The percentage of `times` that are at most `limit_ms`.
