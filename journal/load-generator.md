@@ -34,3 +34,5 @@ So a mover never has writes still pending from its old region. The simulator and
 ## Cost
 Threads wake every 200 µs at most, which adds about 0.3 ms to what is reported (measured against a local Redis, its own time included).
 At 30,000 writes and 30,000 reads a second the generator used 0.7 cores, and sent 99% of requests within 0.3 ms of their time.
+At 100,000 of each, against five Redis servers on a busy machine, it used 1.9 cores with four threads and 2.2 with six. A thread was first given
+60,000 requests a second; against real gateways 40,000 already took 0.7 of a core, so it is now 35,000.

@@ -98,6 +98,11 @@ pub fn raise_file_limit() {
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }
+    // Growing the descriptor table stops a threaded process for milliseconds, so grow it now.
+    // SAFETY: the copy is a new descriptor, which only we know of.
+    unsafe {
+        libc::close(libc::fcntl(2, libc::F_DUPFD_CLOEXEC, limit.rlim_cur.clamp(1, 16_384) as libc::c_int - 1))
+    };
 }
 
 pub fn cores() -> usize {

@@ -11,7 +11,7 @@ use super::workload::region_shares;
 use crate::cluster::Cluster;
 
 /// Requests a second that one thread is given. It can do about twice as many.
-const REQUESTS_PER_THREAD: f64 = 60_000.0;
+const REQUESTS_PER_THREAD: f64 = 35_000.0;
 /// So that each thread has players even at the lowest rates.
 const MIN_PLAYERS_PER_REGION: u32 = 256;
 
