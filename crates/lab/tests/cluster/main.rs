@@ -1,6 +1,7 @@
 //! Stories told with real processes, sockets and disks. They run the `onetrip` beside the test binary, so
 //! build first: `cargo build --release && cargo test --release --test cluster`.
 
+mod backup;
 mod bad_input;
 mod disks;
 mod everyday;

@@ -1,6 +1,7 @@
 //! Dividing the machine's cores and memory, first between nodes and then within one.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use onetrip_storage::DiskSettings;
 
@@ -50,6 +51,7 @@ impl Resources {
         let workers = config.workers.unwrap_or((cores / 2).clamp(1, 32)).min(config.shards.into());
         let mut disk = DiskSettings::new(percent(28));
         disk.store_threads = (workers / 4).max(1);
+        disk.sync_gap = Duration::from_micros(config.sync_pace_us);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
         Resources {
             workers,

@@ -187,6 +187,7 @@ fn start_shards(
         region: config.region(),
         shards: config.shards,
         workers: resources.workers,
+        slot: Duration::from_micros(config.worker_pace_us),
         replica: config.replica_settings(resources),
         inbox_bytes: resources.inbox_bytes,
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,

@@ -25,7 +25,7 @@ mod worker;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ReplicaId, ShardId};
@@ -53,6 +53,8 @@ pub struct ShardsSettings {
     pub region: Region,
     pub shards: u16,
     pub workers: usize,
+    /// A busy worker starts one turn in each of these.
+    pub slot: Duration,
     pub replica: ReplicaSettings,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,

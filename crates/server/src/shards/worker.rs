@@ -21,7 +21,6 @@ use super::inbox::{Arrival, Event, Source, Turn};
 use super::outgoing::Outgoing;
 use super::{Host, ReplicaStatus};
 
-const SLOT: Duration = Duration::from_micros(250);
 /// Clients are asked to slow down once their messages wait this long.
 const OVERLOAD_DELAY_US: u64 = 20_000;
 
@@ -81,7 +80,7 @@ impl Worker {
     }
 
     pub fn run(mut self) {
-        let inbox = self.host.inboxes[self.number].clone();
+        let (inbox, slot) = (self.host.inboxes[self.number].clone(), self.host.settings.slot);
         let mut turn = Turn::default();
         while !self.stopping {
             let asked = Instant::now();
@@ -91,8 +90,8 @@ impl Worker {
             let began = Instant::now();
             self.take_turn(&mut turn, began);
             // After a long wait, sleeping would gather nothing and only add a wake-up.
-            if !behind && began - asked < SLOT / 2 {
-                std::thread::sleep(SLOT.saturating_sub(began.elapsed()));
+            if !behind && began - asked < slot / 2 {
+                std::thread::sleep(slot.saturating_sub(began.elapsed()));
             }
         }
     }

@@ -1,0 +1,166 @@
+//! Backups of a cluster that is busy with trades.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use onetrip_lab::UpOptions;
+use onetrip_lab::resp::Value;
+
+use crate::harness::{TestCluster, eventually};
+
+const PLAYERS: usize = 48;
+const GOLD_EACH: i64 = 1_000;
+/// Backups of the one busy cluster. Each is a chance to catch a trade halfway.
+const BACKUPS: usize = 4;
+
+/// The first player buys one of the second's items.
+const TRADE: &str = "
+    local item = redis.call('HKEYS', KEYS[4])[1]
+    if not item then return 0 end
+    redis.call('DECRBY', KEYS[1], 7)
+    redis.call('INCRBY', KEYS[3], 7)
+    redis.call('HSET', KEYS[2], item, redis.call('HGET', KEYS[4], item))
+    redis.call('HDEL', KEYS[4], item)
+    return 1";
+
+fn gold(player: usize) -> String {
+    format!("{{p{player}}}:gold")
+}
+
+fn items(player: usize) -> String {
+    format!("{{p{player}}}:items")
+}
+
+fn pipeline(cluster: &TestCluster, node: &str, commands: impl Iterator<Item = Vec<String>>) -> Vec<Value> {
+    let mut client = cluster.client(node);
+    let sent = commands.map(|command| client.send(&command)).count();
+    client.flush().unwrap();
+    (0..sent).map(|_| client.receive().unwrap()).collect()
+}
+
+fn words(command: &str) -> Vec<String> {
+    command.split(' ').map(Into::into).collect()
+}
+
+fn number(reply: &Value) -> i64 {
+    str::from_utf8(reply.bytes().unwrap_or(b"0")).unwrap().parse().unwrap()
+}
+
+fn onetrip(cluster: &TestCluster, node: &str, args: [&str; 2], file: &Path) -> Result<(), String> {
+    let output = cluster.onetrip(node, &[args[0], args[1], file.to_str().unwrap()]).unwrap();
+    output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+fn trade(cluster: &TestCluster, node: &str, trader: usize, stop: &AtomicBool, trades: &AtomicU64) {
+    let mut client = cluster.client(node);
+    for round in (0..).take_while(|_| !stop.load(SeqCst)) {
+        let buyer = (3 * trader + round) % PLAYERS;
+        let seller = (buyer + 1 + (trader + 5 * round) % (PLAYERS - 1)) % PLAYERS;
+        let keys = [gold(buyer), items(buyer), gold(seller), items(seller)];
+        let reply = client.call(&["EVAL", TRADE, "4", &keys[0], &keys[1], &keys[2], &keys[3]]).unwrap();
+        trades.fetch_add((reply.int() == Some(1)).into(), SeqCst);
+    }
+}
+
+/// Writes one number after another, round a ring of keys, each only once the last is acknowledged.
+fn count(cluster: &TestCluster, stop: &AtomicBool, acknowledged: &AtomicU64) {
+    for next in (1u64..).take_while(|_| !stop.load(SeqCst)) {
+        let (token, key) = (format!("t{next}"), format!("ring{}", next % 8));
+        assert!(cluster.insist("us-east-1", &["ONCE", &token, "SET", &key, &next.to_string()]).is_ok());
+        acknowledged.store(next, SeqCst);
+    }
+}
+
+fn assert_whole(restored: &TestCluster, counted_before: u64) {
+    let node = &restored.names()[0];
+    let wallets = pipeline(restored, node, (0..PLAYERS).map(|player| vec!["GET".into(), gold(player)]));
+    assert_eq!(wallets.iter().map(number).sum::<i64>(), GOLD_EACH * PLAYERS as i64);
+    assert!(wallets.iter().any(|wallet| number(wallet) != GOLD_EACH), "no trade is in the backup");
+
+    let mut owned = Vec::new();
+    for inventory in pipeline(restored, node, (0..PLAYERS).map(|player| vec!["HVALS".into(), items(player)])) {
+        let Value::Array(inventory) = inventory else { panic!("{inventory}") };
+        owned.extend(inventory.iter().map(number));
+    }
+    owned.sort_unstable();
+    assert_eq!(owned, (0..3 * PLAYERS as i64).collect::<Vec<_>>());
+
+    // One moment, not merely whole transactions: no write is there without those that came before it.
+    let mut ring: Vec<_> =
+        pipeline(restored, node, (0..8).map(|at| words(&format!("GET ring{at}")))).iter().map(number).collect();
+    ring.sort_unstable();
+    assert_eq!(ring, (ring[7] - 7..=ring[7]).collect::<Vec<_>>());
+    assert!(ring[7] as u64 >= counted_before, "a write acknowledged before the backup is missing");
+
+    assert!(restored.insist(node, &["TTL", "session"]).int().unwrap() > 0);
+    assert!(restored.insist(node, &["ONCE", "t1", "SET", "ring1", "1"]).is_ok());
+    assert_ne!(number(&restored.insist(node, &["GET", "ring1"])), 1, "the token was forgotten");
+    restored.assert_settles();
+}
+
+#[test]
+fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
+    // Leaders far apart, so that their cuts are too.
+    let cluster = TestCluster::with(|options| options.set("shards", 8).set("leader_regions", "us-east,asia"));
+    let nodes = cluster.names();
+    let create = |player| {
+        let fields: Vec<_> = (3 * player..3 * player + 3).map(|item| format!("item{item} {item}")).collect();
+        [format!("SET {} {GOLD_EACH}", gold(player)), format!("HSET {} {}", items(player), fields.join(" "))]
+    };
+    let setup = (0..PLAYERS).flat_map(create).chain(["SET session live EX 9000".into()]);
+    assert!(pipeline(&cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error("")));
+
+    let (stop, trades, counted) = (&AtomicBool::new(false), &AtomicU64::new(0), &AtomicU64::new(0));
+    let backups = std::thread::scope(|scope| {
+        let (cluster, nodes) = (&cluster, &nodes);
+        for trader in 0..15 {
+            scope.spawn(move || trade(cluster, &nodes[trader % nodes.len()], trader, stop, trades));
+        }
+        scope.spawn(move || count(cluster, stop, counted));
+        let taker = scope.spawn(move || {
+            eventually("trades are under way", || (trades.load(SeqCst) > 10 && counted.load(SeqCst) > 9).then_some(()));
+            let take = |at: usize| {
+                let (file, counted_before) = (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+                onetrip(cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
+                (file, counted_before)
+            };
+            (0..BACKUPS).map(take).collect::<Vec<_>>()
+        });
+        let backups = taker.join();
+        stop.store(true, SeqCst);
+        backups.unwrap()
+    });
+
+    for (at, (file, counted_before)) in backups.iter().enumerate() {
+        let topology = Some(if at == 0 { "three-regions" } else { "single-node" }.into());
+        let restored = TestCluster::with(|options| UpOptions { topology, ..options }.set("shards", 3 + 2 * at));
+        onetrip(&restored, &restored.names()[0], ["restore", "--from"], file).unwrap();
+        assert_whole(&restored, *counted_before);
+    }
+}
+
+#[test]
+fn a_damaged_backup_and_a_cluster_in_use_are_refused_with_nothing_changed() {
+    let [old, new] = [(); 2].map(|()| TestCluster::on("single-node"));
+    let node = &old.names()[0];
+    pipeline(&old, node, (0..1000).map(|key| words(&format!("SET key{key} old"))));
+    let (file, damaged) = (old.dir().join("backup"), old.dir().join("damaged"));
+    onetrip(&old, node, ["backup", "--to"], &file).unwrap();
+    assert!(onetrip(&old, node, ["backup", "--to"], &file).unwrap_err().contains("exists already"));
+
+    let whole = fs::read(&file).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() - 40] ^= 1;
+    for bytes in [&flipped, &whole[..whole.len() - 1]] {
+        fs::write(&damaged, bytes).unwrap();
+        assert!(onetrip(&new, node, ["restore", "--from"], &damaged).unwrap_err().contains("damaged"));
+        assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(0));
+    }
+
+    onetrip(&new, node, ["restore", "--from"], &file).unwrap();
+    assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(1000));
+    new.insist(node, &["SET", "key1", "new"]);
+    assert!(onetrip(&new, node, ["restore", "--from"], &file).unwrap_err().contains("already has keys"));
+    assert_eq!(new.insist(node, &["GET", "key1"]).bytes().unwrap(), b"new");
+}
