@@ -1,20 +1,25 @@
 //! Carrying the cells of a backup into another cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use crate::key::Space;
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::program::kind;
+use crate::transaction::{AttemptId, Step, StepReply, is_record};
 use crate::wire::{Put, Reader};
-use crate::{Cell, Command, Effects, Key, Outcome, Reply, shard_of_tag};
+use crate::{Cell, Cells, Command, Effects, Executor, Key, Outcome, Reply, Version, shard_of_tag};
 
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
 
 pub fn is_expiry(cell: &[u8]) -> bool {
     cell.first() == Some(&layout::EXPIRY_INDEX)
+}
+
+fn is_header(cell: &[u8]) -> bool {
+    layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len())
 }
 
 /// `None` for a cell that belongs to no key, such as a tag's home.
@@ -26,34 +31,106 @@ pub fn shard_of(cell: &[u8], shards: u16) -> Option<u16> {
     key_of(cell).map(|key| key.shard(shards))
 }
 
-/// What a first reading of a backup finds out.
+/// What a first reading of a backup finds out: above all, which transactions it caught halfway.
+///
+/// Their keys are set apart and settled here, by the steps that would settle them after a crash. The
+/// new cluster must not do it, since it would meet a lock before the record that decides it.
 #[derive(Default)]
 pub struct Survey {
-    keys: u64,
-    unsettled: BTreeMap<Cell, Bytes>,
+    /// Keys that a user would see, apart from the unsettled.
+    settled_keys: u64,
+    /// Keys that are locked or claimed, and the transactions' records.
+    unsettled: BTreeSet<Key>,
+    /// All the cells of those keys.
+    cells: Loose,
+    attempts: BTreeMap<AttemptId, Vec<Key>>,
 }
 
 impl Survey {
+    /// Takes each shard's cells in order, which puts a key's header first. `None` if one is not valid.
     pub fn note(&mut self, cell: &[u8], value: &[u8]) -> Option<()> {
-        if let Some((key, header_bytes)) = layout::owner_of(cell)
-            && header_bytes == cell.len()
-        {
+        let Some(key) = key_of(cell) else { return Some(()) };
+        if is_header(cell) {
             let header = Header::decode(&Bytes::copy_from_slice(value))?;
-            self.keys += u64::from(key.user_name().is_some() && header.value != Value::Absent);
+            for attempt in header.holder.iter().chain(&header.claimant) {
+                self.attempts.entry(attempt.clone()).or_default().push(key.clone());
+            }
+            if header.holder.is_some() || header.claimant.is_some() || is_record(&key) {
+                self.unsettled.insert(key.clone());
+            } else {
+                self.settled_keys += u64::from(is_visible(&key, &header));
+            }
+        }
+        if self.unsettled.contains(&key) {
+            self.cells.0.insert(cell.to_vec(), Bytes::copy_from_slice(value));
         }
         Some(())
     }
 
-    pub fn keys(&self) -> u64 {
-        self.keys
+    /// Finishes the transactions that had committed and undoes the rest. `None` if a record is not valid.
+    pub fn settle(mut self) -> Option<Plan> {
+        let mut executor = Executor::default();
+        let mut transactions = 0;
+        for (id, keys) in self.attempts {
+            let changes = match self.cells.run(&mut executor, Step::Resolve, vec![id.key().clone()])? {
+                StepReply::Committed { write_back, .. } => write_back,
+                _ => Vec::new(),
+            };
+            self.cells.run(&mut executor, Step::Release { id, changes }, keys)?;
+            transactions += 1;
+        }
+        let visible = |key: &&Key| is_visible(key, &Slot::load(key, &self.cells).header);
+        let keys = self.settled_keys + self.unsettled.iter().filter(visible).count() as u64;
+        self.cells.0.retain(|cell, _| key_of(cell).is_some_and(|key| !is_record(&key)));
+        Some(Plan { keys, transactions, settled_cells: self.cells.0, set_apart: self.unsettled })
     }
+}
 
+/// What to write: the backup's cells that are to be copied, and the settled ones.
+pub struct Plan {
+    pub keys: u64,
+    /// How many were caught halfway.
+    pub transactions: u64,
+    pub settled_cells: BTreeMap<Cell, Bytes>,
+    set_apart: BTreeSet<Key>,
+}
+
+impl Plan {
+    /// Homes name the old cluster's regions, and its own keys hold its map, so both stay behind.
     pub fn is_copied(&self, cell: &[u8]) -> bool {
-        key_of(cell).is_some_and(|key| !key.is_system())
+        key_of(cell).is_some_and(|key| !key.is_system() && !self.set_apart.contains(&key))
+    }
+}
+
+fn is_visible(key: &Key, header: &Header) -> bool {
+    key.user_name().is_some() && header.value != Value::Absent
+}
+
+/// Cells of any shards, in memory.
+#[derive(Default)]
+struct Loose(BTreeMap<Cell, Bytes>);
+
+impl Loose {
+    fn run(&mut self, executor: &mut Executor, step: Step, keys: Vec<Key>) -> Option<StepReply> {
+        let outcome = executor.execute(&step.on(keys, 0), Version::default(), 0, self);
+        let Outcome::Done { reply, effects } = outcome else { return None };
+        for (cell, value) in effects {
+            match value {
+                Some(value) => self.0.insert(cell, value),
+                None => self.0.remove(&cell),
+            };
+        }
+        StepReply::decode(&reply)
+    }
+}
+
+impl Cells for Loose {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        self.0.get(cell).cloned()
     }
 
-    pub fn settled_cells(&self) -> BTreeMap<Cell, Bytes> {
-        self.unsettled.clone()
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.range(from.to_vec()..).all(|(cell, value)| &cell[..] < until && visit(cell, value));
     }
 }
 
@@ -114,7 +191,7 @@ pub(crate) fn run(mut gate: Slot, mut body: Reader) -> Option<Outcome> {
             while !body.0.is_empty() {
                 let (cell, value) = (body.bytes()?, Bytes::copy_from_slice(body.bytes()?));
                 key_of(cell)?;
-                if layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len()) {
+                if is_header(cell) {
                     Header::decode(&value)?;
                 }
                 effects.push((cell.to_vec(), Some(value)));

@@ -190,7 +190,7 @@ fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("writing to memory cannot fail").into()
 }
 
-fn is_record(key: &Key) -> bool {
+pub(crate) fn is_record(key: &Key) -> bool {
     key.as_bytes().first() == Some(&(Space::Decision as u8))
 }
 

@@ -79,7 +79,8 @@ fn assert_whole(restored: &TestCluster, counted_before: u64) {
     assert!(wallets.iter().any(|wallet| number(wallet) != GOLD_EACH), "no trade is in the backup");
 
     let mut owned = Vec::new();
-    for inventory in pipeline(restored, node, (0..PLAYERS).map(|player| vec!["HVALS".into(), items(player)])) {
+    for inventory in pipeline(restored, node, (0..PLAYERS).map(|player| vec!["HVALS".into(), items(player)]))
+    {
         let Value::Array(inventory) = inventory else { panic!("{inventory}") };
         owned.extend(inventory.iter().map(number));
     }
@@ -87,8 +88,10 @@ fn assert_whole(restored: &TestCluster, counted_before: u64) {
     assert_eq!(owned, (0..3 * PLAYERS as i64).collect::<Vec<_>>());
 
     // One moment, not merely whole transactions: no write is there without those that came before it.
-    let mut ring: Vec<_> =
-        pipeline(restored, node, (0..8).map(|at| words(&format!("GET ring{at}")))).iter().map(number).collect();
+    let mut ring: Vec<_> = pipeline(restored, node, (0..8).map(|at| words(&format!("GET ring{at}"))))
+        .iter()
+        .map(number)
+        .collect();
     ring.sort_unstable();
     assert_eq!(ring, (ring[7] - 7..=ring[7]).collect::<Vec<_>>());
     assert!(ring[7] as u64 >= counted_before, "a write acknowledged before the backup is missing");
@@ -109,7 +112,9 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
         [format!("SET {} {GOLD_EACH}", gold(player)), format!("HSET {} {}", items(player), fields.join(" "))]
     };
     let setup = (0..PLAYERS).flat_map(create).chain(["SET session live EX 9000".into()]);
-    assert!(pipeline(&cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error("")));
+    assert!(
+        pipeline(&cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error(""))
+    );
 
     let (stop, trades, counted) = (&AtomicBool::new(false), &AtomicU64::new(0), &AtomicU64::new(0));
     let backups = std::thread::scope(|scope| {
@@ -119,9 +124,12 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
         }
         scope.spawn(move || count(cluster, stop, counted));
         let taker = scope.spawn(move || {
-            eventually("trades are under way", || (trades.load(SeqCst) > 10 && counted.load(SeqCst) > 9).then_some(()));
+            eventually("trades are under way", || {
+                (trades.load(SeqCst) > 10 && counted.load(SeqCst) > 9).then_some(())
+            });
             let take = |at: usize| {
-                let (file, counted_before) = (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+                let (file, counted_before) =
+                    (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
                 onetrip(cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
                 (file, counted_before)
             };
@@ -134,7 +142,8 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
 
     for (at, (file, counted_before)) in backups.iter().enumerate() {
         let topology = Some(if at == 0 { "three-regions" } else { "single-node" }.into());
-        let restored = TestCluster::with(|options| UpOptions { topology, ..options }.set("shards", 3 + 2 * at));
+        let restored =
+            TestCluster::with(|options| UpOptions { topology, ..options }.set("shards", 3 + 2 * at));
         onetrip(&restored, &restored.names()[0], ["restore", "--from"], file).unwrap();
         assert_whole(&restored, *counted_before);
     }

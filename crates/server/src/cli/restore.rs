@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
-use onetrip_commands::restore::{self, Survey};
+use onetrip_commands::restore::{self, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 
@@ -37,17 +37,12 @@ pub struct Args {
 }
 
 pub fn run(Args { target, from, check }: Args) -> Result<()> {
-    let mut survey = Survey::default();
-    let checksum = read_file(&from, "checking", |cells| {
-        cells
-            .iter()
-            .try_for_each(|&(name, value)| survey.note(name, value))
-            .context("it holds a cell that is not valid")
-    })
-    .with_context(|| format!("nothing was changed, because {} cannot be restored", from.display()))?;
-    let keys = HumanCount(survey.keys());
+    let (plan, checksum) = survey(&from)
+        .with_context(|| format!("nothing was changed, because {} cannot be restored", from.display()))?;
+    let contents =
+        format!("{} keys; {} transactions were under way", HumanCount(plan.keys), plan.transactions);
     if check {
-        println!("{} is whole, and holds {keys} keys", from.display());
+        println!("{} is whole, and holds {contents}", from.display());
         return Ok(());
     }
 
@@ -58,18 +53,27 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
         let again = read_file(&from, "restoring", |cells| {
             cells
                 .iter()
-                .filter(|(name, _)| survey.is_copied(name))
+                .filter(|(name, _)| plan.is_copied(name))
                 .for_each(|(name, value)| wave.add(name, value));
             if wave.bytes >= REQUESTS_AT_ONCE * REQUEST_BYTES { wave.send() } else { Ok(()) }
         })?;
         ensure!(again == checksum, "the file changed while it was being read");
-        survey.settled_cells().iter().for_each(|(name, value)| wave.add(name, value));
+        plan.settled_cells.iter().for_each(|(name, value)| wave.add(name, value));
         wave.send()?;
         keep_trying::<()>(&target, &Request::FinishRestore { id })
     };
     write().context("the restore broke off; start the cluster from empty data folders and run it again")?;
-    println!("restored {keys} keys");
+    println!("restored {contents}");
     Ok(())
+}
+
+fn survey(path: &Path) -> Result<(Plan, u64)> {
+    const NOT_VALID: &str = "it holds a cell that is not valid";
+    let mut survey = Survey::default();
+    let checksum = read_file(path, "checking", |cells| {
+        cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
+    })?;
+    Ok((survey.settle().context(NOT_VALID)?, checksum))
 }
 
 /// Returns the file's checksum.

@@ -19,6 +19,8 @@ mod mark;
 mod outgoing;
 mod pool;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod warm;
 mod worker;
 
