@@ -45,3 +45,9 @@ A busy log therefore starts one every 500 µs at most, and an idle one at once.
 - **Witness batches are entries**, in a group of their own, since raft-engine keeps keyed values in memory.
 - **Reads retry instead of locking.** A purge can move an entry between its look-up and its read
   (raft-engine's issue 370). A lock would stall a shard for as long as a purge takes.
+
+## Restarting
+
+A node killed with 1.6 GB in its store and 2.2 GB of log files was running its 32 replicas again 2.1 s after
+it started, by its own log. The files were in the page cache. Neither the log nor the part of it that is
+replayed grows with the data: the store is flushed after 256 MB of entries at most.
