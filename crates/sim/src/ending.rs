@@ -33,10 +33,15 @@ pub fn settle_and_check(world: &mut World, recorder: &mut Recorder) -> Result<()
     })?;
     let writes = ending.probe_writes();
     ending.insist(writes)?;
-    ending.wait_for(|world, _| unsettled(world).or((world.env.now_us < stragglers_us).then(String::new)))?;
+    let settled =
+        ending.wait_for(|world, _| unsettled(world).or((world.env.now_us < stragglers_us).then(String::new)));
     let reads = ending.final_reads();
-    ending.insist(reads)?;
-    check::check(&recorder.history)?;
+    // A wrong answer is worse than a cluster that does not settle, so it is looked for all the same.
+    let read = ending.insist(reads);
+    if read.is_ok() {
+        check::check(&recorder.history)?;
+    }
+    settled.and(read)?;
     match world.machines.iter().find(|machine| machine.rolled_back) {
         Some(machine) => {
             Err(Promise::Settles.broken(format!("n{} still has an old copy of its disk", machine.id)))

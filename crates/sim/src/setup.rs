@@ -131,7 +131,7 @@ impl Setup {
                 setup.rtt_ms[b][a] = setup.rtt_ms[a][b];
             }
         }
-        setup.shards = dice.weighted(&[(1, 7), (2, 2), (3, 1)]);
+        setup.shards = dice.weighted(&[(1, 6), (2, 3), (3, 1)]);
         setup.founders.extend(dice.chance(0.1).then(|| region(dice)));
         setup.gateways = (0..dice.between(2..=5)).map(|_| region(dice)).collect();
         setup.players = dice.pick(&[1, 2, 4, 4, 8, 16]);

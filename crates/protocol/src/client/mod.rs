@@ -116,7 +116,8 @@ struct Session {
     id: SessionId,
     /// None until it is first written in, and again once the shard has refused it.
     last_write_us: Option<u64>,
-    /// The shard refuses new sessions born before this.
+    /// The shard refuses new sessions born before this. Once known it runs on with the ticks, as the shard's
+    /// does, or a client whose clock is far behind would be refused again and again.
     horizon_ms: u64,
 }
 

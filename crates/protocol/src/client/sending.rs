@@ -6,7 +6,7 @@ use super::{Failure, Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Regions};
 use crate::message::{Execute, ToReplica};
 use crate::sabotage::{Break, broken};
-use crate::settings::WritePath;
+use crate::settings::{TICK_US, WritePath};
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
 /// Timeouts often mean overload, which a flood of retries would feed.
@@ -88,6 +88,9 @@ impl<T> ShardClient<T> {
     }
 
     pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
+        if self.session.horizon_ms > 0 {
+            self.session.horizon_ms = self.session.horizon_ms.saturating_add(TICK_US / 1000);
+        }
         self.admission.tick(now, self.pending.len());
         if self.view.is_none() && !self.pending.is_empty() {
             self.ask_for_view(now, out);

@@ -1,6 +1,6 @@
 //! Cuts and stalls.
 
-use onetrip_protocol::ids::{NodeId, Regions};
+use onetrip_protocol::ids::{NodeId, Regions, ShardId};
 
 use super::{Faults, Plan};
 use crate::world::{Filter, Host, Hosts, Kind, World};
@@ -43,14 +43,10 @@ impl Faults {
         world.pause(victim);
         self.agenda.plan(wake_us, Plan::Resume(victim));
         // The client may go on reaching the witnesses, as long as it learns of no new leader.
-        let kinds = self.dice.pick(&[&[][..], &[Kind::View]]).to_vec();
+        let kinds = self.dice.pick(&[&[][..], &[Kind::View]]);
         let from = inside.others();
-        self.filter(world, Filter { kinds, from, to: Hosts::from_iter([client]), holds: false }, end_us);
-        self.filter(
-            world,
-            Filter { kinds: Vec::new(), from, to: Hosts::from_iter([node]), holds: false },
-            end_us,
-        );
+        self.filter(world, Filter::losing(kinds, from, Hosts::from_iter([client])), end_us);
+        self.filter(world, Filter::losing(&[], from, Hosts::from_iter([node])), end_us);
     }
 
     /// Splits the regions in two. Clients go with their region, or reach both sides.
@@ -67,13 +63,13 @@ impl Faults {
     }
 
     pub(super) fn censor(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
-        let kinds = self.dice.weighted(CENSORED).to_vec();
+        let kinds = self.dice.weighted(CENSORED);
         let (victim, some, others) =
             ([Host::Node(victim)].into_iter().collect(), self.some(world), self.some(world));
         let (from, to) =
             self.dice.pick(&[(Hosts::ALL, victim), (victim, Hosts::ALL), (Hosts::ALL, some), (some, others)]);
         let holds = self.dice.chance(0.4);
-        self.filter(world, Filter { kinds, from, to, holds }, end_us);
+        self.filter(world, Filter { holds, ..Filter::losing(kinds, from, to) }, end_us);
     }
 
     /// Holds entries back from all followers, or from most.
@@ -81,7 +77,7 @@ impl Faults {
         let spared = Hosts::from_iter([Host::Node(self.dice.below(world.machines.len()) as NodeId)]);
         let to = self.dice.pick(&[Hosts::ALL, Hosts::ALL, spared.others()]);
         let holds = self.dice.chance(0.5);
-        self.filter(world, Filter { kinds: vec![Kind::Append], from: Hosts::ALL, to, holds }, end_us);
+        self.filter(world, Filter { holds, ..Filter::losing(&[Kind::Append], Hosts::ALL, to) }, end_us);
     }
 
     fn some(&mut self, world: &World) -> Hosts {
@@ -93,11 +89,14 @@ impl Faults {
         let (outwards, inwards) = ((inside, outside), (outside, inside));
         let directions: [&[_]; 4] = [&[outwards, inwards], &[outwards, inwards], &[outwards], &[inwards]];
         for &(from, to) in self.dice.pick(&directions) {
-            self.filter(world, Filter { kinds: Vec::new(), from, to, holds }, end_us);
+            self.filter(world, Filter { holds, ..Filter::losing(&[], from, to) }, end_us);
         }
     }
 
-    fn filter(&mut self, world: &mut World, filter: Filter, end_us: u64) {
+    fn filter(&mut self, world: &mut World, mut filter: Filter, end_us: u64) {
+        // Shards fare differently when they are on different nodes, which few nodes would not show.
+        let shard = self.dice.below(world.env.setup.shards.into()) as ShardId;
+        filter.only_shard = self.dice.chance(0.3).then_some(shard);
         world.env.note(format_args!("FILTER {filter:?} until {end_us}"));
         self.agenda.plan(end_us, Plan::Lift(world.env.network.add_filter(filter)));
     }

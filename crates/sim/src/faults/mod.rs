@@ -70,6 +70,8 @@ const AMBUSH_FAULTS: &[(Fault, u64)] = &[
     (Fault::Partition, 4),
     (Fault::Backlog, 3),
     (Fault::StallSync, 1),
+    (Fault::KillClient, 3),
+    (Fault::Censor, 3),
     (Fault::Wipe, 2),
 ];
 
@@ -86,6 +88,7 @@ const CUES: &[(Cue, u64)] = &[
     (Cue::Sent(Kind::FetchRecords), 3),
     (Cue::Sent(Kind::Records), 2),
     (Cue::Sent(Kind::View), 4),
+    (Cue::Sent(Kind::Executed), 3),
     (Cue::Sent(Kind::Recorded), 2),
     (Cue::Sent(Kind::Matched), 2),
     (Cue::Sent(Kind::Orphans), 1),

@@ -36,6 +36,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
             ("checkpoint_delay", _) => setup.replica.checkpoint_delay_us = words.duration_us(value),
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
+            ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
             _ => words.reject(name),
         }
@@ -90,10 +91,17 @@ impl<'a> Stage<'a> {
                 self.elect(words.node(node))?;
             }
             verb @ ("drop" | "hold") => {
-                let mut filter =
-                    Filter { kinds: words.kinds(), from: Hosts::ALL, to: Hosts::ALL, holds: verb == "hold" };
-                while let Some((name, hosts)) = words.option() {
-                    *(if name == "from" { &mut filter.from } else { &mut filter.to }) = words.hosts(hosts);
+                let mut filter = Filter {
+                    holds: verb == "hold",
+                    ..Filter::losing(&words.kinds(), Hosts::ALL, Hosts::ALL)
+                };
+                while let Some((name, value)) = words.option() {
+                    match name {
+                        "from" => filter.from = words.hosts(value),
+                        "to" => filter.to = words.hosts(value),
+                        "shard" => filter.only_shard = Some(words.number(value) as u16),
+                        _ => words.reject(name),
+                    }
                 }
                 self.world.env.network.add_filter(filter);
             }
@@ -105,7 +113,7 @@ impl<'a> Stage<'a> {
                 let list = words.word();
                 let inside = words.hosts(list);
                 for (from, to) in [(inside, inside.others()), (inside.others(), inside)] {
-                    self.world.env.network.add_filter(Filter { kinds: Vec::new(), from, to, holds: false });
+                    self.world.env.network.add_filter(Filter::losing(&[], from, to));
                 }
             }
             "heal" => self.world.heal(),
@@ -163,12 +171,7 @@ impl<'a> Stage<'a> {
     /// Lets nobody else ask for votes until that node leads.
     fn elect(&mut self, node: NodeId) -> Result<(), Violation> {
         let from = Hosts::from_iter([Host::Node(node)]).others();
-        let gag = self.world.env.network.add_filter(Filter {
-            kinds: vec![Kind::Vote],
-            from,
-            to: Hosts::ALL,
-            holds: false,
-        });
+        let gag = self.world.env.network.add_filter(Filter::losing(&[Kind::Vote], from, Hosts::ALL));
         if !self.run(PATIENCE_US, |world| world.leader(0).is_some_and(|(leader, _)| leader == node))? {
             self.print(format!("n{node} was not elected"));
         }

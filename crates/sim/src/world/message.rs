@@ -89,6 +89,17 @@ kinds! {
 }
 
 impl Message {
+    pub fn shard(&self) -> Option<ShardId> {
+        match *self {
+            Message::Heartbeat(..) | Message::Connect => None,
+            Message::Peer(shard, _)
+            | Message::Snapshot(shard, _)
+            | Message::SnapshotReceived { shard, .. }
+            | Message::Request(shard, ..)
+            | Message::Answer(shard, ..) => Some(shard),
+        }
+    }
+
     /// A write to the leader counts as `Execute`, even if it also asks for a record.
     pub fn kind(&self) -> Kind {
         match self {

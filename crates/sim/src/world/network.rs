@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use onetrip_protocol::ids::{MAX_REGIONS, Region};
+use onetrip_protocol::ids::{MAX_REGIONS, Region, ShardId};
 
 use super::message::{Host, Kind, Message};
 use crate::dice::Dice;
@@ -54,8 +54,15 @@ pub struct Filter {
     pub kinds: Vec<Kind>,
     pub from: Hosts,
     pub to: Hosts,
+    pub only_shard: Option<ShardId>,
     /// Messages are kept until the filter is lifted, as a stalled connection keeps them, or else lost.
     pub holds: bool,
+}
+
+impl Filter {
+    pub fn losing(kinds: &[Kind], from: Hosts, to: Hosts) -> Filter {
+        Filter { kinds: kinds.to_vec(), from, to, only_shard: None, holds: false }
+    }
 }
 
 pub type FilterId = usize;
@@ -103,6 +110,7 @@ impl Network {
         let matching = self.filters.iter_mut().find(|(_, filter, _)| {
             filter.from.contains(packet.from)
                 && filter.to.contains(packet.to)
+                && filter.only_shard.is_none_or(|shard| packet.message.shard() == Some(shard))
                 && (filter.kinds.is_empty() || filter.kinds.contains(&kind))
         });
         let Some((_, filter, held)) = matching else { return Some(packet) };
