@@ -15,6 +15,7 @@ mod op;
 
 use std::path::PathBuf;
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
@@ -40,7 +41,7 @@ pub struct Args {
     #[arg(long)]
     seed: Option<u64>,
     /// Teams of recorded clients, one to six connections each
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u16).range(12..=1000))]
     teams: u16,
     /// Unrecorded 750-byte writes a second, on top
     #[arg(long, default_value_t = 2000, value_name = "RATE")]
@@ -48,9 +49,6 @@ pub struct Args {
     /// Deal only these episodes [default: all]
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
-    /// Leave out the teams whose requests span shards
-    #[arg(long)]
-    single_shard: bool,
     /// A new folder for the cluster. It is kept, with the history, only if the check fails
     /// [default: a temporary one]
     #[arg(long)]
@@ -115,8 +113,7 @@ impl Check {
         let lab = Lab::start(options)?;
         ensure!(lab.cluster()?.topology.regions.len() >= 3, "the check needs three regions or more");
         let mut rng = StdRng::seed_from_u64(seed);
-        let cast =
-            Cast::new(args.teams.into(), !args.single_shard, args.background, StdRng::from_rng(&mut rng));
+        let cast = Cast::new(args.teams.into(), args.background, StdRng::from_rng(&mut rng));
         let episodes = if args.episodes.is_empty() { Episode::value_variants() } else { &args.episodes };
         Ok(Check { lab, clock: Clock::start(), cast, deck: Deck::new(episodes.into(), rng) })
     }
@@ -130,6 +127,7 @@ impl Check {
                 "interrupted; the cluster's files are in {}",
                 self.lab.dir().display()
             );
+            let judging = Instant::now();
             let breaches: Vec<Breach> = trouble.into_iter().chain(judge::judge(&history)).collect();
             let mut coverage = Coverage::default();
             coverage.add(&history);
@@ -139,7 +137,7 @@ impl Check {
                 self.clock.now() / SECOND,
                 history.timeline.episodes.join(" ")
             );
-            println!("  {coverage}");
+            println!("  {coverage}; judged in {:.1?}", judging.elapsed());
             if !breaches.is_empty() {
                 evidence::save(self.lab.dir(), &history, &breaches, self.clock)?;
                 breaches.iter().take(BREACHES_SHOWN).for_each(|breach| println!("BROKEN {breach}"));

@@ -120,11 +120,11 @@ pub struct Cast {
 }
 
 impl Cast {
-    pub fn new(teams: usize, across_shards: bool, background_rate: u64, mut rng: StdRng) -> Cast {
+    pub fn new(teams: usize, background_rate: u64, mut rng: StdRng) -> Cast {
         use Team::*;
-        let mix =
-            [Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo, Solo, Solo];
-        let mix = mix.into_iter().filter(|team| across_shards || !team.spans_shards()).cycle();
+        let mix = [
+            Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo, Merchant, Solo,
+        ];
         let troupe = |(number, team)| Troupe {
             name: format!("{team:?}{number}"),
             team,
@@ -132,7 +132,7 @@ impl Cast {
             elder: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let troupes = mix.take(teams).enumerate().map(troupe).collect();
+        let troupes = mix.into_iter().cycle().take(teams).enumerate().map(troupe).collect();
         Cast { troupes, background_rate, rng }
     }
 

@@ -17,6 +17,8 @@ pub enum Team {
     Rivals,
     /// Clients in one region on one key. Those of one gateway share its session.
     Neighbours,
+    /// Like `Spectated`, but across shards: transactions and plain commands in one pipeline.
+    Merchant,
     /// Opposing trades and races for one item, across shards.
     Traders,
     /// Members in every region pay into one bank and draw on it, across shards.
@@ -27,7 +29,7 @@ impl Team {
     pub fn members(self) -> usize {
         match self {
             Team::Solo => 1,
-            Team::Spectated => 2,
+            Team::Spectated | Team::Merchant => 2,
             Team::Neighbours => 3,
             Team::Traders => 4,
             Team::Rivals => 5,
@@ -36,7 +38,7 @@ impl Team {
     }
 
     pub fn spans_shards(self) -> bool {
-        matches!(self, Team::Traders | Team::Guild)
+        matches!(self, Team::Merchant | Team::Traders | Team::Guild)
     }
 
     fn wallets(self) -> Vec<Slot> {
@@ -58,7 +60,14 @@ impl Team {
     pub fn take_turn(self, member: usize, caller: &mut Caller, table: &Table) {
         match (self, member) {
             (Team::Solo | Team::Spectated, 0) => play(caller, table),
-            (Team::Solo | Team::Spectated, _) => {
+            (Team::Merchant, 0) => {
+                let rng = &mut caller.rng;
+                let ops = (0..4)
+                    .map(|_| about(any(&[Topic::Wallets, Topic::Notes, Topic::Diary], rng), table, rng));
+                let ops = ops.collect();
+                caller.pipeline(table, ops);
+            }
+            (Team::Solo | Team::Spectated | Team::Merchant, _) => {
                 let read = self.audit().choose(&mut caller.rng).cloned();
                 caller.pipeline(table, read.into_iter().collect());
                 caller.think(200);

@@ -63,6 +63,8 @@ impl Coverage {
         let what = if self.writes < 100 || self.reads < 100 || (self.writes + self.reads) * 2 < self.requests
         {
             "too few requests were answered"
+        } else if self.across_shards == 0 {
+            "no request across shards was answered"
         } else if fast_path && self.writes_in_stalls == 0 {
             "no write was acknowledged while the log was stalled, so the fast path went untested"
         } else {

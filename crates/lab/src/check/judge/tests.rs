@@ -192,7 +192,7 @@ fn a_search_that_times_out_is_not_a_pass() {
 #[test]
 fn a_run_that_showed_too_little_is_not_a_pass() {
     let passes = |outcome: Outcome, stall| {
-        let ops = [Op::Get(Slot::Counter), Op::Add(Slot::Counter, 1)];
+        let ops = [Op::GetMany(vec![Slot::Note(0), Slot::Note(1)]), Op::Add(Slot::Counter, 1)];
         let mut history =
             history((0..400).map(|n| (ms(n, n + 1), ops[n as usize % 2].clone(), outcome.clone())));
         history.timeline.stalls.push(stall);
