@@ -1,0 +1,43 @@
+# Empty disks and old disks
+
+**Problem.** A witness that has forgotten a record and says "I hold nothing" destroys an acknowledged write. A node must
+therefore know whether its disk may be trusted, and the disk can't say: an empty one looks like a new cluster, and an old
+copy looks like a restart. The options below were weighed by argument; only the chosen ones were built.
+
+## Founding
+
+- *A bootstrap flag in the config*, as etcd has. Whoever leaves it set and wipes a disk gets a voter with no memory.
+- *A majority of empty nodes founds.* Three wiped nodes of five would start a second, empty cluster, and answer from it.
+- **Chosen:** the first founder waits until *all* founders have told this very process that they know of no cluster, then
+  saves a genesis that lists their random disk ids. Only those disks create the founding replicas, and only while their log
+  has never been written. The price is that a new cluster needs every founder once.
+
+Two holes showed up while thinking through the steps:
+
+1. The first founder sends its genesis, is wiped, and hears "no cluster" from nodes that the genesis has not reached yet.
+   It makes a second one, and the nodes split between the two. So a node takes a genesis only from a heartbeat that answers
+   one it sent after it last saw the first founder's disk change. With that rule removed,
+   `founding_under_crashes_and_wipes_ends_in_one_cluster` fails at seed 230 of its 3,000.
+2. A fault that makes every node set its data aside (a bug in reading the log, say) would leave all of them empty, and they
+   would found a cluster and report every wallet as missing. So a node with a copy set aside never takes part in founding.
+
+## Old copies
+
+Each log has a stamp that rises with every fsync. Peers remember the highest that they have heard for each disk, and a
+starting node asks them before it opens a replica.
+
+- *Where peers keep it.* In their own log, each report would raise their stamp, which is news for everyone else, for ever.
+  It goes in a small file of its own; `idle_nodes_save_nothing` holds that.
+- *When it is reported.* With heartbeats alone (500 ms), a write on an idle cluster is acknowledged long before anyone has
+  heard. Putting the stamp on every message and having peers sync it before the write counts would close the window, at
+  the cost of a second fsync and, for a witness, another trip. We report at the next 20 ms tick after a quiet spell, and every
+  100 ms under load. Tried by hand on the lab's five regions: copy a paused witness's folder, make one write, kill the node the
+  moment it is acknowledged, put the copy back. It was noticed 10 times of 10, being one or two fsyncs behind.
+- *How many must vouch.* f + 1 of the other regions would meet every majority that this node was part of, but then no node
+  could restart while two regions are down, which is just when it is needed. We take f, after a second's grace for the rest,
+  and a later objection still stops the node. `docs/operating.md` states what escapes.
+- A node that is still checking answers others, or a whole cluster could not restart. But its own reports are not noted, or
+  a wiped peer would learn a stale stamp from the first attempt and vouch for it at the second.
+
+A stale or damaged folder is moved aside rather than deleted, since nobody knows yet that the other copies are good. The
+process then replaces itself, so the move happens with no thread holding the files, and the service manager sees no exit.
