@@ -142,6 +142,10 @@ impl Client {
         }
     }
 
+    pub fn address(&self) -> io::Result<std::net::SocketAddr> {
+        self.stream.socket().peer_addr()
+    }
+
     pub fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
         self.stream.socket().set_read_timeout(Some(timeout))?;
         self.stream.socket().set_write_timeout(Some(timeout))

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::options::{Load, Share};
 use super::plan::Plan;
-use super::{Outcome, Report, bulk};
+use super::{Outcome, Report, bulk, market};
 use crate::cluster::{Cluster, Node, save_json};
 use crate::topology::Topology;
 
@@ -25,10 +25,21 @@ pub struct BenchArgs {
     save: Option<PathBuf>,
     #[command(flatten)]
     share: Share,
+    #[command(flatten)]
+    market: market::Options,
 }
 
 impl BenchArgs {
     pub fn run(self) -> Result<()> {
+        if self.market.workload != market::Workload::Reference {
+            let (outcome, ()) =
+                market::run(&Cluster::load(&self.cluster)?, &self.load, &self.market, |_, _| Ok(()))?;
+            match self.output.json {
+                true => println!("{}", serde_json::to_string_pretty(&outcome)?),
+                false => print!("{outcome}"),
+            }
+            return Ok(());
+        }
         let (outcome, ()) = super::run(&Cluster::load(&self.cluster)?, &self.load, &self.share, |_| Ok(()))?;
         let saved = self.save.map_or(Ok(()), |file| save_json(&file, &outcome));
         self.output.print(&outcome).and(saved)

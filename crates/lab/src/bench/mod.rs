@@ -14,6 +14,7 @@ mod crowd;
 mod driver;
 mod gateways;
 mod ledger;
+pub mod market;
 mod monitor;
 mod options;
 mod outcome;

@@ -13,6 +13,7 @@ mod plot;
 mod saturation;
 mod stall;
 mod study;
+mod transactions;
 
 use std::path::PathBuf;
 
@@ -62,6 +63,14 @@ enum Name {
     ReplaceNode,
     /// Twice the load that the cluster can take
     Overload,
+    /// Uncontended trades between two players in different shards
+    Trades,
+    /// 5,000 players a second pay into one guild bank, or draw on it
+    Deposits,
+    /// Many buyers race for one item, and opposing trades run side by side
+    Contention,
+    /// A gateway, and then the leaders, are killed in the middle of trades
+    AbandonedLocks,
     /// Plain writes on each write_path and on etcd, for `plot`
     Compare,
 }
@@ -128,6 +137,10 @@ impl Args {
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
                 Name::Overload => saturation::overload,
+                Name::Trades => transactions::trades,
+                Name::Deposits => transactions::deposits,
+                Name::Contention => transactions::contention,
+                Name::AbandonedLocks => transactions::abandoned_locks,
                 Name::Compare => latency::compare,
             };
             let name = name.to_possible_value().expect("no name is hidden");

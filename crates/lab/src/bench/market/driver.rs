@@ -1,0 +1,153 @@
+//! Offers the transactions, open loop, from one thread.
+
+use std::net::ToSocketAddrs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use mio::Token;
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, SeedableRng};
+
+use super::{Economy, Options, Outcome, Workload};
+use crate::bench::connection::Connection;
+use crate::bench::workload::region_shares;
+use crate::bench::{Load, Window};
+use crate::cluster::Cluster;
+use crate::poller::{self, Poller};
+use crate::process;
+use crate::resp::{self, Frame};
+
+const TICK: Duration = Duration::from_micros(200);
+/// What a failure is recorded as, and how long the last replies are waited for.
+const FOR_EVER: Duration = Duration::from_secs(30);
+
+struct Request {
+    due: Instant,
+    region: usize,
+    is_snapshot: bool,
+}
+
+struct Books<'a> {
+    economy: &'a Economy,
+    window: Window,
+    outcome: Outcome,
+    /// What the replies say that the bank has gained.
+    paid_in: i64,
+}
+
+pub fn window(load: &Load) -> Window {
+    let start = Instant::now() + crate::bench::LEAD_IN + Duration::from_secs(load.warmup.into());
+    Window { start, end: start + Duration::from_secs(load.seconds.into()) }
+}
+
+/// Gives the outcome, and what the bank should hold.
+pub fn drive(
+    cluster: &Cluster,
+    load: &Load,
+    options: &Options,
+    economy: &Economy,
+    window: Window,
+) -> Result<(Outcome, i64)> {
+    poller::make_punctual();
+    let mut poller = Poller::new(TICK)?;
+    let registry = poller.registry().try_clone()?;
+    let regions = &cluster.topology.regions;
+    // Each region's last connection is for snapshots.
+    let per_region = options.connections as usize + 1;
+    let mut connections = Vec::new();
+    for region in regions {
+        let nodes: Vec<_> = cluster.nodes_in(region).collect();
+        ensure!(!nodes.is_empty(), "the cluster file has no node in {region}");
+        for node in nodes.iter().cycle().take(per_region) {
+            let address = node.resp.to_socket_addrs()?.next().context("a node has no address")?;
+            let mut connection = Connection::new(address, Token(connections.len()));
+            connection.open(&registry)?;
+            connections.push(connection);
+        }
+    }
+    let shares = WeightedIndex::new(region_shares(&cluster.topology))?;
+    let mut rng = rand::rngs::SmallRng::from_os_rng();
+    let homes: Vec<usize> = (0..economy.players()).map(|_| rng.sample(&shares)).collect();
+    let transactions = vec![Default::default(); regions.len()];
+    let outcome =
+        Outcome { regions: regions.clone(), seconds: load.seconds, transactions, ..Outcome::default() };
+    let mut books = Books { economy, window, outcome, paid_in: 0 };
+
+    let (progress, mut scratch) = (ProgressBar::new(load.seconds.into()), vec![0; 64 << 10]);
+    let (mut due, mut turn) = (window.start - Duration::from_secs(load.warmup.into()), 0);
+    let all_rate = load.rate + options.snapshot_rate;
+    while due < window.end || !connections.iter().all(Connection::is_idle) {
+        ensure!(!process::interrupted(), "interrupted");
+        ensure!(poller.woke() < window.end + FOR_EVER, "some requests were never answered");
+        poller.wait(Some(if due < window.end { due } else { poller.woke() + 100 * TICK }))?;
+        for event in poller.events() {
+            let (connection, mut verdict) = (&mut connections[event.token().0], Ok(()));
+            let mut answered = |request, reply: &Frame<&[u8]>, now| {
+                if verdict.is_ok() {
+                    verdict = books.answered(&request, reply, now);
+                }
+            };
+            if connection.handle_event(event, &mut scratch, &mut answered).is_err() {
+                books.lost(connection);
+            }
+            verdict?;
+        }
+        while due < poller.woke().min(window.end) {
+            let is_snapshot = rng.random_ratio(options.snapshot_rate, all_rate);
+            let (region, slot, command) = if is_snapshot {
+                (rng.sample(&shares), per_region - 1, economy.snapshot(rng.random_range(0..economy.squads)))
+            } else {
+                // A stride that spreads one squad's turns over the whole round.
+                let (player, command) = economy.transaction(turn * 1_000_003, &mut rng);
+                turn += 1;
+                (homes[player], rng.random_range(0..per_region - 1), command)
+            };
+            let request = Request { due, region, is_snapshot };
+            connections[region * per_region + slot].push(due, request, |_, out| resp::encode(out, &command));
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / f64::from(all_rate));
+        }
+        for connection in &mut connections {
+            if connection.flush(&registry).is_err() {
+                books.lost(connection);
+            }
+        }
+        progress.set_position(window.now_s() as u64);
+    }
+    progress.finish_and_clear();
+    Ok((books.outcome, books.paid_in))
+}
+
+impl Books<'_> {
+    fn answered(&mut self, request: &Request, reply: &Frame<&[u8]>, now: Instant) -> Result<()> {
+        match reply {
+            _ if reply.is_error("TRYAGAIN") => self.outcome.try_again += 1,
+            _ if reply.is_error("UNKNOWN") => self.outcome.unknown += 1,
+            _ if request.is_snapshot => {
+                self.economy.check_snapshot(reply)?;
+                self.outcome.snapshots_checked += 1;
+            }
+            Frame::Int(0) => self.outcome.declined += 1,
+            Frame::Int(gold) if self.economy.workload == Workload::Deposits => self.paid_in += gold,
+            Frame::Int(1..) => {}
+            _ => bail!("a transaction was answered {reply}"),
+        }
+        self.time(request, if reply.is_error("") { FOR_EVER } else { now - request.due });
+        Ok(())
+    }
+
+    fn lost(&mut self, connection: &mut Connection<Request>) {
+        let (requests, were_sent) = connection.close();
+        *if were_sent { &mut self.outcome.unknown } else { &mut self.outcome.try_again } +=
+            requests.len() as u64;
+        requests.iter().for_each(|request| self.time(request, FOR_EVER));
+    }
+
+    fn time(&mut self, request: &Request, latency: Duration) {
+        if request.is_snapshot {
+            self.outcome.snapshots.record(latency);
+        } else if request.due >= self.window.start {
+            self.outcome.transactions[request.region].record(latency);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Transactions across shards: their latency, a hot bank, contention, and locks that lose their gateway.
+
+use std::sync::Barrier;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+
+use super::study::{Rig, Study};
+use crate::Fault;
+use crate::bench::market::{self, Economy, Options, Outcome, Workload};
+use crate::bench::{Load, Window};
+use crate::resp::{Client, Value};
+
+const BUYERS: usize = 200;
+const TRADERS: usize = 10;
+
+/// KEYS: the listing, the seller's wallet, the buyer's wallet and items.
+const BUY: &str = "local item = redis.call('GETDEL', KEYS[1])
+if not item then return 0 end
+redis.call('INCRBY', KEYS[2], 10)
+redis.call('DECRBY', KEYS[3], 10)
+return redis.call('HSET', KEYS[4], item, 1)";
+const GIVE: &str = "for i = 2, #KEYS do redis.call('DECR', KEYS[1]) redis.call('INCR', KEYS[i]) end return 1";
+
+fn run<T: Send>(
+    study: &mut Study,
+    rig: &Rig,
+    (load, workload): (&Load, Workload),
+    meanwhile: impl FnOnce(Window, &Economy) -> Result<T> + Send,
+) -> Result<(Outcome, T)> {
+    let (outcome, side_result) = market::run(&rig.lab.cluster()?, load, &Options::new(workload), meanwhile)?;
+    study.figure("snapshots in which gold was conserved", outcome.snapshots_checked as f64).at_least(1.0);
+    study.note("gold and items were conserved at the end");
+    Ok((outcome, side_result))
+}
+
+fn latency(study: &mut Study, workload: Workload, rate: u32, limit: fn(f64) -> f64) -> Result<()> {
+    let rig = study.rig(&[&study.pinned_leaders().0])?;
+    // No warm-up: the first deposits, before anyone knows that the bank is hot, count too.
+    let load = Load { warmup: 0, ..study.load(rate, 20) };
+    let (outcome, ()) = run(study, &rig, (&load, workload), |_, _| Ok(()))?;
+    study.by_region("p50, ms", |region| Some(outcome.p50_ms[region]));
+    study
+        .by_region("p99, ms", |region| Some(outcome.p99_ms[region]))
+        .at_most(|at| limit(outcome.ordered_path_ms[at]));
+    study.by_region("slowest, ms", |region| Some(outcome.max_ms[region]));
+    study.figure("slowest snapshot, ms", outcome.snapshots.percentile_ms(100.0));
+    study.figure("declined for lack of gold", outcome.declined as f64);
+    study.figure("server CPU a transaction, us", outcome.server_cpu_us_each.unwrap_or(f64::NAN).round());
+    Ok(())
+}
+
+pub(super) fn trades(study: &mut Study) -> Result<()> {
+    latency(study, Workload::Trades, 2000, |ordered_ms| 2.0 * ordered_ms + 20.0)
+}
+
+pub(super) fn deposits(study: &mut Study) -> Result<()> {
+    latency(study, Workload::Deposits, 5000, |_| 500.0)
+}
+
+/// Runs `act` for each of `count` clients at once, spread over the nodes.
+fn together<T: Send>(
+    rig: &Rig,
+    count: usize,
+    act: impl Fn(usize, &mut Client) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let nodes = rig.lab.cluster()?.nodes;
+    let clients = nodes.iter().cycle().take(count).map(|node| Client::connect(&node.resp));
+    let (clients, start, act) = (clients.collect::<Result<Vec<_>, _>>()?, &Barrier::new(count), &act);
+    std::thread::scope(|scope| {
+        let spawn = |(number, mut client)| {
+            scope.spawn(move || {
+                start.wait();
+                act(number, &mut client)
+            })
+        };
+        let threads: Vec<_> = clients.into_iter().enumerate().map(spawn).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a client does not panic")).collect()
+    })
+}
+
+fn timed(client: &mut Client, command: &[&str]) -> Result<(Value, f64)> {
+    let began = Instant::now();
+    Ok((client.call(command)?, began.elapsed().as_secs_f64() * 1000.0))
+}
+
+pub(super) fn contention(study: &mut Study) -> Result<()> {
+    let rig = study.rig(&[&study.pinned_leaders().0])?;
+    let client = &mut Client::connect(&rig.lab.cluster()?.nodes[0].resp)?;
+    ensure!(client.call(&["SET", "listing", "sword"])?.is_ok(), "the item could not be listed");
+    let bids = together(&rig, BUYERS, |buyer, client| {
+        let [wallet, items] = ["wallet", "items"].map(|what| format!("{{buyer:{buyer}}}:{what}"));
+        timed(client, &["EVAL", BUY, "4", "listing", "seller", &wallet, &items])
+    })?;
+    let winners = bids.iter().filter(|(reply, _)| reply.int() == Some(1)).count();
+    let paid = client.call(&["GET", "seller"])?;
+    ensure!(
+        winners == 1 && paid.int() == Some(10),
+        "{winners} buyers got the item, and the seller has {paid}"
+    );
+    let failed = bids.iter().filter(|(reply, _)| reply.is_error("")).count();
+    study
+        .figure(format!("of {BUYERS} buyers of one item, those not answered"), failed as f64)
+        .at_most(|_| 0.0);
+    study.figure("slowest buyer, ms", bids.iter().map(|bid| bid.1).fold(0.0, f64::max));
+
+    // Three wallets, each paying the other two, so that every order of locking is tried.
+    let end = Instant::now() + Duration::from_secs(study.load(1, 15).seconds.into());
+    let traders = together(&rig, TRADERS, |trader, client| {
+        let [a, b, c] = [0, 1, 2].map(|offset| ["ann", "bob", "eve"][(trader + offset) % 3]);
+        let command = ["EVAL", GIVE, if trader % 2 == 0 { "2" } else { "3" }, a, b, c];
+        std::iter::from_fn(|| (Instant::now() < end).then(|| timed(client, &command)))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    let Value::Array(wallets) = client.call(&["MGET", "ann", "bob", "eve"])? else {
+        anyhow::bail!("MGET failed")
+    };
+    ensure!(wallets.iter().filter_map(Value::int).sum::<i64>() == 0, "the traders' gold does not add up");
+    let trades = || traders.iter().flatten();
+    study.figure(format!("trades among three wallets by {TRADERS} clients"), trades().count() as f64);
+    study
+        .figure("of which failed", trades().filter(|(reply, _)| reply.is_error("")).count() as f64)
+        .at_most(|_| 0.0);
+    study
+        .figure("fewest by one client", traders.iter().map(Vec::len).min().unwrap_or(0) as f64)
+        .at_least(1.0);
+    study.figure("slowest trade, ms", trades().map(|trade| trade.1).fold(0.0, f64::max));
+    Ok(())
+}
+
+pub(super) fn abandoned_locks(study: &mut Study) -> Result<()> {
+    let (pinned, leader) = study.pinned_leaders();
+    let regions = study.topology().regions;
+    for (victim, what) in
+        [((leader + 1) % regions.len(), "a gateway"), (leader, "the leaders and their gateway")]
+    {
+        let rig = study.rig(&[&pinned])?;
+        let cluster = rig.lab.cluster()?;
+        let observer = cluster.nodes_in(&regions[(leader + 2) % regions.len()]).next().context("no node")?;
+        // Few players, so that one pipeline reads all their wallets.
+        let load = Load { players: Some(2000), ..study.load(500, 10) };
+        let (_, took) = run(study, &rig, (&load, Workload::Trades), |window, economy| {
+            let client = &mut Client::connect(&observer.resp)?;
+            window.sleep_until(2.0);
+            let killed = Instant::now();
+            rig.lab.fault(Fault::kill(cluster.nodes_in(&regions[victim]).map(|node| &node.name)))?;
+            economy.read_wallets(client)?;
+            Ok(killed.elapsed().as_secs_f64() * 1000.0)
+        })?;
+        study.figure(format!("{what} killed: every wallet read, ms"), took).at_most(|_| 5000.0);
+    }
+    Ok(())
+}
