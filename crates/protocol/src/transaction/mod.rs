@@ -17,6 +17,8 @@ mod heat;
 mod queue;
 mod schedule;
 mod sessions;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,69 @@
+//! Commands that span shards, through a stock Redis connection.
+
+use onetrip_lab::Fault;
+use onetrip_lab::bench::Load;
+use onetrip_lab::bench::market::{self, Options, Workload};
+use onetrip_lab::resp::Client;
+
+use crate::harness::TestCluster;
+
+/// Sends the lines as one pipeline.
+fn say(client: &mut Client, lines: &[&str]) -> Vec<String> {
+    lines.iter().for_each(|line| client.send(&line.split(' ').collect::<Vec<_>>()));
+    lines.iter().map(|_| client.receive().unwrap().to_string()).collect()
+}
+
+// With the harness's four shards, a, b, c and d are each in another.
+#[test]
+fn every_multi_key_command_spans_shards() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    let (here, there) = (&mut cluster.client(&names[0]), &mut cluster.client(&names[1]));
+    assert_eq!(
+        say(here, &["SET a 0", "MSET a 1 b 2", "INCR b", "MSETNX b 9 c 9", "MSETNX c 4 d 5", "MGET a b c", "DEL c d e"]),
+        ["OK", "OK", "3", "0", "1", r#"["1", "3", "4"]"#, "2"]
+    );
+    assert_eq!(say(there, &["EXISTS a b c d"]), ["2"]);
+
+    let trade = ["MULTI", "DECR a", "INCR b", "ONCE trade EXEC"];
+    assert_eq!(say(here, &trade)[3], "[0, 4]");
+    assert_eq!(say(there, &trade)[3], "[0, 4]");
+
+    for (meanwhile, expected) in [("GET c", "[1, 5]"), ("MSET c 1 d 1", "(nil)")] {
+        assert_eq!(say(here, &["WATCH a c"]), ["OK"]);
+        say(there, &[meanwhile]);
+        assert_eq!(say(here, &["MULTI", "INCR a", "INCR b", "EXEC"])[3], expected);
+    }
+
+    let failing = "redis.call('INCR', KEYS[1]) redis.call('INCR', KEYS[2]) error('no')";
+    assert!(here.call(&["EVAL", failing, "2", "a", "b"]).unwrap().is_error("ERR"));
+    assert_eq!(say(there, &["MGET a b"]), [r#"["1", "5"]"#]);
+    cluster.assert_settles();
+}
+
+#[test]
+fn a_transaction_over_the_limits_changes_nothing() {
+    let cluster = TestCluster::on("single-node");
+    let client = &mut cluster.client(&cluster.names()[0]);
+    let mut delete = vec!["DEL".to_string()];
+    for key in (0..12).map(|number| format!("{{{}}}{number}", ["a", "b", "c", "d"][number % 4])) {
+        assert!(client.call(&["SET", &key, &"v".repeat(1 << 20)]).unwrap().is_ok());
+        delete.push(key);
+    }
+    assert!(client.call(&delete).unwrap().to_string().contains("over the limit"));
+    delete.extend((0..20_000).map(|number| number.to_string()));
+    assert!(client.call(&delete).unwrap().to_string().contains("over the limit"));
+    assert_eq!(say(client, &["DBSIZE", "STRLEN {b}1"]), ["12", "1048576"]);
+}
+
+#[test]
+fn trades_conserve_gold_and_items_when_the_leaders_and_their_gateways_die() {
+    let cluster = TestCluster::start();
+    let load = Load { players: Some(200), warmup: 0, ..Load::reference(50, 5) };
+    let (outcome, ()) = market::run(&cluster.cluster().unwrap(), &load, &Options::new(Workload::Trades), |window, _| {
+        window.sleep_until(2.0);
+        cluster.fault(Fault::kill(cluster.leaders().iter().take(2)))
+    })
+    .unwrap();
+    assert!(outcome.unknown > 0 || outcome.try_again > 0, "the kill met no trade");
+}

@@ -1,0 +1,161 @@
+//! Coordinators and real shard logic, on a network where every step takes exactly one round.
+//! Replication and its faults are the simulator's business.
+
+mod stories;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use onetrip_commands::{Cells, Command, Executor, Key, Moment, Outcome, Placement, Reply, Version};
+
+use super::{Coordinator, Host, Token};
+use crate::client::{Completion, Failure, Path};
+use crate::ids::{Now, ShardId};
+use crate::settings::ClientSettings;
+
+const SHARDS: u16 = 64;
+const ROUND_MS: u64 = 100;
+
+/// The keys of all shards can share one map.
+#[derive(Default)]
+struct Map(BTreeMap<Vec<u8>, Bytes>);
+
+impl Cells for Map {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        self.0.get(cell).cloned()
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.range(from.to_vec()..until.to_vec()).all(|(cell, value)| visit(cell, value));
+    }
+}
+
+#[derive(Default)]
+struct Wire {
+    /// With the stream.
+    sent: Vec<(u64, Command, Token<usize>)>,
+    finished: Vec<(usize, Result<Completion, Failure>)>,
+}
+
+impl Host<usize> for Wire {
+    fn is_busy(&self, _: ShardId, stream: u64, key: &Key) -> bool {
+        let is_plain = |token: &Token<usize>| matches!(token, Token::Caller(_));
+        self.sent.iter().any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
+    }
+
+    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
+        assert_eq!(command.placement(SHARDS), Placement::Shard(shard));
+        self.sent.push((stream, command, token));
+    }
+
+    fn finish(&mut self, call: usize, result: Result<Completion, Failure>) {
+        self.finished.push((call, result));
+    }
+}
+
+#[derive(Default)]
+struct World {
+    cells: Map,
+    executor: Executor,
+    gateways: BTreeMap<u64, (Coordinator<usize>, Wire)>,
+    round: u64,
+    /// For each call: the round in which it was made, then its reply and how many rounds that took.
+    calls: Vec<(u64, Option<(Reply, u64)>)>,
+}
+
+impl World {
+    fn now(&self) -> Now {
+        Now { mono_us: self.round * ROUND_MS * 1000, wall_ms: self.round * ROUND_MS }
+    }
+
+    fn send(&mut self, gateway: u64, stream: u64, words: &[&str]) -> usize {
+        let (now, call) = (self.now(), self.calls.len());
+        let command = Command::parse(words, Moment { now_ms: now.wall_ms, seed: 0 }).unwrap();
+        self.calls.push((self.round, None));
+        let start = || (Coordinator::new(gateway, SHARDS, ClientSettings::default()), Wire::default());
+        let (coordinator, wire) = self.gateways.entry(gateway).or_insert_with(start);
+        match command.placement(SHARDS) {
+            Placement::Shard(shard) if !coordinator.is_ahead_of(stream, &command) => {
+                wire.submit(shard, stream, command, Token::Caller(call));
+            }
+            _ => coordinator.submit(now, stream, command, call, wire),
+        }
+        call
+    }
+
+    /// Runs all that has been sent, and then delivers the answers. Gateway 0 patrols.
+    fn step(&mut self) {
+        self.round += 1;
+        let (now, mut answers) = (self.now(), Vec::new());
+        for (&gateway, (_, wire)) in &mut self.gateways {
+            for (stream, command, token) in std::mem::take(&mut wire.sent) {
+                let is_plain = matches!(token, Token::Caller(_));
+                let is_held = is_plain
+                    && wire.sent.iter().any(|held| held.1.keys.iter().any(|key| command.keys.contains(key)));
+                let reply = loop {
+                    let (reply, effects) =
+                        match self.executor.execute(&command, Version::default(), now.wall_ms, &self.cells) {
+                            _ if is_held => break None,
+                            Outcome::Locked(_) => break None,
+                            Outcome::Overdue(key) => (None, self.executor.expire(&key, &self.cells)),
+                            Outcome::Done { reply, effects } => (Some(reply), effects),
+                        };
+                    for (cell, value) in effects {
+                        self.cells.0.remove(&cell);
+                        self.cells.0.extend(value.map(|value| (cell, value)));
+                    }
+                    if reply.is_some() {
+                        break reply;
+                    }
+                };
+                match reply {
+                    Some(reply) => answers.push((gateway, token, Ok(Completion { reply, path: Path::Fast }))),
+                    None => wire.sent.push((stream, command, token)),
+                }
+            }
+        }
+        for (gateway, token, result) in answers {
+            let (coordinator, wire) = self.gateways.get_mut(&gateway).unwrap();
+            match token {
+                Token::Step(ticket) => coordinator.handle(now, ticket, result, wire),
+                Token::Caller(call) => wire.finish(call, result),
+            }
+        }
+        for (&gateway, (coordinator, wire)) in &mut self.gateways {
+            // With one map for all shards, one patrol sees every ledger.
+            coordinator.tick(now, &|shard| (gateway, shard) == (0, 0), wire);
+            for (call, result) in wire.finished.drain(..) {
+                let reply = result.map_or_else(
+                    |failure| Reply::error(format!("{failure:?}")),
+                    |done| Reply::decode(&done.reply),
+                );
+                self.calls[call].1 = Some((reply, self.round - self.calls[call].0));
+            }
+        }
+    }
+
+    /// The reply, and how many rounds it took.
+    fn wait(&mut self, call: usize) -> (Reply, u64) {
+        while self.calls[call].1.is_none() {
+            assert!(self.round < self.calls[call].0 + 200, "call {call} hangs");
+            self.step();
+        }
+        self.calls[call].1.clone().unwrap()
+    }
+
+    fn call(&mut self, words: &[&str]) -> (Reply, u64) {
+        let call = self.send(0, 0, words);
+        self.wait(call)
+    }
+
+    fn run(&mut self, line: &str) -> Reply {
+        self.call(&line.split(' ').collect::<Vec<_>>()).0
+    }
+
+    /// Once all is quiet, nothing may be left of any transaction.
+    fn assert_tidy(&mut self) {
+        (0..50).for_each(|_| self.step());
+        assert!(self.gateways.values().all(|(coordinator, _)| coordinator.pending() == 0));
+        assert!(!self.cells.0.keys().any(|cell| onetrip_commands::transaction::is_ledger(cell)));
+    }
+}

@@ -1,0 +1,183 @@
+use onetrip_commands::{Reply, limits};
+
+use super::World;
+
+/// Takes one coin from each key but the last, and gives them to that.
+const PAY: &str = "for i = 1, #KEYS - 1 do redis.call('DECR', KEYS[i]) end
+    return redis.call('INCRBY', KEYS[#KEYS], #KEYS - 1)";
+
+impl World {
+    fn pay(&mut self, gateway: u64, stream: u64, from: &str, to: &str) -> usize {
+        self.send(gateway, stream, &["EVAL", PAY, "2", from, to])
+    }
+
+    fn slowest(&mut self, calls: Vec<usize>) -> u64 {
+        let rounds = calls.into_iter().map(|call| match self.wait(call) {
+            (Reply::Error(error), _) => panic!("call {call}: {error}"),
+            (_, rounds) => rounds,
+        });
+        rounds.max().unwrap()
+    }
+
+    fn fill(&mut self, hash: &str, fields: usize, bytes: usize) {
+        let value = "v".repeat(bytes);
+        (0..fields).for_each(|field| _ = self.send(0, 0, &["HSET", hash, &format!("item{field}"), &value]));
+        self.step();
+    }
+}
+
+#[test]
+fn a_trade_takes_two_rounds_however_large_the_inventories() {
+    let mut world = World::default();
+    ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 100, 50_000));
+    let give = "redis.call('HSET', KEYS[2], ARGV[2], redis.call('HGET', KEYS[1], ARGV[1]))
+        redis.call('HDEL', KEYS[1], ARGV[1])
+        return {redis.call('HLEN', KEYS[1]), redis.call('HLEN', KEYS[2])}";
+    let lengths = |a, b| (Reply::Array(vec![Reply::Int(a), Reply::Int(b)]), 2);
+    assert_eq!(world.call(&["EVAL", give, "2", "a", "b", "item7", "gift"]), lengths(99, 101));
+    assert_eq!(world.call(&["EVAL", give, "2", "b", "a", "gift", "back"]), lengths(100, 100));
+    assert_eq!([world.run("HSTRLEN a back"), world.run("HLEN b")], [Reply::Int(50_000), Reply::Int(100)]);
+    world.assert_tidy();
+}
+
+#[test]
+fn a_script_that_needs_more_than_was_carried_runs_again_and_takes_effect_once() {
+    let mut world = World::default();
+    ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 100, 1000));
+    let script = "for _, key in ipairs(KEYS) do redis.call('HINCRBY', key, 'cou' .. 'nt', #redis.call('HKEYS', key)) end";
+    assert_eq!(world.call(&["EVAL", script, "2", "a", "b"]), (Reply::Nil, 4));
+    assert_eq!(
+        [world.run("HGET a count"), world.run("HGET b count")],
+        [Reply::bulk("100"), Reply::bulk("100")]
+    );
+    assert_eq!(world.run("DEL a b"), Reply::Int(2));
+    world.assert_tidy();
+    assert!(world.cells.0.is_empty());
+}
+
+#[test]
+fn a_transaction_over_the_limit_is_refused_and_changes_nothing() {
+    let mut world = World::default();
+    let value = "v".repeat(limits::VALUE_BYTES);
+    ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 5, limits::VALUE_BYTES));
+    ["c", "d", "e", "f", "g", "h"].into_iter().for_each(|key| drop(world.call(&["SET", key, &value])));
+    let before = world.cells.0.clone();
+    for line in ["DEL a b", "DEL c d e f g h"] {
+        assert!(
+            matches!(world.run(line), Reply::Error(text) if text.contains("from other shards")),
+            "{line}"
+        );
+    }
+    world.assert_tidy();
+    assert!(world.cells.0 == before);
+}
+
+#[test]
+fn deposits_do_not_queue_for_the_bank_even_at_first_or_in_one_pipeline() {
+    // With no heat yet, the first key is the home: the wallet for one bank, and the bank for the other.
+    for bank in ["bank", "zurich"] {
+        let (mut world, mut calls) = (World::default(), Vec::new());
+        for round in 0..10 {
+            calls.extend((0..100).map(|n| world.pay(n % 5, 1, &format!("wallet{round}:{n}"), bank)));
+            world.step();
+        }
+        for (before, after) in calls.iter().zip(&calls[5..]) {
+            assert!(
+                matches!((world.wait(*before).0, world.wait(*after).0), (Reply::Int(a), Reply::Int(b)) if a < b)
+            );
+        }
+        assert!(world.slowest(calls) <= 3);
+        world.assert_tidy();
+    }
+}
+
+#[test]
+fn a_gateway_that_has_seen_no_deposits_does_not_lock_the_bank() {
+    let (mut world, mut calls) = (World::default(), Vec::new());
+    for round in 0..10 {
+        calls.extend((0..20).map(|n| world.pay(1, n, &format!("wallet{round}:{n}"), "zurich")));
+        if round == 4 {
+            calls.clear();
+            world.send(2, 0, &["MGET", "ann", "zurich"]);
+        }
+        world.step();
+    }
+    assert_eq!(world.slowest(calls), 2);
+}
+
+#[test]
+fn those_who_want_one_lock_share_a_turn() {
+    let mut world = World::default();
+    let calls =
+        (0..500).map(|n| world.send(n % 5, n, &["EVAL", PAY, "3", &format!("buyer{n}"), "stock", "seller"]));
+    let calls = calls.collect();
+    assert!(world.slowest(calls) <= 40);
+    assert_eq!(world.run("MGET stock seller"), Reply::Array(vec![Reply::bulk("-500"), Reply::bulk("1000")]));
+    world.assert_tidy();
+}
+
+#[test]
+fn a_pipeline_of_trades_between_two_players_is_one_batch() {
+    let mut world = World::default();
+    let calls: Vec<_> = (0..200).map(|_| world.pay(0, 0, "ann", "bob")).collect();
+    assert!(calls.iter().zip(1..).all(|(&call, paid)| world.wait(call).0 == Reply::Int(paid)));
+    assert!(world.slowest(calls) <= 4);
+}
+
+#[test]
+fn opposing_trades_neither_deadlock_nor_starve() {
+    let (mut world, mut calls) = (World::default(), Vec::new());
+    let names = ["ann", "bob", "eve"];
+    for round in 0..100 {
+        for gateway in 0..3 {
+            // Each gateway finds another wallet hottest, so they lock in different orders.
+            let (own, other) = (names[gateway], names[(gateway + 1 + round % 2) % 3]);
+            calls.push(world.pay(gateway as u64, round as u64, own, other));
+        }
+        world.step();
+    }
+    assert!(world.slowest(calls) <= 50);
+    let Reply::Array(wallets) = world.run("MGET ann bob eve") else { panic!() };
+    assert_eq!(wallets, vec![Reply::bulk("0"); 3]);
+    world.assert_tidy();
+}
+
+#[test]
+fn a_gateway_that_dies_at_any_step_leaves_all_or_nothing() {
+    for (rounds_lived, paid) in [(1, None), (2, Some("1")), (3, Some("1"))] {
+        let mut world = World::default();
+        world.run("GET patrol");
+        world.pay(1, 0, "ann", "bob");
+        (0..rounds_lived).for_each(|_| world.step());
+        world.gateways.remove(&1);
+        world.assert_tidy();
+        let gold = |sign| paid.map_or(Reply::Nil, |paid| Reply::bulk(format!("{sign}{paid}")));
+        assert_eq!(
+            [world.call(&["GET", "ann"]), world.call(&["GET", "bob"])],
+            [(gold("-"), 1), (gold(""), 1)]
+        );
+    }
+}
+
+#[test]
+fn nothing_overtakes_a_command_that_left_the_queue_as_a_plain_one() {
+    let mut world = World::default();
+    // A dead gateway's lock on {ann}z holds up whatever names that key.
+    world.send(1, 0, &["MSET", "a", "1", "{ann}z", "1"]);
+    world.step();
+    world.gateways.remove(&1);
+    world.send(0, 0, &["MGET", "{ann}", "{bob}"]);
+    world.send(0, 0, &["MSET", "{ann}", "first", "{ann}z", "2"]);
+    let last = world.send(0, 0, &["GETSET", "{ann}", "second"]);
+    assert_eq!(world.wait(last).0, Reply::bulk("first"));
+}
+
+#[test]
+fn a_batch_does_not_show_a_value_that_is_past_its_time() {
+    let mut world = World::default();
+    world.pay(0, 0, "ann", "bob");
+    world.send(0, 1, &["EVAL", "redis.call('SET', KEYS[2], 'brief', 'PX', 1)", "2", "ann", "bob"]);
+    world.step();
+    let read = world.send(0, 2, &["MGET", "ann", "bob"]);
+    assert_eq!(world.wait(read).0, Reply::Array(vec![Reply::bulk("-1"), Reply::Nil]));
+}
