@@ -10,3 +10,4 @@ mod harness;
 mod lab;
 mod load;
 mod membership;
+mod transactions;

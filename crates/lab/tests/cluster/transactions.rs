@@ -20,7 +20,18 @@ fn every_multi_key_command_spans_shards() {
     let names = cluster.names();
     let (here, there) = (&mut cluster.client(&names[0]), &mut cluster.client(&names[1]));
     assert_eq!(
-        say(here, &["SET a 0", "MSET a 1 b 2", "INCR b", "MSETNX b 9 c 9", "MSETNX c 4 d 5", "MGET a b c", "DEL c d e"]),
+        say(
+            here,
+            &[
+                "SET a 0",
+                "MSET a 1 b 2",
+                "INCR b",
+                "MSETNX b 9 c 9",
+                "MSETNX c 4 d 5",
+                "MGET a b c",
+                "DEL c d e"
+            ]
+        ),
         ["OK", "OK", "3", "0", "1", r#"["1", "3", "4"]"#, "2"]
     );
     assert_eq!(say(there, &["EXISTS a b c d"]), ["2"]);
@@ -60,10 +71,11 @@ fn a_transaction_over_the_limits_changes_nothing() {
 fn trades_conserve_gold_and_items_when_the_leaders_and_their_gateways_die() {
     let cluster = TestCluster::start();
     let load = Load { players: Some(200), warmup: 0, ..Load::reference(50, 5) };
-    let (outcome, ()) = market::run(&cluster.cluster().unwrap(), &load, &Options::new(Workload::Trades), |window, _| {
-        window.sleep_until(2.0);
-        cluster.fault(Fault::kill(cluster.leaders().iter().take(2)))
-    })
-    .unwrap();
+    let (outcome, ()) =
+        market::run(&cluster.cluster().unwrap(), &load, &Options::new(Workload::Trades), |window, _| {
+            window.sleep_until(2.0);
+            cluster.fault(Fault::kill(cluster.leaders().iter().take(2)))
+        })
+        .unwrap();
     assert!(outcome.unknown > 0 || outcome.try_again > 0, "the kill met no trade");
 }
