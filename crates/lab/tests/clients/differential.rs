@@ -204,3 +204,8 @@ fn random_pipelines_on_one_node_match_redis() {
 fn random_pipelines_from_two_regions_match_redis() {
     compare("three-regions", &ONE_TAG, 8, 40);
 }
+
+#[test]
+fn random_pipelines_across_shards_match_redis() {
+    compare("single-node", &["a", "b", "c", "d", "{a}e"], 300, 24);
+}

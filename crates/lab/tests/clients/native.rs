@@ -27,6 +27,10 @@ async fn the_library_outlives_its_seed_and_applies_each_write_once() {
     assert!(matches!(store.call(&["INCR", "{a}h"]).await, Err(Error::Failed(_))));
     assert!(matches!(store.call(&["NOSUCH"]).await, Err(Error::Invalid(_))));
 
+    let across = store.once("t2", &["MSET", "a", "1", "b", "2", "c", "3"]);
+    assert_eq!(store.call(&["EXISTS", "a", "b", "c"]).await, Ok(Reply::Int(3)));
+    assert_eq!(across.await, Ok(Reply::OK));
+
     let increments: Vec<_> = (0..500).map(|_| store.call(&["INCR", "{a}n"])).collect();
     cluster.fault(Fault::kill([seed.name])).unwrap();
     for (number, increment) in (1..).zip(increments) {

@@ -19,7 +19,7 @@ pub struct Authority(KeyPair);
 
 impl Authority {
     pub fn generate() -> Result<Authority, SecurityError> {
-        Ok(Authority(KeyPair::generate()?))
+        Ok(Authority(new_key()?))
     }
 
     pub fn from_key(pem: &str) -> Result<Authority, SecurityError> {
@@ -39,7 +39,7 @@ impl Authority {
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let pem = parameters.signed_by(&key, &Issuer::new(Authority::parameters(), &self.0))?.pem();
         Ok(Certificate { pem, key: Secret::new(key.serialize_pem()) })
     }
@@ -51,4 +51,9 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         parameters
     }
+}
+
+/// The library's default is P-384, whose handshakes take milliseconds of an IO thread.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
