@@ -16,6 +16,9 @@ use crate::sabotage::{Break, broken};
 const SURVEY_EVERY_US: u64 = 400_000;
 /// With a survey on either side of it and three round trips, this keeps an abandoned lock under 5 s.
 const ABANDONED_AFTER_US: u64 = 2_200_000;
+/// The least that an attempt is given. A patrol that has not looked for long, such as a new leader's, can't
+/// tell old attempts from young ones, and must not start their time afresh whenever the leader moves.
+const GRACE_US: u64 = 700_000;
 const FORGET_BATCH: usize = 256;
 
 pub struct Cleanup {
@@ -42,8 +45,10 @@ struct Patrol {
     survey: Command,
     /// `None` while a survey is under way.
     due_us: Option<u64>,
-    /// When each attempt of the last survey was first seen. Only this machine's own clock is involved.
-    seen_us: BTreeMap<AttemptId, u64>,
+    /// When the last survey was answered.
+    surveyed_us: Option<u64>,
+    /// When each attempt of the last survey counts as abandoned. Only this machine's own clock is involved.
+    deadlines_us: BTreeMap<AttemptId, u64>,
     /// Those being dealt with. The shard that they depend on may be down for long, and is asked only once.
     in_hand: BTreeMap<AttemptId, Serial>,
 }
@@ -178,7 +183,8 @@ impl Cleanup {
         self.patrols.entry(shard).or_insert_with(|| Patrol {
             survey: Step::survey(shard, self.shards),
             due_us: Some(0),
-            seen_us: BTreeMap::new(),
+            surveyed_us: None,
+            deadlines_us: BTreeMap::new(),
             in_hand: BTreeMap::new(),
         })
     }
@@ -187,18 +193,21 @@ impl Cleanup {
         let now_us = cx.now.mono_us;
         let mut patrol = self.patrols.remove(&shard).expect("it sent the survey");
         patrol.due_us = Some(now_us + SURVEY_EVERY_US);
+        // A newcomer may have been there ever since the last survey.
+        let since_last = |last_us| last_us + SURVEY_EVERY_US + ABANDONED_AFTER_US;
+        let deadline_us = patrol.surveyed_us.replace(now_us).map_or(0, since_last).max(now_us + GRACE_US);
         let ids: BTreeSet<_> = found.iter().map(|unfinished| &unfinished.id).collect();
-        patrol.seen_us.retain(|id, _| ids.contains(id));
+        patrol.deadlines_us.retain(|id, _| ids.contains(id));
         // One that has just been dealt with may still be in this survey, so its time starts again.
         for (id, _) in patrol.in_hand.extract_if(.., |_, serial| {
             !self.resolving.contains_key(serial) && !self.endings.contains_key(serial)
         }) {
-            patrol.seen_us.remove(&id);
+            patrol.deadlines_us.remove(&id);
         }
         for unfinished in found {
             let id = unfinished.id.clone();
-            let seen_us = *patrol.seen_us.entry(id.clone()).or_insert(now_us);
-            if now_us < seen_us + ABANDONED_AFTER_US || patrol.in_hand.contains_key(&id) {
+            let deadline_us = *patrol.deadlines_us.entry(id.clone()).or_insert(deadline_us);
+            if now_us < deadline_us || patrol.in_hand.contains_key(&id) {
                 continue;
             }
             let serial = self.fresh_serial();

@@ -59,6 +59,8 @@ struct World {
     executor: Executor,
     gateways: BTreeMap<u64, (Coordinator<usize>, Wire)>,
     round: u64,
+    /// The gateway that patrols.
+    patroller: u64,
     /// For each call: the round in which it was made, then its reply and how many rounds that took.
     calls: Vec<(u64, Option<(Reply, u64)>)>,
 }
@@ -83,7 +85,7 @@ impl World {
         call
     }
 
-    /// Runs all that has been sent, and then delivers the answers. Gateway 0 patrols.
+    /// Runs all that has been sent, and then delivers the answers.
     fn step(&mut self) {
         self.round += 1;
         let (now, mut answers) = (self.now(), Vec::new());
@@ -123,7 +125,7 @@ impl World {
         }
         for (&gateway, (coordinator, wire)) in &mut self.gateways {
             // With one map for all shards, one patrol sees every ledger.
-            coordinator.tick(now, &|shard| (gateway, shard) == (0, 0), wire);
+            coordinator.tick(now, &|shard| (gateway, shard) == (self.patroller, 0), wire);
             for (call, result) in wire.finished.drain(..) {
                 let reply = result.map_or_else(
                     |failure| Reply::error(format!("{failure:?}")),

@@ -181,3 +181,19 @@ fn a_batch_does_not_show_a_value_that_is_past_its_time() {
     let read = world.send(0, 2, &["MGET", "ann", "bob"]);
     assert_eq!(world.wait(read).0, Reply::Array(vec![Reply::bulk("-1"), Reply::Nil]));
 }
+
+#[test]
+fn a_dead_gateways_lock_does_not_outlast_a_series_of_leaders() {
+    let mut world = World::default();
+    world.pay(9, 0, "ann", "bob");
+    world.step();
+    world.gateways.remove(&9);
+    let reads = ["ann", "bob"].map(|wallet| world.send(8, 0, &["GET", wallet]));
+    // Each leads for 1.6 s, which is less than a patrol gives an attempt that it saw arrive.
+    for leader in 1..=3 {
+        world.patroller = leader;
+        world.send(leader, 0, &["GET", "patrol"]);
+        (0..16).for_each(|_| world.step());
+    }
+    assert!(world.slowest(reads.into()) <= 48);
+}
