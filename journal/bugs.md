@@ -16,3 +16,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A leader with no room for an orphan told its client so, and that client, with nothing under way, refused all requests for a second each time. Found by the simulator. `admission::tests::a_full_log_holds_back_only_a_client_that_is_waiting_for_it`
 - A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. Its idea of the horizon now runs on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
 - A dead gateway's locks lasted 7.5 s with a majority up, because the patrol moves with the leader and each new one started its 2.2 s afresh: once at the failover, and again when the leader moved back. An attempt is now dated from the patrol's previous survey, with 0.7 s of grace. Found by `onetrip-lab check`. `a_dead_gateways_lock_does_not_outlast_a_series_of_leaders`
+- A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. The leader now names a horizon with room to spare, and the client lets it run on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
+- A client that lied about which of its writes had completed could leave a witness record that no entry would ever free, which kept its keys off the fast path. Found by the simulator's hostile client (5 schedules in 5,000). `crates/sim/tests/lying_client.rs`

@@ -53,7 +53,7 @@ pub struct ReplicaSettings {
 }
 
 impl ReplicaSettings {
-    /// The size of one step of catching up or of recovery, which must get somewhere however small batches are.
+    /// The size of one page of witness records. Recovery must get somewhere however small batches are.
     pub(crate) fn page_bytes(&self) -> usize {
         self.batch_bytes.max(400)
     }

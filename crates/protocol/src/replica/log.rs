@@ -13,6 +13,8 @@ use crate::state::State;
 
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD: usize = 128;
+/// However small the batches, a follower must catch up faster than the log grows.
+const MIN_READ_BUDGET: usize = 8 << 10;
 
 pub struct Log {
     initial: RaftState,
@@ -74,7 +76,7 @@ impl Log {
             retained_bytes: 0,
             members_changed_at: 0,
             read_budget: Cell::new(0),
-            read_budget_per_tick: 4 * settings.page_bytes() as i64,
+            read_budget_per_tick: (4 * settings.batch_bytes).max(MIN_READ_BUDGET) as i64,
         };
         let unreadable = |index| Damaged(format!("log entry {index} cannot be read"));
         if first < state.index {

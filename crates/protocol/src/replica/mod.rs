@@ -272,7 +272,9 @@ impl Replica {
     /// A record whose client died before reaching the leader would block its keys for ever.
     fn offer_orphans(&mut self, cx: &mut Context) {
         let core = &mut self.core;
-        let ids = core.witness.orphans(core.term(), cx.now, core.settings.orphan_after_us);
+        let mut ids = core.witness.orphans(core.term(), cx.now, core.settings.orphan_after_us);
+        // A lying client can declare a write complete that was never logged. No entry will free that record.
+        ids.extract_if(.., |id| !core.committed.is_new(*id)).for_each(|id| core.witness.drop_request(id));
         if broken(Break::DropOnTimer) {
             return ids.into_iter().for_each(|id| core.witness.drop_request(id));
         }

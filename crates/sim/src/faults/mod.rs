@@ -37,6 +37,7 @@ enum Fault {
     Wipe,
     RollBack,
     MoveShards,
+    Verify,
 }
 
 const RANDOM_FAULTS: &[(Fault, u64)] = &[
@@ -58,6 +59,7 @@ const RANDOM_FAULTS: &[(Fault, u64)] = &[
     (Fault::Wipe, 3),
     (Fault::RollBack, 2),
     (Fault::MoveShards, 3),
+    (Fault::Verify, 1),
 ];
 
 const AMBUSH_FAULTS: &[(Fault, u64)] = &[
@@ -243,6 +245,7 @@ impl Faults {
             Fault::KillClient => self.kill_client(world),
             Fault::Wipe => self.wipe(world, victim, end_us),
             Fault::RollBack => self.roll_back(world, victim, end_us),
+            Fault::Verify => world.request_digests(victim),
             Fault::MoveShards => self.move_shards(world, victim),
         }
         if self.dice.chance(self.ambush_chance) {

@@ -130,7 +130,12 @@ impl Machine {
     }
 
     /// One input, and the flush that must follow it: at once, or after whatever else arrives soon.
-    pub fn step(&mut self, env: &mut Env, shard: ShardId, input: impl FnOnce(&mut Replica, &mut Context)) {
+    pub(super) fn step(
+        &mut self,
+        env: &mut Env,
+        shard: ShardId,
+        input: impl FnOnce(&mut Replica, &mut Context),
+    ) {
         if let Some(out) = self.call(env, shard, input) {
             self.finish_step(env, shard, out);
         }

@@ -163,8 +163,7 @@ impl fmt::Display for Message {
                 };
                 let Request { id, follows, completed_below, command, .. } = request;
                 write!(f, "s{shard} Write {id:?} follows={follows:?} completed_below={completed_below}")?;
-                write!(f, " record={record} execute={} keys=", execute.is_some())?;
-                command.keys.iter().try_for_each(|key| write!(f, "{},", key.as_bytes()[1..].escape_ascii()))
+                write!(f, " record={record} execute={} keys={:?}", execute.is_some(), command.keys)
             }
             Message::Request(shard, _, ToReplica::Read { read, .. }) => {
                 write!(

@@ -186,9 +186,20 @@ impl<'a> World<'a> {
         }
     }
 
+    /// What `onetrip verify` does. Here all stores are compared at every checkpoint, asked or not.
+    pub fn request_digests(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node)];
+        if machine.backlog.is_some() {
+            return;
+        }
+        for shard in 0..self.env.setup.shards {
+            machine.step(&mut self.env, shard, |replica, cx| _ = replica.request_digest(cx, 0));
+        }
+    }
+
     pub fn lift_filters(&mut self, which: impl Fn(FilterId, &Filter) -> bool) {
         for packet in self.env.network.lift_filters(which) {
-            self.env.transmit(packet);
+            self.env.transmit(Box::new(packet));
         }
     }
 

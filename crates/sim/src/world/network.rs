@@ -72,7 +72,7 @@ pub struct Network {
     delay_us: [[u64; MAX_REGIONS]; MAX_REGIONS],
     /// By host number.
     regions: [Region; 2 * Host::MAX],
-    filters: Vec<(FilterId, Filter, Vec<Box<Packet>>)>,
+    filters: Vec<(FilterId, Filter, Vec<Packet>)>,
     filters_added: FilterId,
     /// When the last message that was sent so far arrives.
     pub quiet_at_us: u64,
@@ -100,7 +100,7 @@ impl Network {
     }
 
     /// Returns what those filters held, to be sent again.
-    pub fn lift_filters(&mut self, which: impl Fn(FilterId, &Filter) -> bool) -> Vec<Box<Packet>> {
+    pub fn lift_filters(&mut self, which: impl Fn(FilterId, &Filter) -> bool) -> Vec<Packet> {
         let lifted = self.filters.extract_if(.., |(id, filter, _)| which(*id, filter));
         lifted.flat_map(|(_, _, held)| held).collect()
     }
@@ -114,7 +114,7 @@ impl Network {
                 && (filter.kinds.is_empty() || filter.kinds.contains(&kind))
         });
         let Some((_, filter, held)) = matching else { return Some(packet) };
-        held.extend(filter.holds.then_some(packet));
+        held.extend(filter.holds.then_some(*packet));
         None
     }
 
