@@ -32,8 +32,9 @@ pub struct BenchArgs {
 impl BenchArgs {
     pub fn run(self) -> Result<()> {
         if self.market.workload != market::Workload::Reference {
+            let options = market::Options { connections: self.share.connections, ..self.market };
             let (outcome, ()) =
-                market::run(&Cluster::load(&self.cluster)?, &self.load, &self.market, |_, _| Ok(()))?;
+                market::run(&Cluster::load(&self.cluster)?, &self.load, &options, |_, _| Ok(()))?;
             match self.output.json {
                 true => println!("{}", serde_json::to_string_pretty(&outcome)?),
                 false => print!("{outcome}"),

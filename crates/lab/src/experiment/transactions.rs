@@ -25,37 +25,43 @@ const GIVE: &str = "for i = 2, #KEYS do redis.call('DECR', KEYS[1]) redis.call('
 fn run<T: Send>(
     study: &mut Study,
     rig: &Rig,
-    (load, workload): (&Load, Workload),
+    (load, options): (&Load, &Options),
     meanwhile: impl FnOnce(Window, &Economy) -> Result<T> + Send,
 ) -> Result<(Outcome, T)> {
-    let (outcome, side_result) = market::run(&rig.lab.cluster()?, load, &Options::new(workload), meanwhile)?;
-    study.figure("snapshots in which gold was conserved", outcome.snapshots_checked as f64).at_least(1.0);
+    let (outcome, side_result) = market::run(&rig.lab.cluster()?, load, options, meanwhile)?;
+    if options.snapshot_rate > 0 {
+        study.figure("snapshots in which gold was conserved", outcome.snapshots_checked as f64).at_least(1.0);
+        study.figure("slowest snapshot, ms", outcome.snapshots.percentile_ms(100.0));
+    }
     study.note("gold and items were conserved at the end");
     Ok((outcome, side_result))
 }
 
-fn latency(study: &mut Study, workload: Workload, rate: u32, limit: fn(f64) -> f64) -> Result<()> {
+fn latency(study: &mut Study, options: Options, rate: u32, limit: fn(f64) -> f64) -> Result<()> {
     let rig = study.rig(&[&study.pinned_leaders().0])?;
     // No warm-up: the first deposits, before anyone knows that the bank is hot, count too.
     let load = Load { warmup: 0, ..study.load(rate, 20) };
-    let (outcome, ()) = run(study, &rig, (&load, workload), |_, _| Ok(()))?;
+    let (outcome, ()) = run(study, &rig, (&load, &options), |_, _| Ok(()))?;
     study.by_region("p50, ms", |region| Some(outcome.p50_ms[region]));
     study
         .by_region("p99, ms", |region| Some(outcome.p99_ms[region]))
         .at_most(|at| limit(outcome.ordered_path_ms[at]));
     study.by_region("slowest, ms", |region| Some(outcome.max_ms[region]));
-    study.figure("slowest snapshot, ms", outcome.snapshots.percentile_ms(100.0));
+    study.figure("TRYAGAIN or UNKNOWN", (outcome.try_again + outcome.unknown) as f64);
     study.figure("declined for lack of gold", outcome.declined as f64);
     study.figure("server CPU a transaction, us", outcome.server_cpu_us_each.unwrap_or(f64::NAN).round());
     Ok(())
 }
 
 pub(super) fn trades(study: &mut Study) -> Result<()> {
-    latency(study, Workload::Trades, 2000, |ordered_ms| 2.0 * ordered_ms + 20.0)
+    // A snapshot would contend with them.
+    latency(study, Options { snapshot_rate: 0, ..Options::new(Workload::Trades) }, 2000, |ordered_ms| {
+        2.0 * ordered_ms + 20.0
+    })
 }
 
 pub(super) fn deposits(study: &mut Study) -> Result<()> {
-    latency(study, Workload::Deposits, 5000, |_| 500.0)
+    latency(study, Options::new(Workload::Deposits), 5000, |_| 500.0)
 }
 
 /// Runs `act` for each of `count` clients at once, spread over the nodes.
@@ -139,7 +145,7 @@ pub(super) fn abandoned_locks(study: &mut Study) -> Result<()> {
         let observer = cluster.nodes_in(&regions[(leader + 2) % regions.len()]).next().context("no node")?;
         // Few players, so that one pipeline reads all their wallets.
         let load = Load { players: Some(2000), ..study.load(500, 10) };
-        let (_, took) = run(study, &rig, (&load, Workload::Trades), |window, economy| {
+        let (_, took) = run(study, &rig, (&load, &Options::new(Workload::Trades)), |window, economy| {
             let client = &mut Client::connect(&observer.resp)?;
             window.sleep_until(2.0);
             let killed = Instant::now();

@@ -18,6 +18,7 @@ use crate::poller::{self, Poller};
 use crate::process;
 use crate::resp::{self, Frame};
 
+const CONNECTIONS: u32 = 128;
 const TICK: Duration = Duration::from_micros(200);
 /// What a failure is recorded as, and how long the last replies are waited for.
 const FOR_EVER: Duration = Duration::from_secs(30);
@@ -54,7 +55,7 @@ pub fn drive(
     let registry = poller.registry().try_clone()?;
     let regions = &cluster.topology.regions;
     // Each region's last connection is for snapshots.
-    let per_region = options.connections as usize + 1;
+    let per_region = options.connections.unwrap_or(CONNECTIONS) as usize + 1;
     let mut connections = Vec::new();
     for region in regions {
         let nodes: Vec<_> = cluster.nodes_in(region).collect();

@@ -41,14 +41,14 @@ pub struct Options {
     /// Snapshot reads a second
     #[arg(long, value_name = "R", default_value_t = 2)]
     pub snapshot_rate: u32,
-    /// Pipelined connections from each region. Replies come in order, so one slow reply delays its connection's
-    #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..=2000))]
-    pub connections: u32,
+    /// From each region, if `--connections` says. One slow reply delays all behind it on its connection.
+    #[arg(skip)]
+    pub connections: Option<u32>,
 }
 
 impl Options {
     pub fn new(workload: Workload) -> Options {
-        Options { workload, squad: 20, snapshot_rate: 2, connections: 64 }
+        Options { workload, squad: 20, snapshot_rate: 2, connections: None }
     }
 }
 
