@@ -22,7 +22,7 @@ and a witness holds a write whose predecessor nobody has. Refusing just that wri
 predecessor, arriving late, overtake its successors. So after 5 s the leader closes the whole session by a
 log entry.
 
-A side effect: the witness's index needs no copy of the keys, just a 16-byte pointer to the session's
+A side effect: the witness's index needs no copy of the keys, just a 24-byte pointer to the session's
 newest record on each, checked against that record's bytes (`witness/pool.rs`).
 
 ## Terms

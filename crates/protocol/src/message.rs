@@ -192,8 +192,6 @@ pub struct Advice {
     pub at_home: bool,
     /// Several sessions are writing one of its keys, so witnesses would only refuse.
     pub hot: bool,
-    /// The leader is falling behind.
-    pub slow_down: bool,
 }
 
 /// Between two replicas of a shard. It goes to `to`'s node, which drops it if that life is over.

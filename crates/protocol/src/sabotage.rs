@@ -27,7 +27,7 @@ breaks! {
     VerdictIgnoresConflicts,
     /// The leader gives fast verdicts before its barrier is committed.
     VerdictBeforeBarrier,
-    /// The leader gives a fast verdict while the tag's rule is changing.
+    /// While a tag's rule is changing, the new rule alone is enough.
     VerdictDuringRuleChange,
     /// A repeat gets a fast verdict.
     RepeatIsFast,

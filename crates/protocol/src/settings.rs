@@ -63,7 +63,7 @@ impl ReplicaSettings {
             regions,
             write_path: WritePath::Best,
             leader_regions: Regions::NONE,
-            election_timeout_us: 600_000,
+            election_timeout_us: 500_000,
             batch_delay_us: 5_000,
             batch_bytes: 256 << 10,
             checkpoint_delay_us: 250_000,

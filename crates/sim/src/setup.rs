@@ -54,7 +54,6 @@ pub struct Weather {
     /// That a replica gets more input before its next flush.
     pub batching_chance: f64,
     pub batching_us: u64,
-    pub overload_chance: f64,
     /// That a node dies between two of the steps of founding, starting or joining.
     pub torn_start_chance: f64,
 }
@@ -75,7 +74,6 @@ impl Weather {
         snapshot_failure_chance: 0.0,
         batching_chance: 0.0,
         batching_us: 10,
-        overload_chance: 0.0,
         torn_start_chance: 0.0,
     };
 
@@ -95,7 +93,6 @@ impl Weather {
             snapshot_failure_chance: dice.pick(&[0.0, 0.0, 0.3]),
             batching_chance: dice.pick(&[0.0, 0.0, 0.2, 1.0]),
             batching_us: dice.pick(&[100, 3_000, 30_000]),
-            overload_chance: dice.pick(&[0.0, 0.0, 0.0, 0.1]),
             torn_start_chance: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.08]),
         }
     }

@@ -1,6 +1,6 @@
 //! A leader that has recovered.
 
-use super::log::{Change, Entry, Kind, Log, changes_in, is_paused, writes_in};
+use super::log::{Change, Entry, Kind, Log, Rule, changes_in, is_paused, writes_in};
 use super::state::{Leader, Read, ReadAnswer, State};
 use super::{Break, Shard, Step, Term, Writes};
 use crate::{has, members};
@@ -47,11 +47,16 @@ impl Shard {
         let request = self.writes[write];
         let conflicts = self.meets_uncommitted(leader, request.keys, self.siblings(request))
             && !self.breaks(Break::LeaderIgnoresConflicts);
-        let rule_is_changing = changes_in(leader.tail())
-            .any(|change| self.touches(&leader.log, change, request))
-            && !self.breaks(Break::FastDuringRuleChange);
-        if self.allows_fast_path(leader) && !conflicts && !rule_is_changing {
-            leader.verdicts[write] = Some(self.rule(&leader.log, request));
+        let is_hasty = self.breaks(Break::FastDuringRuleChange);
+        // A successor's log ends at the commit index or anywhere after it.
+        let shortest = if is_hasty { leader.log.len() } else { leader.log.len() - leader.tail().len() };
+        let possible_logs = || (shortest..=leader.log.len()).map(|length| &leader.log[..length]);
+        let is_renaming = !is_hasty
+            && changes_in(leader.tail())
+                .any(|change| possible_logs().any(|log| self.renames_witnesses(log, change, request)));
+        if self.allows_fast_path(leader) && !conflicts && !is_renaming {
+            let rules = possible_logs().map(|log| self.rule(log, request));
+            leader.verdicts[write] = rules.reduce(Rule::and);
         }
         leader.log.push(Entry::new(term, Kind::Write(write as u8)));
     }

@@ -60,6 +60,11 @@ impl Entry {
 }
 
 impl Rule {
+    /// Met only when both are.
+    pub fn and(self, other: Rule) -> Rule {
+        Rule { named: self.named | other.named, at_least: self.at_least.max(other.at_least), ..other }
+    }
+
     pub fn is_met_by(self, replicas: Replicas) -> bool {
         self.named & !replicas == 0 && (replicas & self.voters).count_ones() >= u32::from(self.at_least)
     }
@@ -136,12 +141,11 @@ impl Shard {
         rule
     }
 
-    /// Whether `change`, an entry of `log`, bears on the rule of one of the request's tags.
-    pub fn touches(&self, log: &[Entry], change: Change, request: Request) -> bool {
+    /// Whether `change` renames the witnesses of a home that one of the request's tags has in `log`.
+    pub fn renames_witnesses(&self, log: &[Entry], change: Change, request: Request) -> bool {
         members(request.keys).map(|key| self.tag_of_key[key]).any(|own| match change {
-            Change::Home { tag, .. } => usize::from(tag) == own,
             Change::Witnesses { home, .. } => self.home(log, own) == Some(home),
-            Change::Pause | Change::Swap | Change::Resume => false,
+            Change::Home { .. } | Change::Pause | Change::Swap | Change::Resume => false,
         })
     }
 }

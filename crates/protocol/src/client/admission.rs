@@ -1,26 +1,47 @@
 //! Decides which requests to refuse before they are sent. That is the only place where load can be shed:
 //! a write that has reached any witness may be replayed, so it can never be reported as not applied.
+//!
+//! Overload shows as a standing queue: even the quickest of the leader's answers takes much longer than
+//! the distance explains. We then let in only as many requests as the leader answers in a round trip plus a
+//! short queue, which keeps it busy and the wait bounded. Requests that it has answered do not count, so a
+//! stalled log holds up only those who need it.
 
 use crate::ids::Now;
 use crate::settings::ClientSettings;
 
 /// About one wide-area round trip: the time that a change of window takes to show.
 const PERIOD_US: u64 = 200_000;
+const TOLERATED_QUEUE_US: u64 = 80_000;
+const ALLOWED_QUEUE_US: u64 = 120_000;
 const MIN_WINDOW: usize = 16;
-/// A hiccup must not turn requests away, so only this many slow periods in a row narrow the window.
+/// A hiccup must not turn requests away, so the window closes only after this many slow periods in a row.
 const SLOW_PERIODS: u32 = 3;
-const CALM_PERIODS_TO_OPEN: u32 = 25;
+/// Longer than a change of leader takes, during which requests should wait and not fail.
+const SILENT_PERIODS: u32 = 15;
+const MIN_RETRIES_PER_TICK: usize = 16;
+const CALM_PERIODS_TO_OPEN: u32 = 10;
 
 #[derive(Default)]
 pub struct Admission {
-    /// The most requests that may be incomplete, while the leader is short of capacity.
+    /// Pending requests with no answer from the leader.
+    unanswered: usize,
+    /// The most of those that there may be, while the leader is short of capacity.
     window: Option<usize>,
     full_until_us: u64,
-    period_ends_us: u64,
-    answers: u32,
-    slow_answers: u32,
+    /// The quickest answer from this leader.
+    base_us: Option<u64>,
+    period: Period,
     slow_periods: u32,
     calm_periods: u32,
+    silent_periods: u32,
+    answers_this_tick: usize,
+}
+
+#[derive(Default)]
+struct Period {
+    began_us: u64,
+    answers: u64,
+    quickest_us: Option<u64>,
 }
 
 impl Admission {
@@ -34,7 +55,7 @@ impl Admission {
         // With nothing under way, what the leader had no room for was an orphan of ours, or is through.
         if now.mono_us < self.full_until_us && pending > 0 {
             Some("the shard's log is full")
-        } else if self.window.is_some_and(|window| pending >= window) {
+        } else if self.window.is_some_and(|window| self.unanswered >= window) {
             Some("the shard is overloaded")
         } else if pending >= settings.max_pending || bytes >= settings.max_pending_bytes {
             Some("too many requests are waiting for this shard")
@@ -43,9 +64,27 @@ impl Admission {
         }
     }
 
-    pub fn note_answer(&mut self, slow: bool) {
-        self.answers += 1;
-        self.slow_answers += u32::from(slow);
+    pub fn note_begun(&mut self) {
+        self.unanswered += 1;
+    }
+
+    pub fn note_ended_unanswered(&mut self) {
+        self.unanswered -= 1;
+    }
+
+    /// `took_us` is unknown for a request that was sent twice, since either copy may have been answered.
+    pub fn note_answer(&mut self, took_us: Option<u64>) {
+        self.unanswered -= 1;
+        self.period.answers += 1;
+        self.answers_this_tick += 1;
+        for quickest_us in [&mut self.period.quickest_us, &mut self.base_us] {
+            *quickest_us = quickest_us.iter().copied().chain(took_us).min();
+        }
+    }
+
+    /// All `pending` requests are about to go to a new leader.
+    pub fn restart(&mut self, pending: usize) {
+        *self = Admission { unanswered: pending, ..Admission::default() };
     }
 
     pub fn note_full(&mut self, now: Now) {
@@ -57,20 +96,47 @@ impl Admission {
         self.full_until_us = 0;
     }
 
-    pub fn tick(&mut self, now: Now, pending: usize) {
-        if now.mono_us < self.period_ends_us {
+    /// How many requests may be sent again in this tick. Timeouts often mean overload, which a flood of
+    /// retries would keep up for ever, so retries grow only as fast as the leader answers.
+    pub fn take_retry_budget(&mut self) -> usize {
+        MIN_RETRIES_PER_TICK + 2 * std::mem::take(&mut self.answers_this_tick)
+    }
+
+    fn note_silence(&mut self, answers: u64) {
+        self.silent_periods = if answers == 0 { self.silent_periods.saturating_add(1) } else { 0 };
+        if self.silent_periods >= SILENT_PERIODS {
+            (self.window, self.calm_periods) = (Some(MIN_WINDOW), CALM_PERIODS_TO_OPEN);
+        }
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        let length_us = now.mono_us.saturating_sub(self.period.began_us);
+        if length_us < PERIOD_US {
             return;
         }
-        self.period_ends_us = now.mono_us + PERIOD_US;
-        if 2 * std::mem::take(&mut self.slow_answers) > std::mem::take(&mut self.answers) {
-            (self.slow_periods, self.calm_periods) = (self.slow_periods.saturating_add(1), 0);
-            if self.window.is_some() || self.slow_periods >= SLOW_PERIODS {
-                self.window = Some((pending.min(self.window.unwrap_or(pending)) * 7 / 8).max(MIN_WINDOW));
-            }
-        } else {
+        let period =
+            std::mem::replace(&mut self.period, Period { began_us: now.mono_us, ..Period::default() });
+        let (quickest_us, base_us) = match (period.quickest_us, self.base_us) {
+            (Some(quickest_us), Some(base_us)) => (quickest_us, base_us),
+            _ if self.unanswered == 0 => (0, 0),
+            _ => return self.note_silence(period.answers),
+        };
+        self.silent_periods = 0;
+        if quickest_us <= base_us + TOLERATED_QUEUE_US {
             (self.slow_periods, self.calm_periods) = (0, self.calm_periods.saturating_add(1));
-            let wider = self.window.map(|window| window + window / 16 + 1);
+            let wider = self.window.map(|window| window + window / 4);
             self.window = wider.filter(|_| self.calm_periods < CALM_PERIODS_TO_OPEN);
+            return;
+        }
+        (self.slow_periods, self.calm_periods) = (self.slow_periods.saturating_add(1), 0);
+        if self.window == Some(MIN_WINDOW) {
+            // The delay is not ours to cure: perhaps the route has grown longer.
+            self.base_us = Some(base_us + (quickest_us - base_us) / 4);
+        }
+        if self.window.is_some() || self.slow_periods >= SLOW_PERIODS {
+            let fitting = (period.answers * (base_us + ALLOWED_QUEUE_US) / length_us) as usize;
+            // One bad period says little, so an existing window shrinks by degrees.
+            self.window = Some(fitting.max(self.window.unwrap_or(0) * 3 / 4).max(MIN_WINDOW));
         }
     }
 }
@@ -79,12 +145,36 @@ impl Admission {
 mod tests {
     use super::*;
 
+    fn refuses(admission: &Admission, pending: usize) -> bool {
+        admission.refusal(&ClientSettings::default(), Now::default(), pending, 0).is_some()
+    }
+
+    /// One period in which 100 requests are answered, each after `took_us`, and 100 more are left waiting.
+    fn fall_behind(admission: &mut Admission, took_us: u64) {
+        (0..200).for_each(|_| admission.note_begun());
+        (0..100).for_each(|_| admission.note_answer(Some(took_us)));
+        admission.tick(Now { mono_us: admission.period.began_us + PERIOD_US, wall_ms: 0 });
+    }
+
     #[test]
     fn a_full_log_holds_back_only_a_client_that_is_waiting_for_it() {
-        let (mut admission, settings, now) =
-            (Admission::default(), ClientSettings::default(), Now::default());
-        admission.note_full(now);
-        assert!(admission.refusal(&settings, now, 1, 0).is_some());
-        assert!(admission.refusal(&settings, now, 0, 0).is_none());
+        let mut admission = Admission::default();
+        admission.note_full(Now::default());
+        assert!(refuses(&admission, 1));
+        assert!(!refuses(&admission, 0));
+    }
+
+    #[test]
+    fn a_standing_queue_closes_the_window_and_answers_open_it() {
+        let mut admission = Admission::default();
+        for took_us in [100_000, 400_000, 400_000] {
+            fall_behind(&mut admission, took_us);
+            assert!(!refuses(&admission, 300));
+        }
+        fall_behind(&mut admission, 400_000);
+        assert!(refuses(&admission, 400));
+        // They may all still be waiting for a stalled log.
+        (0..400).for_each(|_| admission.note_answer(None));
+        assert!(!refuses(&admission, 400));
     }
 }

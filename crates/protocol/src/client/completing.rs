@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use super::pending::{Id, Kind};
+use super::sending::LastAnswer;
 use super::{Completion, Failure, Outbox, Path, ShardClient};
 use crate::ids::{Index, MAX_REGIONS, Now, Regions, ReplicaId, Term, majority};
 use crate::message::{ClientBody, Place, ToClient, Verdict, View, WriteResult};
@@ -35,9 +36,11 @@ impl<T> ShardClient<T> {
                 };
                 if *session == id.session {
                     self.hints.learn(keys, advice);
-                    self.admission.note_answer(advice.slow_down);
                     self.admission.note_room();
-                    self.take_answer(Id::Write(id.seq), result, place, out);
+                    self.take_answer(now, Id::Write(id.seq), result, place, out);
+                    if !advice.hot {
+                        self.ask_missing_witnesses(Id::Write(id.seq), out);
+                    }
                 }
             }
             ClientBody::ReadValue { ticket, reply, place, logged_up_to } => {
@@ -48,7 +51,7 @@ impl<T> ShardClient<T> {
                 };
                 // Once the shadow is logged, so may be the commands that were pipelined behind the read.
                 if shadow.is_none_or(|shadow| read.session == self.session.id && logged_up_to < shadow) {
-                    self.take_answer(Id::Read(ticket), WriteResult::Reply(reply), place, out);
+                    self.take_answer(now, Id::Read(ticket), WriteResult::Reply(reply), place, out);
                     self.confirm(Id::Read(ticket), from, place.view.term, out);
                 }
             }
@@ -105,7 +108,7 @@ impl<T> ShardClient<T> {
         if new_term {
             self.progress.by_leader = 0;
             self.awaiting_order.clear();
-            self.admission.note_room();
+            self.admission.restart(self.pending.len());
             self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
             self.send_again(now, out, |_, _| true);
         } else if new_voters {
@@ -113,7 +116,7 @@ impl<T> ShardClient<T> {
         }
     }
 
-    fn take_answer(&mut self, id: Id, result: WriteResult, mut place: Place, out: &mut Outbox<T>) {
+    fn take_answer(&mut self, now: Now, id: Id, result: WriteResult, mut place: Place, out: &mut Outbox<T>) {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(&id)) else { return };
         if place.view.term != view.version.term || pending.answer.is_some() {
             return;
@@ -130,6 +133,10 @@ impl<T> ShardClient<T> {
             self.awaiting_order.insert((place.index, id));
         }
         pending.answer = Some((result, place));
+        self.admission
+            .note_answer((pending.retries == 0).then(|| now.mono_us.saturating_sub(pending.sent_us)));
+        self.last_answer =
+            LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(pending.sent_us) };
         self.try_complete(id, out);
     }
 

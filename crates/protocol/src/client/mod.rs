@@ -27,6 +27,7 @@ use self::admission::Admission;
 use self::completing::Progress;
 use self::hints::Hints;
 use self::pending::{Id, Kind, Pending};
+use self::sending::LastAnswer;
 use crate::codec;
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
 use crate::message::{Read, Request, ToReplica, View};
@@ -110,6 +111,7 @@ pub struct ShardClient<T> {
     progress: Progress,
     hints: Hints,
     admission: Admission,
+    last_answer: LastAnswer,
 }
 
 struct Session {
@@ -150,6 +152,7 @@ impl<T> ShardClient<T> {
             awaiting_order: BTreeSet::new(),
             progress: Progress::default(),
             admission: Admission::default(),
+            last_answer: LastAnswer::default(),
         }
     }
 
@@ -306,11 +309,13 @@ impl<T> ShardClient<T> {
             answer: None,
             confirmed: Regions::NONE,
             began_us: now.mono_us,
-            retry_at_us: now.mono_us,
+            sent_us: now.mono_us,
+            asked: Regions::NONE,
             retries: 0,
             bytes: bytes + PENDING_OVERHEAD,
         };
         self.pending_bytes += pending.bytes;
+        self.admission.note_begun();
         self.pending.insert(id, Box::new(pending));
         self.send(now, id, out);
     }
@@ -356,8 +361,9 @@ impl<T> ShardClient<T> {
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
         let pending = self.pending.remove(&id)?;
         self.pending_bytes -= pending.bytes;
-        if let Some((_, place)) = &pending.answer {
-            self.awaiting_order.remove(&(place.index, id));
+        match &pending.answer {
+            Some((_, place)) => _ = self.awaiting_order.remove(&(place.index, id)),
+            None => self.admission.note_ended_unanswered(),
         }
         match &pending.kind {
             Kind::Write { keys, .. } => {

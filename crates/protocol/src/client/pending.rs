@@ -24,8 +24,10 @@ pub struct Pending<T> {
     pub answer: Option<(WriteResult, Place)>,
     /// The current view's voters that have recorded the write, or confirmed the read, in its term.
     pub confirmed: Regions,
+    /// The witnesses that a write was sent to.
+    pub asked: Regions,
     pub began_us: u64,
-    pub retry_at_us: u64,
+    pub sent_us: u64,
     pub retries: u32,
     pub bytes: usize,
 }

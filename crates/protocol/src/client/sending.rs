@@ -4,21 +4,25 @@ use super::hints::Hint;
 use super::pending::{Id, Kind, Pending};
 use super::{Failure, Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Regions};
-use crate::message::{Execute, ToReplica};
+use crate::message::{Execute, Place, ToReplica, Verdict};
 use crate::sabotage::{Break, broken};
 use crate::settings::{TICK_US, WritePath};
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
-/// Timeouts often mean overload, which a flood of retries would feed.
-const RETRIES_PER_TICK: usize = 512;
+
+/// When the leader last answered, and when the newest request that it has answered was sent.
+#[derive(Default)]
+pub struct LastAnswer {
+    pub at_us: u64,
+    pub sent_us: u64,
+}
 
 impl<T> ShardClient<T> {
     /// Sends whatever the request still needs. With no view it waits for one.
     pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
         let pending = self.pending.get_mut(&id).expect("only pending requests are sent");
-        pending.retry_at_us =
-            now.mono_us + (self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS));
+        pending.sent_us = now.mono_us;
         match &pending.kind {
             // The leader has it. Asking for the view also tells us how far the log has committed.
             Kind::Write { .. } if pending.answer.is_some() => {}
@@ -31,6 +35,7 @@ impl<T> ShardClient<T> {
                     }
                     (WritePath::Best, Hint::Unknown) | (WritePath::Textbook, _) => everyone,
                 };
+                pending.asked = witnesses;
                 let write = |record, execute| ToReplica::Write { request: request.clone(), record, execute };
                 let asked = view.voters.iter().filter(|voter| witnesses.contains(voter.region()));
                 let leader_records = asked.clone().any(|&voter| voter == view.leader);
@@ -52,6 +57,21 @@ impl<T> ShardClient<T> {
                 out.to_nodes
                     .extend(voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })));
             }
+        }
+    }
+
+    /// Our hint was wrong, so the write's rule names witnesses that we did not ask. The ordered path will
+    /// usually finish first, but not if the log is stalled.
+    pub(super) fn ask_missing_witnesses(&mut self, id: Id, out: &mut Outbox<T>) {
+        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(&id)) else { return };
+        if let (Kind::Write { request, .. }, Some((_, Place { verdict: Verdict::Fast(rule), .. }))) =
+            (&pending.kind, &pending.answer)
+            && !rule.is_met_by(pending.asked)
+        {
+            let asked = std::mem::replace(&mut pending.asked, Regions::all(view.voters.len()));
+            let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
+            let missing = view.voters.iter().filter(|voter| !asked.contains(voter.region()));
+            out.to_nodes.extend(missing.map(|voter| (voter.node(), write.clone())));
         }
     }
 
@@ -91,7 +111,7 @@ impl<T> ShardClient<T> {
         if self.session.horizon_ms > 0 {
             self.session.horizon_ms = self.session.horizon_ms.saturating_add(TICK_US / 1000);
         }
-        self.admission.tick(now, self.pending.len());
+        self.admission.tick(now);
         if self.view.is_none() && !self.pending.is_empty() {
             self.ask_for_view(now, out);
         }
@@ -104,7 +124,7 @@ impl<T> ShardClient<T> {
         if !old.is_empty() {
             self.ask_for_view(now, out);
         }
-        let mut retries_left = RETRIES_PER_TICK;
+        let mut retries_left = self.admission.take_retry_budget();
         for id in old {
             let pending = self.pending.get_mut(&id).expect("just listed");
             if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
@@ -121,7 +141,13 @@ impl<T> ShardClient<T> {
                 out.done.extend(pending.token.take().map(|token| (token, Err(unknown))));
             }
             let is_with_leader = matches!(id, Id::Write(_)) && pending.answer.is_some();
-            if now.mono_us >= pending.retry_at_us && !is_with_leader && retries_left > 0 {
+            let wait_us = self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS);
+            let is_due = now.mono_us >= pending.sent_us + wait_us;
+            // While the leader is still answering older requests, this one is in a queue, not lost.
+            let is_queued = pending.answer.is_none()
+                && self.last_answer.sent_us < pending.sent_us
+                && now.mono_us < self.last_answer.at_us + wait_us;
+            if is_due && !is_queued && !is_with_leader && retries_left > 0 {
                 retries_left -= 1;
                 pending.retries += 1;
                 self.send(now, id, out);

@@ -42,8 +42,6 @@ pub struct Surroundings {
     pub owners: Vec<NodeId>,
     /// Nodes that are shutting down, perhaps this one. They should neither lead nor witness.
     pub leaving: Vec<NodeId>,
-    /// Work is queueing up on this node.
-    pub overloaded: bool,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.
@@ -140,7 +138,7 @@ impl Warm {
                     executor.expire(&key, cells);
                 }
             }
-            WarmWork::Tag(tag) => _ = super::leader::vacancies::is_vacant(tag, cells),
+            WarmWork::Tag(tag) => _ = super::leader::vacancies::vacant_home(tag, cells),
             WarmWork::Sweep { now_ms, from, limit } => drop(executor.sweep(*now_ms, from, *limit, cells)),
         }
     }

@@ -21,7 +21,7 @@ use super::inbox::{Arrival, Event, Source, Turn};
 use super::outgoing::Outgoing;
 use super::{Host, ReplicaStatus};
 
-/// Clients are asked to slow down once their messages wait this long.
+/// The worker reports itself overloaded once clients' messages wait this long.
 const OVERLOAD_DELAY_US: u64 = 20_000;
 
 /// What the node knows, for all shards.
@@ -138,12 +138,12 @@ impl Worker {
         match event {
             Event::Open { shard, replica, cells } => {
                 let mut hosted = Hosted::new(&self.host, shard, *replica, cells);
-                hosted.surroundings = surroundings(&self.world, shard, self.overloaded);
+                hosted.surroundings = surroundings(&self.world, shard);
                 self.replicas[usize::from(shard)] = Some(Box::new(hosted));
             }
             Event::World(world) => {
                 for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.surroundings = surroundings(&world, hosted.shard, self.overloaded);
+                    hosted.surroundings = surroundings(&world, hosted.shard);
                 }
                 self.world = world;
             }
@@ -218,7 +218,6 @@ impl Worker {
         self.overloaded = self.delays.least_us.is_some_and(|least_us| least_us > OVERLOAD_DELAY_US);
         let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
         for hosted in self.replicas.iter_mut().flatten() {
-            hosted.surroundings.overloaded = self.overloaded;
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
     }
@@ -239,11 +238,10 @@ fn with_id(replicas: &mut [Option<Box<Hosted>>], shard: ShardId, id: ReplicaId) 
     of_shard(replicas, shard).filter(|hosted| hosted.id == id)
 }
 
-fn surroundings(world: &World, shard: ShardId, overloaded: bool) -> Surroundings {
+fn surroundings(world: &World, shard: ShardId) -> Surroundings {
     Surroundings {
         geography: world.geography.clone(),
         owners: world.owners.get(usize::from(shard)).cloned().unwrap_or_default(),
         leaving: world.leaving.clone(),
-        overloaded,
     }
 }

@@ -210,7 +210,7 @@ impl Machine {
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
         }
         self.drive_node(env, |node, now_us, out| node.tick(now_us, stamp, out));
-        self.look_around(env);
+        self.look_around();
         for shard in 0..env.setup.shards {
             self.step(env, shard, |replica, cx| replica.tick(cx));
         }
@@ -223,15 +223,13 @@ impl Machine {
         }
     }
 
-    fn look_around(&mut self, env: &mut Env) {
+    fn look_around(&mut self) {
         let Some(Process { node, surroundings, .. }) = &mut self.process else { return };
         let Some(map) = node.map() else { return };
-        let overloaded = env.dice.chance(env.weather.overload_chance);
         for (shard, surroundings) in (0..).zip(surroundings) {
             surroundings.geography.clone_from(node.geography());
             map.owners(shard).clone_into(&mut surroundings.owners);
             surroundings.leaving = node.leaving();
-            surroundings.overloaded = overloaded;
         }
     }
 
@@ -276,7 +274,7 @@ impl Machine {
 
     fn run(&mut self, env: &mut Env) {
         env.note(format_args!("n{} runs", self.id));
-        self.look_around(env);
+        self.look_around();
         for shard in self.disk.replicas.keys().copied().collect::<Vec<_>>() {
             self.open(env, shard);
         }

@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use onetrip_commands::{Cells, Effects, Key, tag_cell};
+use onetrip_commands::{Cell, Cells, Key, tag_cell};
 use smallvec::SmallVec;
 
-use crate::ids::{Index, Now, Region, majority, superquorum};
+use crate::ids::{Index, Now, Region, Regions, majority, superquorum};
 use crate::message::Rule;
 use crate::sabotage::{Break, broken};
 use crate::state::State;
@@ -40,21 +40,45 @@ impl<'a> Tags<'a> {
 
     /// Every tag's rule at once.
     pub fn rule(&self, state: &State) -> Rule {
+        self.homes().fold(HomeSet::default(), HomeSet::with).rule(state)
+    }
+}
+
+/// Homes whose rules must all be met. Having none is one of them.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct HomeSet {
+    pub regions: Regions,
+    homeless: bool,
+}
+
+impl HomeSet {
+    pub fn with(self, home: Option<Region>) -> HomeSet {
+        match home {
+            Some(home) => HomeSet { regions: self.regions.with(home), ..self },
+            None => HomeSet { homeless: true, ..self },
+        }
+    }
+
+    fn union(self, other: HomeSet) -> HomeSet {
+        HomeSet { regions: self.regions.union(other.regions), homeless: self.homeless || other.homeless }
+    }
+
+    pub fn rule(self, state: &State) -> Rule {
         let quorum = if broken(Break::MajorityForSuperquorum) { majority } else { superquorum };
-        self.homes().fold(Rule::default(), |rule, home| match home {
-            Some(_) if broken(Break::AnyMajorityForNamed) => {
-                Rule { at_least: rule.at_least.max(majority(state.voters.len()) as u8), ..rule }
-            }
-            Some(home) => Rule { named: rule.named.union(state.witnesses[usize::from(home)]), ..rule },
-            None => Rule { at_least: quorum(state.voters.len()) as u8, ..rule },
-        })
+        let witnesses = self.regions.iter().map(|home| state.witnesses[usize::from(home)]);
+        Rule {
+            named: witnesses.fold(Regions::NONE, Regions::union),
+            at_least: if self.homeless { quorum(state.voters.len()) as u8 } else { 0 },
+        }
     }
 }
 
 #[derive(Default)]
 pub struct Homes {
-    /// The entry that last gave each tag a home. Only those beyond the commit index mean anything.
-    moved_at: HashMap<Box<[u8]>, Index>,
+    /// The entry that last moved each tag, and the homes that it has left since a move was last committed.
+    /// Only those beyond the commit index mean anything.
+    moves: HashMap<Box<[u8]>, (Index, HomeSet)>,
+    committed: Index,
     visits: HashMap<Box<[u8]>, Visits>,
     prune_at_us: u64,
 }
@@ -69,40 +93,54 @@ struct Visits {
 }
 
 impl Homes {
-    /// Recovery reads the rules at the end of *its* log, which may lack an uncommitted move.
-    pub fn is_moving(&self, tags: &Tags, committed: Index) -> bool {
-        !self.moved_at.is_empty()
-            && tags.0.iter().any(|&(tag, _)| self.moved_at.get(tag).is_some_and(|&index| index > committed))
+    pub fn handle_committed(&mut self, index: Index) {
+        self.committed = index;
     }
 
-    /// Notes a write from `region` in entry `index`, and adds any moves to `effects`. Says whether all its
-    /// tags are then at home there.
-    pub fn note(
+    /// The homes that the tags may have at the end of a successor's log, which may lack uncommitted moves.
+    /// A write that meets the rules of them all is recovered whichever it is.
+    pub fn possible(&self, tags: &Tags) -> HomeSet {
+        tags.0.iter().fold(HomeSet::default(), |all, &(tag, home)| all.with(home).union(self.left(tag)))
+    }
+
+    fn left(&self, tag: &[u8]) -> HomeSet {
+        let uncommitted = self.moves.get(tag).filter(|&&(index, _)| index > self.committed);
+        uncommitted
+            .filter(|_| !broken(Break::VerdictDuringRuleChange))
+            .map_or_else(HomeSet::default, |&(_, left)| left)
+    }
+
+    /// Notes a write from `region`, and gives it the tags that should now be at home there, with their old
+    /// homes. With `stay`, only homeless ones move.
+    pub fn drawn_by<'a>(
         &mut self,
-        tags: &Tags,
+        tags: &Tags<'a>,
         region: Region,
-        index: Index,
+        stay: bool,
         now: Now,
-        effects: &mut Effects,
-    ) -> bool {
-        let mut at_home = true;
-        for &(tag, home) in &tags.0 {
-            if home == Some(region) {
-                if let Some(visits) = self.visits.get_mut(tag) {
-                    visits.shared |= std::mem::take(&mut visits.streak) > 0;
-                }
-            } else if home.is_none() || self.should_move(tag, region, now) {
-                self.set(tag, Some(region), index, effects);
-            } else {
-                at_home = false;
+    ) -> SmallVec<[(&'a [u8], Option<Region>); 2]> {
+        let mut drawn = tags.0.clone();
+        drawn.retain(|&mut (tag, home)| {
+            if home == Some(region)
+                && let Some(visits) = self.visits.get_mut(tag)
+            {
+                visits.shared |= std::mem::take(&mut visits.streak) > 0;
             }
-        }
-        at_home
+            home.is_none() || home != Some(region) && !stay && self.should_move(tag, region, now)
+        });
+        drawn
     }
 
-    pub fn set(&mut self, tag: &[u8], home: Option<Region>, index: Index, effects: &mut Effects) {
-        effects.push((tag_cell(tag), home.map(|region| Bytes::copy_from_slice(&[region]))));
-        self.moved_at.insert(tag.into(), index);
+    /// The effect that moves `tag`, to be logged in entry `index`.
+    pub fn relocate(
+        &mut self,
+        tag: &[u8],
+        from: Option<Region>,
+        to: Option<Region>,
+        index: Index,
+    ) -> (Cell, Option<Bytes>) {
+        self.moves.insert(tag.into(), (index, self.left(tag).with(from)));
+        (tag_cell(tag), to.map(|region| Bytes::copy_from_slice(&[region])))
     }
 
     fn should_move(&mut self, tag: &[u8], from: Region, now: Now) -> bool {
@@ -122,11 +160,11 @@ impl Homes {
         moves
     }
 
-    pub fn prune(&mut self, committed: Index, now: Now) {
+    pub fn prune(&mut self, now: Now) {
         if now.mono_us >= self.prune_at_us {
             self.prune_at_us = now.mono_us + MEMORY_US / 20;
-            self.moved_at.retain(|_, &mut index| index > committed);
-            self.moved_at.shrink_to(4 * self.moved_at.len() + 256);
+            self.moves.retain(|_, &mut (index, _)| index > self.committed);
+            self.moves.shrink_to(4 * self.moves.len() + 256);
             self.visits.retain(|_, visits| now.mono_us < visits.last_us + MEMORY_US);
         }
     }

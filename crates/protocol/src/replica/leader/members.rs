@@ -19,6 +19,8 @@ use crate::sabotage::{Break, broken};
 
 /// A learner that is silent for this many election timeouts is dropped.
 const LEARNER_PATIENCE: u64 = 16;
+/// In placement delays.
+const OUTAGE_PATIENCE: u64 = 60;
 
 /// What the leader has seen of its followers.
 pub struct Followers {
@@ -236,13 +238,15 @@ impl Leader {
         if must_leave {
             ranking.retain(|&(region, _)| ready.contains(region));
         }
-        let Some(better) = placement::better_leader(&ranking, core.id.region()) else {
+        let Some((better, is_slight)) = placement::better_leader(&ranking, core.id.region()) else {
             self.misplaced_since_us = None;
             return is_informed && up == ready;
         };
         let since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
+        // A region that is restarting will soon be back, and a slight gain is not worth two hand-overs.
+        let patience = if is_slight && up.len() < core.settings.regions { OUTAGE_PATIENCE } else { 1 };
         let is_sure = (is_informed || !core.settings.leader_regions.is_empty())
-            && cx.now.mono_us >= since_us + core.settings.placement_delay_us;
+            && cx.now.mono_us >= since_us + patience * core.settings.placement_delay_us;
         let successor = core.committed.members.voters[usize::from(better)];
         if (must_leave || is_sure)
             && self.may_take_over(core, successor)

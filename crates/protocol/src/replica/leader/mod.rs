@@ -37,6 +37,9 @@ use crate::message::{ClientBody, PeerBody, View, ViewVersion};
 /// Operators see a hot key for this long after it has cooled.
 const HOT_KEY_SHOWN_US: u64 = 10_000_000;
 
+/// How many of its own records a new leader looks through for writes that nobody ran.
+const LATECOMERS: usize = 4096;
+
 pub struct Leader {
     phase: Phase,
     view: Arc<View>,
@@ -115,6 +118,11 @@ impl Leader {
         self.phase = Phase::Serving;
         self.steer(core, cx);
         self.parked.wake(&Blocker::Leader);
+        // What reached the old leader too late is in our own witness. Its clients need not send it again.
+        let (ids, _) = core.witness.list(core.term() - 1, None, LATECOMERS);
+        let ids = ids.into_iter().filter(|&id| self.tail.state().is_new(id)).collect::<Vec<_>>();
+        let bodies = core.witness.bodies(&ids, core.settings.tail_bytes / 4);
+        self.adopt_orphans(core, cx, bodies);
     }
 
     /// Logs a change that clients must know of.
@@ -164,6 +172,7 @@ impl Leader {
     pub fn handle_committed(&mut self, core: &mut Core, cx: &mut Context, clients: Vec<ClientId>) {
         clients.into_iter().for_each(|client| tell_committed(core, cx, client));
         self.tail.handle_committed(core.committed.index);
+        self.homes.handle_committed(core.committed.index);
         // No entry is coming that would tell the witnesses that they can let go.
         if self.tail.is_all_committed() {
             core.raft.raft.bcast_append();
@@ -198,7 +207,7 @@ impl Leader {
         self.followers.tick(core, cx.now);
         self.traffic.tick();
         self.conflicts.prune(core.committed.index);
-        self.homes.prune(core.committed.index, cx.now);
+        self.homes.prune(cx.now);
         match &mut self.phase {
             Phase::Recovering(recovery) => recovery.tick(core, cx, self.tail.state()),
             Phase::HandingOver if core.raft.raft.lead_transferee.is_none() => {

@@ -6,6 +6,7 @@ use crate::replica::{Context, Core};
 /// Gains smaller than these may be noise in the measurements.
 const LEADER_GAIN_US: f64 = 1_000.0;
 const LEADER_GAIN_SHARE: f64 = 0.005;
+const SLIGHT_GAIN_US: f64 = 20_000.0;
 const WITNESS_GAIN_US: u64 = 2_000;
 
 /// Recent writes by region, fading over some ten seconds.
@@ -50,11 +51,15 @@ pub fn rank(core: &Core, cx: &Context, up: Regions, share: impl Fn(Region) -> f6
     ranking
 }
 
-/// The best region of `ranking`, if it beats `current` by enough to be worth a hand-over.
-pub fn better_leader(ranking: &[(Region, f64)], current: Region) -> Option<Region> {
+/// The best region of `ranking`, if it beats `current` by enough to be worth a hand-over, and whether
+/// the gain is slight: no more than the ordered path alone would explain.
+pub fn better_leader(ranking: &[(Region, f64)], current: Region) -> Option<(Region, bool)> {
     let &(best, best_cost) = ranking.first()?;
-    let Some(&(_, cost)) = ranking.iter().find(|&&(region, _)| region == current) else { return Some(best) };
-    (cost - best_cost > LEADER_GAIN_US.max(best_cost * LEADER_GAIN_SHARE)).then_some(best)
+    let Some(&(_, cost)) = ranking.iter().find(|&&(region, _)| region == current) else {
+        return Some((best, false));
+    };
+    (cost - best_cost > LEADER_GAIN_US.max(best_cost * LEADER_GAIN_SHARE))
+        .then_some((best, cost - best_cost < SLIGHT_GAIN_US))
 }
 
 /// New witnesses for `home`, if one of the `current` is not `up`, or those in `ready` are clearly nearer.

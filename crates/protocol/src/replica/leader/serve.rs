@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use onetrip_commands::{Effects, Key, Outcome, Reply};
 
-use super::homes::Tags;
+use super::homes::{HomeSet, Tags};
 use super::parked::{Blocker, Work};
 use super::{Leader, Phase};
 use crate::entry::Op;
@@ -121,9 +121,10 @@ impl Leader {
         self.check_warm(cx)?;
 
         let (index, committed) = (self.tail.open_index(core), core.committed.index);
-        let verdict = self.write_verdict(core, request, &tags);
-        let mut advice = Advice { slow_down: cx.surroundings.overloaded, ..Advice::default() };
-        let was_at_home = tags.homes().all(|home| home == Some(request.region));
+        let homes = self.homes.possible(&tags);
+        let verdict = self.write_verdict(core, request, homes);
+        let was_at_home = homes == HomeSet::default().with(Some(request.region));
+        let mut advice = Advice { at_home: was_at_home, hot: false };
         let changes_nothing = effects.is_empty();
         for key in keys {
             if self.conflicts.note(key, Some(id), index, committed) {
@@ -132,14 +133,18 @@ impl Leader {
             }
             self.parked.wake_key(key);
         }
-        advice.at_home = was_at_home;
         if effects.iter().any(|(_, value)| value.is_none()) {
             self.vacancies.suspect(keys, cx.now.mono_us + core.settings.hold_timeout_us);
         }
-        // A move closes the tag's fast path until it commits, which a lagging log would not do soon.
-        let may_move = !changes_nothing && !advice.hot && !self.tail.is_lagging(core, cx.now);
-        if may_move && core.settings.write_path == WritePath::Best {
-            advice.at_home = self.homes.note(&tags, request.region, index, cx.now, &mut effects);
+        if !changes_nothing && !advice.hot && core.settings.write_path == WritePath::Best {
+            // Until a move commits, writes need both homes' witnesses, and a lagging log would make that long.
+            let drawn =
+                self.homes.drawn_by(&tags, request.region, self.tail.is_lagging(core, cx.now), cx.now);
+            let away = tags.homes().filter(|&home| home != Some(request.region)).count();
+            advice.at_home |= away > 0 && drawn.len() == away;
+            for (tag, home) in drawn {
+                effects.push(self.homes.relocate(tag, home, Some(request.region), index));
+            }
         }
         core.counters.executed_writes += 1;
         core.counters.hot_writes += u64::from(advice.hot);
@@ -201,22 +206,20 @@ impl Leader {
             && (core.committed.index >= self.opened_at || broken(Break::VerdictBeforeBarrier))
     }
 
-    fn write_verdict(&self, core: &mut Core, request: &Request, tags: &Tags) -> Verdict {
+    fn write_verdict(&self, core: &mut Core, request: &Request, homes: HomeSet) -> Verdict {
         let (id, committed) = (request.id, core.committed.index);
-        let is_renamed =
-            |home: Option<u8>| home.is_some_and(|home| self.renamed_at[usize::from(home)] > committed);
+        // Old witnesses are usually renamed because one is dead, so asking both sets would gain nothing.
+        let is_renamed = |home| self.renamed_at[usize::from(home)] > committed;
         if !self.is_open(core) {
             core.counters.slow_paused += 1;
         } else if self.conflicts.any(&request.command.keys, id.session, id.seq, committed)
             && !broken(Break::VerdictIgnoresConflicts)
         {
             core.counters.slow_conflict += 1;
-        } else if (self.homes.is_moving(tags, committed) || tags.homes().any(is_renamed))
-            && !broken(Break::VerdictDuringRuleChange)
-        {
+        } else if homes.regions.iter().any(is_renamed) && !broken(Break::VerdictDuringRuleChange) {
             core.counters.slow_rule_changing += 1;
         } else if matches!(core.settings.write_path, WritePath::Textbook | WritePath::Best) {
-            return Verdict::Fast(tags.rule(self.tail.state()));
+            return Verdict::Fast(homes.rule(self.tail.state()));
         }
         self.slow(core)
     }

@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use onetrip_commands::{Cells, Key, tag_cell};
 
 use super::Leader;
+use crate::ids::Region;
 use crate::replica::{Context, Core, Task, Warm, WarmWork};
 
 const MAX_QUEUED: usize = 1 << 16;
@@ -34,15 +35,15 @@ impl Vacancies {
     }
 }
 
-/// Whether the tag has a home and nothing else.
-pub fn is_vacant(tag: &[u8], cells: &dyn Cells) -> bool {
-    let home = tag_cell(tag);
-    let (mut has_home, mut has_more) = (false, false);
-    cells.scan(&home, &[&home[..], &[u8::MAX]].concat(), &mut |cell, _| {
-        *if cell == home { &mut has_home } else { &mut has_more } = true;
-        !has_more
+/// The tag's home, if it has that and nothing else.
+pub fn vacant_home(tag: &[u8], cells: &dyn Cells) -> Option<Region> {
+    let home_cell = tag_cell(tag);
+    let mut home = None;
+    cells.scan(&home_cell, &[&home_cell[..], &[u8::MAX]].concat(), &mut |cell, value| {
+        home = value.first().copied().filter(|_| cell == home_cell);
+        home.is_some()
     });
-    has_home && !has_more
+    home
 }
 
 impl Leader {
@@ -54,14 +55,13 @@ impl Leader {
         for (tag, may_read_disk) in checks {
             self.vacancies.queued.remove(&tag);
             cx.store.allow_disk_reads(may_read_disk);
-            let vacant = is_vacant(&tag, &self.tail.over(cx.store));
+            let home = vacant_home(&tag, &self.tail.over(cx.store));
             if cx.store.take_missed() {
                 cx.out.tasks.push(Task::Warm(Warm { token: 0, work: WarmWork::Tag(tag.clone()) }));
                 self.vacancies.warming.push(tag);
-            } else if vacant {
-                let mut effects = Vec::new();
-                self.homes.set(&tag, None, self.tail.open_index(core), &mut effects);
-                self.tail.log_effects(core, effects);
+            } else if home.is_some() {
+                let removal = self.homes.relocate(&tag, home, None, self.tail.open_index(core));
+                self.tail.log_effects(core, vec![removal]);
                 self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
             }
         }

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use onetrip_commands::Key;
+use smallvec::SmallVec;
 
 use crate::codec;
 use crate::ids::{RequestId, Seq, SessionId};
@@ -28,13 +29,16 @@ impl Record {
 
 /// Points at a session's newest record on one key.
 ///
-/// It holds no copy of the key, so it takes 16 bytes. A match of hashes is checked against the record's
+/// It holds no copy of the key, so it takes 24 bytes. A match of hashes is checked against the record's
 /// own bytes, so the index is exact all the same. The newest record is enough because a session's writes
 /// to one key are committed, and so dropped, in order.
 struct Claim {
     hash: u32,
     session: u32,
     seq: Seq,
+    /// Two of the record's keys have one hash, so nothing tells which this stands for. It stays with its
+    /// record instead of passing to a newer one.
+    is_pinned: bool,
 }
 
 fn spread(hash: u32) -> u64 {
@@ -81,16 +85,20 @@ impl Pool {
         });
         self.sessions.entry(session).or_default().insert(seq, record);
         let mut checker = Checker::default();
-        for key in &request.command.keys {
-            let hash = self.hash(key);
-            let is_ours = |claim: &Claim| {
-                claim.hash == hash && claim.session == session && checker.is_on(&self.sessions, claim, key)
+        let mut hashes: SmallVec<[_; 4]> =
+            request.command.keys.iter().map(|key| (self.hash(key), key)).collect();
+        hashes.sort_unstable_by_key(|&(hash, _)| hash);
+        let has_twins = hashes.windows(2).any(|pair| pair[0].0 == pair[1].0);
+        for (hash, key) in hashes {
+            let claim = Claim { hash, session, seq, is_pinned: has_twins };
+            let is_ours = |old: &Claim| {
+                (old.hash, old.session) == (hash, session)
+                    && !(old.is_pinned || has_twins)
+                    && checker.is_on(&self.sessions, old, key)
             };
             match self.claims.find_mut(spread(hash), is_ours) {
-                Some(claim) => claim.seq = claim.seq.max(seq),
-                None => {
-                    self.claims.insert_unique(spread(hash), Claim { hash, session, seq }, |c| spread(c.hash));
-                }
+                Some(old) => old.seq = old.seq.max(seq),
+                None => _ = self.claims.insert_unique(spread(hash), claim, |claim| spread(claim.hash)),
             }
         }
     }
