@@ -105,7 +105,10 @@ impl Leader {
         };
         match recovery {
             Some(recovery) => leader.phase = Phase::Recovering(recovery),
-            None => leader.log_barrier(core, cx),
+            None => {
+                leader.log_barrier(core, cx);
+                leader.adopt_latecomers(core, cx);
+            }
         }
         leader
     }
@@ -118,7 +121,10 @@ impl Leader {
         self.phase = Phase::Serving;
         self.steer(core, cx);
         self.parked.wake(&Blocker::Leader);
-        // What reached the old leader too late is in our own witness. Its clients need not send it again.
+    }
+
+    /// What reached the old leader after its pause is in our own witness, so need not wait to be sent again.
+    fn adopt_latecomers(&mut self, core: &mut Core, cx: &mut Context) {
         let (ids, _) = core.witness.list(core.term() - 1, None, LATECOMERS);
         let ids = ids.into_iter().filter(|&id| self.tail.state().is_new(id)).collect::<Vec<_>>();
         let bodies = core.witness.bodies(&ids, core.settings.tail_bytes / 4);
