@@ -18,3 +18,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A dead gateway's locks lasted 7.5 s with a majority up, because the patrol moves with the leader and each new one started its 2.2 s afresh: once at the failover, and again when the leader moved back. An attempt is now dated from the patrol's previous survey, with 0.7 s of grace. Found by `onetrip-lab check`. `a_dead_gateways_lock_does_not_outlast_a_series_of_leaders`
 - A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. The leader now names a horizon with room to spare, and the client lets it run on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
 - A client that lied about which of its writes had completed could leave a witness record that no entry would ever free, which kept its keys off the fast path. Found by the simulator's hostile client (5 schedules in 5,000). `crates/sim/tests/lying_client.rs`
+- A script that made many long, similar strings ran for minutes within its limits, because they collide in Lua's string table. Found by a slow test. `a_runaway_script_is_stopped_and_changes_nothing`
+- A command pipelined behind a transaction could overtake the one before it, if that one left the coordinator as a plain command after both had started. Found by the simulator. `nothing_overtakes_a_command_that_left_the_queue_as_a_plain_one`
+- In a batch of transactions, one could read a value that an earlier one had set with a time already past. Found by the simulator. `a_batch_does_not_show_a_value_that_is_past_its_time`
+- A leader full of writes that waited for an abandoned lock made clients refuse their own patrol, so the lock stayed for ever. Found by the simulator (5 in 6,000). `a_full_leader_does_not_stop_the_patrol`

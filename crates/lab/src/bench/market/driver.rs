@@ -133,6 +133,9 @@ impl Books<'_> {
             Frame::Int(1..) => {}
             _ => bail!("a transaction was answered {reply}"),
         }
+        if reply.is_error("") {
+            *self.outcome.errors.entry(reply.to_string()).or_default() += 1;
+        }
         self.time(request, if reply.is_error("") { FOR_EVER } else { now - request.due });
         Ok(())
     }

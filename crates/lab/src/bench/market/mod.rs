@@ -6,6 +6,7 @@
 mod driver;
 mod economy;
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use anyhow::{Context, Result, ensure};
@@ -71,6 +72,8 @@ pub struct Outcome {
     pub declined: u64,
     pub try_again: u64,
     pub unknown: u64,
+    /// How often each of those errors was seen.
+    pub errors: BTreeMap<String, u64>,
     /// Each of them added up.
     pub snapshots_checked: u64,
     /// Summed over all nodes, warm-up included.
@@ -145,6 +148,7 @@ impl Display for Outcome {
             f,
             "{rate} a second; {declined} declined for lack of gold, {try_again} TRYAGAIN, {unknown} UNKNOWN"
         )?;
+        self.errors.iter().try_for_each(|(error, count)| writeln!(f, "{count:>10} {error}"))?;
         if let Some(cpu_us) = self.server_cpu_us_each {
             writeln!(f, "{cpu_us:.0} us of server CPU each")?;
         }

@@ -1,6 +1,11 @@
 use onetrip_commands::{Reply, limits};
 
 use super::World;
+use crate::client::Outbox;
+use crate::ids::Now;
+use crate::settings::ClientSettings;
+use crate::transaction::{Purpose, Sessions, Ticket, Token};
+use onetrip_commands::transaction::Step;
 
 /// Takes one coin from each key but the last, and gives them to that.
 const PAY: &str = "for i = 1, #KEYS - 1 do redis.call('DECR', KEYS[i]) end
@@ -196,4 +201,15 @@ fn a_dead_gateways_lock_does_not_outlast_a_series_of_leaders() {
         (0..16).for_each(|_| world.step());
     }
     assert!(world.slowest(reads.into()) <= 48);
+}
+
+#[test]
+fn a_full_leader_does_not_stop_the_patrol() {
+    let settings = ClientSettings { max_pending: 0, ..ClientSettings::default() };
+    let (mut sessions, mut out) = (Sessions::<()>::new(1, 0, vec![0], settings), Outbox::default());
+    for (purpose, refusals) in [(Purpose::Survey, 0), (Purpose::Resolve(1), 0), (Purpose::Attempt(1), 1)] {
+        let token = Token::Step(Ticket { purpose, shard: 0 });
+        sessions.submit(Now::default(), 0, Step::survey(0, 2), token, &mut out);
+        assert_eq!(out.done.len(), refusals);
+    }
 }
