@@ -1,5 +1,7 @@
 //! The ordered map of bytes that a shard's state is made of.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 /// The name of one stored value. Names that start with a zero byte belong to the protocol.
@@ -25,4 +27,15 @@ pub fn tag_cell(tag: &[u8]) -> Cell {
     let mut cell = Vec::with_capacity(3 + tag.len());
     crate::keyspace::layout::push_tag(&mut cell, tag);
     cell
+}
+
+/// A shard held in memory, as tests and tools use.
+impl Cells for BTreeMap<Cell, Bytes> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        BTreeMap::get(self, cell).cloned()
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.range(from.to_vec()..until.to_vec()).all(|(cell, value)| visit(cell, value));
+    }
 }

@@ -36,7 +36,7 @@ fn a_hash_is_counted_and_bounded_once_it_is_large() {
     assert_eq!(shard.run("HDEL bag 0 1 none"), Reply::Int(2));
     assert_eq!(shard.run("HLEN bag"), Reply::Int(limits::HASH_FIELDS as i64 - 2));
     assert_eq!(shard.run("DEL bag"), Reply::Int(1));
-    assert!(shard.cells.0.is_empty());
+    assert!(shard.cells.is_empty());
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn the_sweep_removes_exactly_the_overdue_keys_and_leaves_nothing_behind() {
     (0..20).for_each(|key| drop(shard.run(&format!("PEXPIRE {key} 5"))));
     shard.now_ms += 100;
     shard.sweep();
-    assert!(shard.cells.0.is_empty());
+    assert!(shard.cells.is_empty());
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn once_repeats_the_first_reply_until_the_token_expires() {
     assert_error(once(&mut shard, "u", "HSET k f v"), "WRONGTYPE");
     shard.now_ms = 200;
     assert_eq!(shard.sweep(), 2);
-    assert!(shard.cells.0.is_empty());
+    assert!(shard.cells.is_empty());
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn a_runaway_script_is_stopped_and_changes_nothing() {
         let started = std::time::Instant::now();
         assert_error(shard.eval(&format!("redis.call('SET', KEYS[1], 1) {runaway}")), "over the limit");
         println!("stopped after {:4} ms: {runaway}", started.elapsed().as_millis());
-        assert!(shard.cells.0.is_empty(), "{runaway}");
+        assert!(shard.cells.is_empty(), "{runaway}");
     }
 }
 
@@ -69,7 +69,7 @@ fn a_script_cannot_reach_outside() {
         "undeclared key 'other'",
     );
     assert_error(shard.call(&["EVAL_RO", "redis.call('DEL', KEYS[1])", "1", "k"]), "read-only");
-    assert!(shard.cells.0.is_empty());
+    assert!(shard.cells.is_empty());
 }
 
 #[test]

@@ -4,24 +4,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::{Cells, Command, Effects, Executor, Moment, Op, Outcome, Reply, Version};
-
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Map(pub BTreeMap<Vec<u8>, Bytes>);
-
-impl Cells for Map {
-    fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        self.0.get(cell).cloned()
-    }
-
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.range(from.to_vec()..until.to_vec()).all(|(cell, value)| visit(cell, value));
-    }
-}
+use onetrip_commands::{Cell, Command, Effects, Executor, Moment, Op, Outcome, Reply, Version};
 
 #[derive(Default)]
 pub struct Shard {
-    pub cells: Map,
+    pub cells: BTreeMap<Cell, Bytes>,
     pub executor: Executor,
     pub now_ms: u64,
     pub seq: u64,
@@ -51,8 +38,8 @@ impl Shard {
         self.written = effects.len();
         for (cell, value) in effects {
             match value {
-                Some(value) => self.cells.0.insert(cell, value),
-                None => self.cells.0.remove(&cell),
+                Some(value) => self.cells.insert(cell, value),
+                None => self.cells.remove(&cell),
             };
         }
     }

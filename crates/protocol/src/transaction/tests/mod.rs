@@ -6,7 +6,7 @@ mod stories;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::{Cells, Command, Executor, Key, Moment, Outcome, Placement, Reply, Version};
+use onetrip_commands::{Cell, Command, Executor, Key, Moment, Outcome, Placement, Reply, Version};
 
 use super::{Coordinator, Host, Token};
 use crate::client::{Completion, Failure, Path};
@@ -15,20 +15,6 @@ use crate::settings::ClientSettings;
 
 const SHARDS: u16 = 64;
 const ROUND_MS: u64 = 100;
-
-/// The keys of all shards can share one map.
-#[derive(Default)]
-struct Map(BTreeMap<Vec<u8>, Bytes>);
-
-impl Cells for Map {
-    fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        self.0.get(cell).cloned()
-    }
-
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.range(from.to_vec()..until.to_vec()).all(|(cell, value)| visit(cell, value));
-    }
-}
 
 #[derive(Default)]
 struct Wire {
@@ -55,7 +41,8 @@ impl Host<usize> for Wire {
 
 #[derive(Default)]
 struct World {
-    cells: Map,
+    /// The keys of all shards can share one map.
+    cells: BTreeMap<Cell, Bytes>,
     executor: Executor,
     gateways: BTreeMap<u64, (Coordinator<usize>, Wire)>,
     round: u64,
@@ -103,8 +90,8 @@ impl World {
                             Outcome::Done { reply, effects } => (Some(reply), effects),
                         };
                     for (cell, value) in effects {
-                        self.cells.0.remove(&cell);
-                        self.cells.0.extend(value.map(|value| (cell, value)));
+                        self.cells.remove(&cell);
+                        self.cells.extend(value.map(|value| (cell, value)));
                     }
                     if reply.is_some() {
                         break reply;
@@ -158,6 +145,6 @@ impl World {
     fn assert_tidy(&mut self) {
         (0..50).for_each(|_| self.step());
         assert!(self.gateways.values().all(|(coordinator, _)| coordinator.pending() == 0));
-        assert!(!self.cells.0.keys().any(|cell| onetrip_commands::transaction::is_ledger(cell)));
+        assert!(!self.cells.keys().any(|cell| onetrip_commands::transaction::is_ledger(cell)));
     }
 }

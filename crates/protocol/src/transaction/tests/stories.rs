@@ -57,7 +57,7 @@ fn a_script_that_needs_more_than_was_carried_runs_again_and_takes_effect_once() 
     );
     assert_eq!(world.run("DEL a b"), Reply::Int(2));
     world.assert_tidy();
-    assert!(world.cells.0.is_empty());
+    assert!(world.cells.is_empty());
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_transaction_over_the_limit_is_refused_and_changes_nothing() {
     let value = "v".repeat(limits::VALUE_BYTES);
     ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 5, limits::VALUE_BYTES));
     ["c", "d", "e", "f", "g", "h"].into_iter().for_each(|key| drop(world.call(&["SET", key, &value])));
-    let before = world.cells.0.clone();
+    let before = world.cells.clone();
     for line in ["DEL a b", "DEL c d e f g h"] {
         assert!(
             matches!(world.run(line), Reply::Error(text) if text.contains("from other shards")),
@@ -74,7 +74,7 @@ fn a_transaction_over_the_limit_is_refused_and_changes_nothing() {
         );
     }
     world.assert_tidy();
-    assert!(world.cells.0 == before);
+    assert!(world.cells == before);
 }
 
 #[test]

@@ -1,10 +1,12 @@
-//! One attempt at a batch of jobs: lock, decide, and what to do when either is refused.
+//! One attempt at a batch of jobs: lock, then decide.
+
+mod setbacks;
 
 use std::collections::BTreeMap;
 
+use onetrip_commands::Key;
 use onetrip_commands::limits::TRANSACTION_BYTES;
 use onetrip_commands::transaction::{self, AttemptId, Carried, Step, StepReply, Wanted};
-use onetrip_commands::{Key, Reply};
 
 use super::heat::HOT;
 use super::queue::JobId;
@@ -12,16 +14,6 @@ use super::{Context, Coordinator, Purpose, Serial};
 use crate::client::{Completion, Failure, Path};
 use crate::ids::{Now, ShardId};
 use crate::sabotage::{Break, broken};
-
-/// A step that was blocked again sooner than this is repeated at the next tick instead of at once.
-const QUICK_REPLY_US: u64 = 20_000;
-/// A blocked attempt starts again at this age, before a patrol takes it for abandoned.
-const RENEW_AFTER_US: u64 = 1_500_000;
-/// How long an attempt may sit on its locks for the sake of an earlier job in its stream. That job may
-/// itself be waiting, by way of other clients, for those very locks.
-const TURN_PATIENCE_US: u64 = 500_000;
-/// How often a job may go back for more fields.
-const MAX_MISFITS: u8 = 8;
 
 pub struct Attempt {
     id: AttemptId,
@@ -268,123 +260,5 @@ impl<T> Coordinator<T> {
                 jobs.into_iter().for_each(|job| self.finish(cx, job, Err(failure)));
             }
         }
-    }
-
-    fn doom(&mut self, mut serials: Vec<Serial>) {
-        while let Some(serial) = serials.pop() {
-            if let Some(Attempt { phase: Phase::Deciding { followers, is_doomed }, .. }) =
-                self.attempts.get_mut(&serial)
-            {
-                *is_doomed = true;
-                serials.append(followers);
-            }
-        }
-    }
-
-    fn handle_blocked(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId, rival: AttemptId) {
-        let part = self.attempt(serial).part(shard);
-        part.times_blocked += 1;
-        if part.times_blocked > 1 && cx.now.mono_us < part.sent_us + QUICK_REPLY_US {
-            part.paused_by = Some(rival);
-        } else {
-            self.retry(cx, serial, shard, &rival);
-        }
-    }
-
-    /// Most locks are gone within a round trip, so even a younger attempt asks once more before giving way.
-    fn retry(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId, rival: &AttemptId) {
-        let is_abandoned = self.has_abandoned_job(serial);
-        let attempt = self.attempt(serial);
-        let gives_way = attempt.part(shard).times_blocked > 1 && rival.is_older_than(&attempt.id);
-        if gives_way || is_abandoned || cx.now.mono_us >= attempt.began_us + RENEW_AFTER_US {
-            self.withdraw(cx, serial);
-        } else if shard == attempt.home {
-            self.proceed_if_locked(cx, serial);
-        } else {
-            attempt.send_lock(cx, serial, shard);
-        }
-    }
-
-    pub(super) fn tick_attempts(&mut self, cx: &mut Context<T>) {
-        let (mut paused, mut impatient) = (Vec::new(), Vec::new());
-        for (&serial, attempt) in &mut self.attempts {
-            match attempt.phase {
-                Phase::Ready { since_us } if cx.now.mono_us >= since_us + TURN_PATIENCE_US => {
-                    impatient.push(serial)
-                }
-                Phase::Ready { .. } => self.stirred.extend(attempt.jobs.first()),
-                _ => {}
-            }
-            let parts = attempt.parts.iter_mut();
-            paused.extend(parts.filter_map(|(&shard, part)| Some((serial, shard, part.paused_by.take()?))));
-        }
-        impatient.into_iter().for_each(|serial| self.withdraw(cx, serial));
-        for (serial, shard, rival) in paused {
-            if self.attempts.contains_key(&serial) {
-                self.retry(cx, serial, shard, &rival);
-            }
-        }
-    }
-
-    fn has_abandoned_job(&self, serial: Serial) -> bool {
-        self.attempts[&serial].jobs.iter().any(|&job| self.queue[job].token.is_none())
-    }
-
-    /// Says whether another try could get further.
-    fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
-        let job = &mut self.queue[id];
-        job.misfits += 1;
-        job.wanted.add(missing) && job.misfits <= MAX_MISFITS
-    }
-
-    fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
-        let jobs = self.release(cx, serial);
-        if let [job] = jobs[..] {
-            return self.refuse(cx, job, &transaction::too_large());
-        }
-        jobs.iter().for_each(|&job| self.queue[job].misfits += 1);
-        self.requeue(cx, &jobs);
-    }
-
-    fn refuse(&mut self, cx: &mut Context<T>, job: JobId, error: &Reply) {
-        self.finish(cx, job, Ok(Completion { reply: error.encode(), path: Path::Ordered }));
-    }
-
-    /// Gives up the attempt, which must not be deciding. Its jobs will start again.
-    pub(super) fn withdraw(&mut self, cx: &mut Context<T>, serial: Serial) {
-        let jobs = self.release(cx, serial);
-        self.requeue(cx, &jobs);
-    }
-
-    /// A job whose caller has stopped waiting is dropped, now that it is known not to have run.
-    fn requeue(&mut self, cx: &mut Context<T>, jobs: &[JobId]) {
-        for &id in jobs {
-            if self.queue[id].token.is_none() {
-                self.finish(cx, id, Err(Failure::TryAgain("nobody is waiting for it")));
-            } else {
-                self.queue.stir_around(id, &mut self.stirred);
-                self.stirred.insert(id);
-            }
-        }
-    }
-
-    /// Ends an attempt that has not committed and never will.
-    fn release(&mut self, cx: &mut Context<T>, serial: Serial) -> Vec<JobId> {
-        let attempt = self.dissolve(serial);
-        assert!(!attempt.is_deciding(), "locks are kept until the decision is known");
-        let touched = attempt.parts.into_iter().filter(|(_, part)| part.is_touched);
-        self.cleanup.cancel(cx, attempt.id, touched.map(|(shard, part)| (shard, part.keys)));
-        attempt.jobs
-    }
-
-    /// Takes the attempt off the books, which leaves its jobs waiting.
-    fn dissolve(&mut self, serial: Serial) -> Attempt {
-        let attempt = self.attempts.remove(&serial).expect("the attempt is under way");
-        attempt
-            .locked_parts()
-            .flat_map(|(_, part)| &part.keys)
-            .for_each(|key| self.queue.set_locker(key, None));
-        attempt.jobs.iter().for_each(|&job| self.queue.assign(job, None));
-        attempt
     }
 }
