@@ -64,6 +64,9 @@ impl HomeSet {
     }
 
     pub fn rule(self, state: &State) -> Rule {
+        if broken(Break::AnyMajorityForNamed) && !self.homeless {
+            return Rule { named: Regions::NONE, at_least: majority(state.voters.len()) as u8 };
+        }
         let quorum = if broken(Break::MajorityForSuperquorum) { majority } else { superquorum };
         let witnesses = self.regions.iter().map(|home| state.witnesses[usize::from(home)]);
         Rule {
