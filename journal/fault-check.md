@@ -37,6 +37,30 @@ Damage to a file may go unnoticed for long (an obsolete file, a block that nobod
 against a later episode's minority. So after `verify` has read everything, a node that has not noticed is wiped.
 A copy of a disk is at least 2 s old when it is put back, outside the window that cannot be detected.
 
+## Does it bite?
+Unit tests give each checker a bad history and its innocent twin. `scripts/break-real-cluster` runs the whole check on
+servers with one rule broken, for a minute at most:
+
+| Broken rule | First breach reported |
+|---|---|
+| `SkipRecovery`, `DropOnNewTerm`, `ReplayOutOfOrder` | an acknowledged write is missing |
+| `NoDeduplication` | a write took effect more than once |
+| `ReadWithoutQuorum` | a region that could reach no majority answered |
+| `SkipWriteBack`, `PatrolIgnoresCommit` | gold was made or lost |
+| `TransactionOvertakes` | **not caught**, and so not in the script's default list |
+
+That break needs two messages from one gateway to change places, which TCP allows only around a change of leader. The
+simulator reorders at will, and catches it.
+
+The first such run showed a flaw in the judge. Every request across shards was getting an error then, so every one was
+in doubt, and the search had grown to 5 GB when it was stopped. Now the direct checks come first and the search runs only
+if they pass, for 20 s a group at most. A good round of 20,000 to 40,000 requests is judged in about a second.
+
+## What it found
+Three bugs that the simulator had not (see [bugs.md](bugs.md)): replay showed keys whose time had run out, `node replace` could
+fail at its last step, and a dead gateway's locks outlasted 5 s when the leader moved twice. None lost a write. It also met the move
+that hung when the leader sat on the drained node, which the simulator had found too.
+
 ## What it cannot see
 SIGKILL keeps the page cache, so the check says nothing about fsync. The tests with `bad_disk.c` do, by making
 fsync hang or fail, and so does the simulator. A seed fixes the episodes and the clients' choices but not the
