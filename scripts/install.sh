@@ -40,7 +40,7 @@ need_rust() {
 # RocksDB is C++, and its bindings are generated with libclang. redis-cli is for trying things out.
 need_build_tools() {
   need_packages g++=c++ make=make redis-tools=redis-cli \
-    'libclang1-14=/usr/lib/llvm-*/lib/libclang*.so*' \
+    'libclang1-14=/usr/lib/llvm-*/lib/libclang.so*' \
     'libclang-common-14-dev=/usr/lib/llvm-*/lib/clang/*/include/stddef.h' &&
     need_rust "$@"
 }
