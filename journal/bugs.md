@@ -22,3 +22,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A command pipelined behind a transaction could overtake the one before it, if that one left the coordinator as a plain command after both had started. Found by the simulator. `nothing_overtakes_a_command_that_left_the_queue_as_a_plain_one`
 - In a batch of transactions, one could read a value that an earlier one had set with a time already past. Found by the simulator. `a_batch_does_not_show_a_value_that_is_past_its_time`
 - A leader full of writes that waited for an abandoned lock made clients refuse their own patrol, so the lock stayed for ever. Found by the simulator (5 in 6,000). `a_full_leader_does_not_stop_the_patrol`
+- A move that was called off and ordered again within an election timeout could hang: the newcomer ignored the invitation of a leader that it had heard of before. Found by the simulator (2 schedules in 150,000). `crates/sim/scenarios/newcomer_that_was_turned_away_is_let_in_later.txt`
+- A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because clients backed off as if their requests were lost. Found by the simulator. `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`

@@ -53,7 +53,7 @@ impl Admission {
         bytes: usize,
     ) -> Option<&'static str> {
         // With nothing under way, what the leader had no room for was an orphan of ours, or is through.
-        if now.mono_us < self.full_until_us && pending > 0 {
+        if self.found_full(now) && pending > 0 {
             Some("the shard's log is full")
         } else if self.window.is_some_and(|window| self.unanswered >= window) {
             Some("the shard is overloaded")
@@ -89,6 +89,10 @@ impl Admission {
 
     pub fn note_full(&mut self, now: Now) {
         self.full_until_us = now.mono_us + 5 * PERIOD_US;
+    }
+
+    pub fn found_full(&self, now: Now) -> bool {
+        now.mono_us < self.full_until_us
     }
 
     /// The leader has logged something of ours, so it has room again.

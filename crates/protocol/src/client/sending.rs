@@ -125,6 +125,9 @@ impl<T> ShardClient<T> {
             self.ask_for_view(now, out);
         }
         let mut retries_left = self.admission.take_retry_budget();
+        // A leader that is full but takes some of each round has room again once those are committed.
+        let is_draining = self.admission.found_full(now)
+            && now.mono_us < self.last_answer.at_us + self.settings.retry_after_us;
         for id in old {
             let pending = self.pending.get_mut(&id).expect("just listed");
             if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
@@ -141,7 +144,11 @@ impl<T> ShardClient<T> {
                 out.done.extend(pending.token.take().map(|token| (token, Err(unknown))));
             }
             let is_with_leader = matches!(id, Id::Write(_)) && pending.answer.is_some();
-            let wait_us = self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS);
+            let wait_us = if is_draining {
+                self.settings.retry_after_us / 4
+            } else {
+                self.settings.retry_after_us << pending.retries.min(MAX_RETRY_DOUBLINGS)
+            };
             let is_due = now.mono_us >= pending.sent_us + wait_us;
             // While the leader is still answering older requests, this one is in a queue, not lost.
             let is_queued = pending.answer.is_none()

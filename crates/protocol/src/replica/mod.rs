@@ -193,9 +193,7 @@ impl Replica {
                 let requests = core.witness.bodies(&ids, core.settings.page_bytes());
                 core.tell_peer(cx, from, PeerBody::Records { term, requests });
             }
-            PeerBody::Invite if core.known_leader() != Some(from) => {
-                core.tell_peer(cx, from, PeerBody::Knock)
-            }
+            PeerBody::Invite => core.tell_peer(cx, from, PeerBody::Knock),
             PeerBody::NotMember { index } => {
                 let owner = cx.surroundings.owners.get(usize::from(core.id.region()));
                 if index >= core.committed.index && owner.is_some_and(|&node| node != core.id.node()) {

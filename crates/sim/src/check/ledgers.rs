@@ -6,10 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use onetrip_commands::limits::WATCH_ABSENT_MS;
+
 use super::order::Order;
 use super::{Promise, Violation};
 use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
 
+/// No less than the time from a WATCH to its EXEC.
+const LONGEST_RUN_MS: u64 = 20_000;
 const REAL_TIME: &str = "was answered before the sending of";
 
 pub fn check(history: &History) -> Result<(), Violation> {
@@ -131,6 +135,14 @@ impl Checker<'_> {
         };
         let ran_at = match self.history.acknowledged(operation) {
             Some((_, [])) if self.applied[operation] => return blame("was applied though EXEC said no"),
+            // The documented exception: a watch of a missing key lapses, by whichever clock runs ahead.
+            Some((answer, []))
+                if watched.length == 0
+                    && answer.clocks_ms.end() - answer.clocks_ms.start() + LONGEST_RUN_MS
+                        >= WATCH_ABSENT_MS =>
+            {
+                None
+            }
             Some((_, [])) if !self.ledgers[key].iter().any(may_be_since) => {
                 return blame("was refused though its watched key had not changed");
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use onetrip_protocol::ids::{NodeId, Regions};
-use onetrip_protocol::node::MapChange;
+use onetrip_protocol::node::{MapChange, MemberState};
 use onetrip_protocol::settings::WritePath;
 
 use super::calls::Calls;
@@ -158,8 +158,13 @@ impl<'a> Stage<'a> {
             "wipe" => world.replace_disk(node, None),
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
-            "replace" => {
-                let name = format!("n{}", world.machines.len());
+            "replace" | "move-back" => {
+                let drained = world.map.nodes.iter().find(|node| node.state == MemberState::Draining);
+                let name = if verb == "replace" {
+                    format!("n{}", world.machines.len())
+                } else {
+                    drained?.name.clone()
+                };
                 world.change_map(&MapChange::Replace { old: host.to_string(), address: name.clone(), name });
                 (0..world.machines.len() as NodeId).for_each(|node| world.show_map(node));
             }

@@ -54,7 +54,8 @@ pub struct Process {
     /// By shard.
     pub surroundings: Vec<Surroundings>,
     pub is_syncing: bool,
-    pub is_leaving: bool,
+    /// Once it is asked to stop: when it does so even if it still leads.
+    pub stop_by_us: Option<u64>,
     /// The disk's threads report late, but in order.
     reports_until_us: u64,
     ticks: u64,
@@ -95,7 +96,7 @@ impl Machine {
             replicas: BTreeMap::new(),
             surroundings: vec![Surroundings::default(); env.setup.shards.into()],
             is_syncing: false,
-            is_leaving: false,
+            stop_by_us: None,
             reports_until_us: 0,
             ticks: 0,
             told_stamp: self.disk.stamp,
@@ -214,10 +215,11 @@ impl Machine {
         for shard in 0..env.setup.shards {
             self.step(env, shard, |replica, cx| replica.tick(cx));
         }
-        // A node that was asked to stop does so once it leads nothing.
         let leads =
             |process: &Process| process.replicas.values().any(|hosted| hosted.replica.status().is_leader);
-        if self.process.as_ref().is_some_and(|process| process.is_leaving && !leads(process)) {
+        if self.process.as_ref().is_some_and(|process| {
+            process.stop_by_us.is_some_and(|by_us| env.now_us >= by_us || !leads(process))
+        }) {
             env.coverage.count(Stat::GracefulStops);
             self.exit(env);
         }

@@ -34,8 +34,11 @@ use crate::coverage::{Coverage, Stat};
 use crate::dice::Dice;
 use crate::setup::{Setup, Weather};
 
-/// Many times what the longest healthy run takes.
-const MAX_EVENTS: u64 = 1_000_000;
+/// Ends a run that would never end. The longest healthy one seen took 1.4 million.
+const MAX_EVENTS: u64 = 20_000_000;
+
+/// As long as the server waits for its hand-overs.
+const STOP_PATIENCE_US: u64 = 8_000_000;
 
 pub struct World<'a> {
     pub env: Env<'a>,
@@ -182,7 +185,7 @@ impl<'a> World<'a> {
         let machine = &mut self.machines[usize::from(node)];
         machine.drive_node(&mut self.env, |node, now_us, out| node.leave(now_us, out));
         if let Some(process) = machine.process.as_mut().filter(|_| machine.backlog.is_none()) {
-            process.is_leaving = true;
+            process.stop_by_us.get_or_insert(self.env.now_us + STOP_PATIENCE_US);
         }
     }
 
