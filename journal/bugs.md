@@ -24,3 +24,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A leader full of writes that waited for an abandoned lock made clients refuse their own patrol, so the lock stayed for ever. Found by the simulator (5 in 6,000). `a_full_leader_does_not_stop_the_patrol`
 - A move that was called off and ordered again within an election timeout could hang: the newcomer ignored the invitation of a leader that it had heard of before. Found by the simulator (2 schedules in 150,000). `crates/sim/scenarios/newcomer_that_was_turned_away_is_let_in_later.txt`
 - A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because clients backed off as if their requests were lost. Found by the simulator. `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`
+- A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
+- `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
