@@ -48,6 +48,7 @@ fn latency(study: &mut Study, options: Options, rate: u32, limit: fn(f64) -> f64
         .at_most(|at| limit(outcome.ordered_path_ms[at]));
     study.by_region("slowest, ms", |region| Some(outcome.max_ms[region]));
     study.figure("TRYAGAIN or UNKNOWN", (outcome.try_again + outcome.unknown) as f64);
+    outcome.errors.iter().for_each(|(error, count)| study.note(format!("{count} times: {error}")));
     study.figure("declined for lack of gold", outcome.declined as f64);
     study.figure("server CPU a transaction, us", outcome.server_cpu_us_each.unwrap_or(f64::NAN).round());
     Ok(())

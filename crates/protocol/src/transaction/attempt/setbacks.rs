@@ -14,10 +14,18 @@ const QUICK_REPLY_US: u64 = 20_000;
 /// A blocked attempt starts again at this age, before a patrol takes it for abandoned.
 const RENEW_AFTER_US: u64 = 1_500_000;
 /// How long an attempt may sit on its locks for the sake of an earlier job in its stream. That job may
-/// itself be waiting, by way of other clients, for those very locks.
+/// itself be waiting, by way of other clients, for those very locks. It is three times
+/// what they took to get, and at most this.
 const TURN_PATIENCE_US: u64 = 500_000;
 /// How often a job may go back for more fields.
 const MAX_MISFITS: u8 = 8;
+
+impl Attempt {
+    fn turn_patience_us(&self, ready_us: u64) -> u64 {
+        let has_locks = self.locked_parts().next().is_some();
+        if has_locks { TURN_PATIENCE_US.min(3 * (ready_us - self.began_us)) } else { TURN_PATIENCE_US }
+    }
+}
 
 impl<T> Coordinator<T> {
     pub(super) fn doom(&mut self, mut serials: Vec<Serial>) {
@@ -65,7 +73,9 @@ impl<T> Coordinator<T> {
         let (mut paused, mut impatient) = (Vec::new(), Vec::new());
         for (&serial, attempt) in &mut self.attempts {
             match attempt.phase {
-                Phase::Ready { since_us } if cx.now.mono_us >= since_us + TURN_PATIENCE_US => {
+                Phase::Ready { since_us }
+                    if cx.now.mono_us >= since_us + attempt.turn_patience_us(since_us) =>
+                {
                     impatient.push(serial)
                 }
                 Phase::Ready { .. } => self.stirred.extend(attempt.jobs.first()),
