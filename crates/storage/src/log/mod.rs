@@ -81,6 +81,7 @@ struct Shared {
     queue: Mutex<Queue>,
     has_work: Condvar,
     has_room: Condvar,
+    purging: Mutex<()>,
     stamp: AtomicU64,
     counters: SyncCounters,
     alarm: Arc<Alarm>,
@@ -124,6 +125,7 @@ impl Log {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             has_room: Condvar::new(),
+            purging: Mutex::default(),
             stamp: AtomicU64::new(catalog.stamp()),
             counters: SyncCounters::default(),
             alarm,
@@ -170,7 +172,8 @@ impl Log {
         Box::new(Reader { shared: self.shared.clone(), shard })
     }
 
-    /// The changes are saved atomically. If that fails, `synced` is dropped uncalled.
+    /// Each shard's save is atomic, and so is a list of other changes. If saving fails, `synced` is
+    /// dropped uncalled.
     pub fn submit(&self, changes: Vec<Change>, synced: Synced) {
         let bytes: usize = changes.iter().map(Change::bytes).sum();
         let mut queue = self.shared.queue.lock();
@@ -218,6 +221,7 @@ fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
 /// it has a thread of its own.
 fn purge(shared: &Shared, stopped: &mpsc::Receiver<()>) {
     while stopped.recv_timeout(PURGE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+        let _purging = shared.purging.lock();
         if let Err(error) = shared.engine.purge_expired_files() {
             shared.alarm.raise(error);
             return;

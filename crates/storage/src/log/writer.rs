@@ -14,6 +14,10 @@ use super::files::StampFloor;
 use super::{Change, Queue, RaftEntry, ShardSave, Shared, Synced};
 use crate::StorageError;
 
+/// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large commit
+/// is written as several batches of about this size, and only the last is synced.
+const BATCH_BYTES: usize = 64 << 10;
+
 pub struct Writer {
     shared: Arc<Shared>,
     catalog: Catalog,
@@ -53,12 +57,21 @@ impl Writer {
 
     fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
         self.shared.alarm.check()?;
+        let (shared, started) = (self.shared.clone(), Instant::now());
+        // A purge acts on a batch as soon as it is written, so none may see one that is not yet synced.
+        let no_purge = shared.purging.try_lock();
+        let mut bytes = 0;
         for change in changes.drain(..) {
+            let may_split = no_purge.is_some() && matches!(change, Change::Save(_));
+            if may_split && self.batch.approximate_size() >= BATCH_BYTES {
+                self.catalog.seal(&mut self.batch);
+                bytes += shared.engine.write(&mut self.batch, false)?;
+            }
             self.add(change)?;
         }
         let stamp = self.catalog.seal(&mut self.batch);
-        let started = Instant::now();
-        let bytes = self.shared.engine.write(&mut self.batch, true)?;
+        bytes += shared.engine.write(&mut self.batch, true)?;
+        drop(no_purge);
         self.shared.counters.record(started.elapsed(), bytes);
         self.floor.raise(stamp)?;
         // Before anyone is told, so that no message about this batch can carry an older stamp.

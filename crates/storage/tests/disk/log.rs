@@ -93,3 +93,22 @@ fn the_log_stays_bounded_and_keeps_what_an_idle_shard_needs() {
     save(&disk, 1, Save { entries: entries(6..=6, 1), records: Some((1, "next".into())), ..Save::default() });
     assert_eq!(idle.log.entries(3, 7, u64::MAX), entries(3..=6, 1));
 }
+
+#[test]
+fn a_large_commit_is_split_and_all_of_it_survives() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    (0..4).for_each(|shard| _ = found(&disk, shard));
+    let large = |shard| {
+        let save = Save { entries: entries(1..=200, 1), ..Save::default() };
+        ShardSave { shard, save, snapshot_cells: None }
+    };
+    save_all(&disk, (0..4).map(large).collect());
+    let stamp = disk.stamp();
+    drop(disk);
+    let disk = open(dir.path());
+    assert_eq!(disk.stamp(), stamp);
+    for shard in 0..4 {
+        assert_eq!(disk.load(shard).unwrap().unwrap().log.entries(1, 201, u64::MAX), entries(1..=200, 1));
+    }
+}
