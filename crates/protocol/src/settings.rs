@@ -38,6 +38,8 @@ pub struct ReplicaSettings {
     pub checkpoint_bytes: usize,
     /// Bound on the entries that are logged but not yet in the store.
     pub tail_bytes: usize,
+    /// Bound on the entries sent to one follower and not yet confirmed. The link must have room for it.
+    pub in_flight_bytes: usize,
     /// Bound on the witness's records, overhead included.
     pub witness_bytes: usize,
     /// Log kept behind the store's durable point, so that a follower can catch up without a snapshot.
@@ -69,6 +71,7 @@ impl ReplicaSettings {
             checkpoint_delay_us: 250_000,
             checkpoint_bytes: 1 << 20,
             tail_bytes: 32 << 20,
+            in_flight_bytes: 2 << 20,
             witness_bytes: 32 << 20,
             retained_log_bytes: 32 << 20,
             orphan_after_us: 2_000_000,

@@ -121,6 +121,11 @@ impl Replica {
                 leader.handle_stored(entry);
             }
         });
+        let confirmed = self.leader.as_ref().and_then(|leader| leader.slowest_live_follower(&self.core));
+        self.core
+            .raft
+            .mut_store()
+            .forget_recent(confirmed.unwrap_or(Index::MAX), self.core.settings.tail_bytes / 2);
     }
 
     /// Entries up to `index` will never be needed here again. Followers may still want them.

@@ -27,7 +27,8 @@ pub fn raft_config(id: ReplicaId, settings: &ReplicaSettings, applied: Index) ->
         max_election_tick: 64 * timeout_ticks(settings),
         heartbeat_tick: HEARTBEAT_TICKS,
         max_size_per_msg: settings.batch_bytes as u64,
-        max_inflight_msgs: 2048,
+        // The leader shuts even this window, and sends entries by its own.
+        max_inflight_msgs: 1,
         check_quorum: true,
         pre_vote: true,
         // The next entry carries the commit index. The leader sends it alone only when there is none.

@@ -26,6 +26,9 @@ pub struct Log {
     /// Every entry after `stored`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// The newest entries up to `stored`, while a follower has yet to confirm them.
+    recent: VecDeque<Entry>,
+    recent_bytes: usize,
     /// Stretches of the log up to `stored`, oldest first, which are compacted whole.
     retained: VecDeque<Stretch>,
     retained_bytes: u64,
@@ -72,6 +75,8 @@ impl Log {
             stored,
             tail: VecDeque::new(),
             tail_bytes: 0,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
             retained: VecDeque::new(),
             retained_bytes: 0,
             members_changed_at: 0,
@@ -126,10 +131,28 @@ impl Log {
             bytes += size(&entry);
             self.stored = (entry.index, entry.term);
             released(&entry);
+            self.recent.push_back(entry);
         }
+        self.recent_bytes += bytes;
         self.tail_bytes -= bytes;
         if bytes > 0 {
             self.retain(bytes as u64);
+        }
+    }
+
+    /// Drops stored entries from memory: those before `confirmed`, and any beyond `max_bytes`.
+    pub fn forget_recent(&mut self, confirmed: Index, max_bytes: usize) {
+        while let Some(entry) =
+            self.recent.pop_front_if(|entry| entry.index < confirmed || self.recent_bytes > max_bytes)
+        {
+            self.recent_bytes -= size(&entry);
+        }
+    }
+
+    fn in_memory(&self, index: Index) -> Option<&Entry> {
+        match index.checked_sub(self.stored.0 + 1) {
+            Some(offset) => self.tail.get(offset as usize),
+            None => self.recent.get(index.checked_sub(self.recent.front()?.index)? as usize),
         }
     }
 
@@ -161,6 +184,7 @@ impl Log {
     pub fn restart_after_snapshot(&mut self, index: Index, term: Term) {
         (self.compacted, self.stored) = ((index, term), (index, term));
         (self.tail, self.tail_bytes) = (VecDeque::new(), 0);
+        (self.recent, self.recent_bytes) = (VecDeque::new(), 0);
         (self.retained, self.retained_bytes) = (VecDeque::new(), 0);
     }
 
@@ -190,7 +214,7 @@ impl Storage for Log {
             return Err(Error::Store(StorageError::Compacted));
         }
         // Only a lagging follower needs these. Its next response makes Raft ask again.
-        if low <= self.stored.0 {
+        if self.in_memory(low).is_none() {
             let entries = match self.read_budget.get() {
                 1.. => self.disk.entries(low, high.min(self.stored.0 + 1), max_bytes),
                 _ => Vec::new(),
@@ -202,20 +226,21 @@ impl Storage for Log {
                 Ok(entries)
             };
         }
-        let offset = |index: Index| (index - self.stored.0 - 1) as usize;
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let had_room = bytes < max_bytes;
             bytes += entry.data.len() as u64;
             had_room
         };
-        Ok(self.tail.range(offset(low)..offset(high)).take_while(fits).cloned().collect())
+        Ok((low..high).map_while(|index| self.in_memory(index)).take_while(fits).cloned().collect())
     }
 
     fn term(&self, index: Index) -> raft::Result<Term> {
         let term = match index {
             _ if index < self.compacted.0 => return Err(Error::Store(StorageError::Compacted)),
-            _ if index > self.stored.0 => self.tail.get((index - self.stored.0 - 1) as usize).map(|e| e.term),
+            _ if index > self.stored.0 || self.in_memory(index).is_some() => {
+                self.in_memory(index).map(|entry| entry.term)
+            }
             _ if index == self.stored.0 => Some(self.stored.1),
             // Terms never fall, so equal ends spare us the disk.
             _ if index == self.compacted.0 || self.compacted.1 == self.stored.1 => Some(self.compacted.1),

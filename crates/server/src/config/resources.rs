@@ -27,6 +27,8 @@ pub struct Resources {
     pub connection_bytes: usize,
     /// What waits on one link for log entries.
     pub link_bytes: usize,
+    /// A shard's part of such a link, so that all of them together do not overflow it.
+    pub in_flight_bytes_per_shard: usize,
     pub tail_bytes_per_shard: usize,
     pub witness_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
@@ -53,6 +55,7 @@ impl Resources {
         disk.store_threads = (workers / 4).max(1);
         disk.sync_gap = Duration::from_micros(config.sync_pace_us);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
+        let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
         Resources {
             workers,
             io_threads: config.io_threads.unwrap_or((cores / 3).clamp(1, 16)),
@@ -60,7 +63,8 @@ impl Resources {
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             disk,
             inbox_bytes: percent(4).min(256 * MIB),
-            link_bytes: (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB),
+            link_bytes,
+            in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
             tail_bytes_per_shard: (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB),
             witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),

@@ -262,6 +262,7 @@ impl Leader {
     fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
         self.log_pause(core, cx);
         self.tail.close(core, cx.now);
+        self.sender.flush(core, cx.now, false);
         self.phase = Phase::HandingOver;
         core.raft.transfer_leader(to.0);
         // Raft would wait a round trip for the successor to confirm the last entry. The order to stand

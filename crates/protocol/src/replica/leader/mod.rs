@@ -10,6 +10,7 @@ mod members;
 mod parked;
 pub(super) mod placement;
 mod recovery;
+mod sending;
 mod serve;
 mod tail;
 mod upkeep;
@@ -26,6 +27,7 @@ use self::members::Followers;
 use self::parked::{Blocker, Parked};
 use self::placement::Traffic;
 use self::recovery::Recovery;
+use self::sending::Sender;
 use self::tail::Tail;
 use self::upkeep::Upkeep;
 use self::vacancies::Vacancies;
@@ -50,6 +52,7 @@ pub struct Leader {
     homes: Homes,
     parked: Parked,
     followers: Followers,
+    sender: Sender,
     traffic: Traffic,
     upkeep: Upkeep,
     vacancies: Vacancies,
@@ -89,6 +92,7 @@ impl Leader {
             homes: Homes::default(),
             parked: Parked::default(),
             followers: Followers::new(core, cx.now, old_leader),
+            sender: Sender::default(),
             traffic: Traffic::default(),
             upkeep: Upkeep::new(core, cx.now),
             vacancies: Vacancies::default(),
@@ -179,10 +183,6 @@ impl Leader {
         clients.into_iter().for_each(|client| tell_committed(core, cx, client));
         self.tail.handle_committed(core.committed.index);
         self.homes.handle_committed(core.committed.index);
-        // No entry is coming that would tell the witnesses that they can let go.
-        if self.tail.is_all_committed() {
-            core.raft.raft.bcast_append();
-        }
         // Writes are slow during a pause, so its steps do not wait for ticks.
         if self.tail.state().paused && matches!(self.phase, Phase::Serving) {
             self.steer_members(core, cx);
@@ -240,6 +240,7 @@ impl Leader {
         if self.tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
             self.tail.close(core, cx.now);
         }
+        self.sender.flush(core, cx.now, self.tail.is_all_committed());
         if std::mem::take(&mut self.must_announce) {
             cx.out.tasks.push(Task::Announce(self.view.clone()));
         }
