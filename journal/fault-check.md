@@ -66,8 +66,13 @@ SIGKILL keeps the page cache, so the check says nothing about fsync. The tests w
 fsync hang or fail, and so does the simulator. A seed fixes the episodes and the clients' choices but not the
 timing, so a failure is understood from its saved history and logs, not by replaying it.
 
-## A test that was wrong
+## Two tests that were wrong
 The first corrupt-log test flipped a bit in the oldest copy of a key in the write-ahead log, and demanded that the
 node notice. It did not, and rightly: raft-engine checks a batch's entries when they are read, and that witness
 record had been dropped. It became two tests. One makes the same flip and demands right answers. The other flips
 a record that is still pending, kills the leader, and demands both that the node notices and that the write survives.
+
+The clients first retried a pipeline's writes one after another, while the judge counted each one's wait from its first
+send. With seed 21 it called a write stuck for 7 s, of which the client had spent 4.1 s on the write before it, partly on an
+idle repeat; no send had waited over 2.3 s. Retries now go together. As the client's own delay no longer counts, the limit came
+down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more) are still a breach.

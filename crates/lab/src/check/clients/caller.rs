@@ -54,10 +54,8 @@ impl<'a> Caller<'a> {
         // A token shields its write from the client's impatience; any other would be left in doubt.
         let shielded = requests.iter().all(|request| request.token.is_some());
         let patience = if shielded && self.rng.random_bool(0.5) { IMPATIENT } else { PATIENT };
-        self.send(table, &mut requests, patience);
-        for request in requests.iter_mut().filter(|request| request.token.is_some()) {
-            self.settle(table, request);
-        }
+        self.send(table, requests.iter_mut().collect(), patience);
+        self.settle(table, &mut requests);
         table.record(requests);
     }
 
@@ -67,7 +65,7 @@ impl<'a> Caller<'a> {
         client.send(&["WATCH", &table.keys.name(slot)]);
         let mut read = requests(vec![Op::Get(slot)]);
         let node = node.clone();
-        let watching = self.exchange(table, &node, &mut read, PATIENT, 1);
+        let watching = self.exchange(table, &node, read.iter_mut().collect(), PATIENT, 1);
         let seen = read[0].answer().map(|(answer, _)| match answer {
             Answer::Text(text) => Some(text.clone()),
             _ => None,
@@ -76,51 +74,49 @@ impl<'a> Caller<'a> {
         match seen {
             Some(seen) if watching && table.allow_doubt() => {
                 let mut transaction = requests(vec![Op::Watched { slot, seen, body }]);
-                self.exchange(table, &node, &mut transaction, PATIENT, 0);
+                self.exchange(table, &node, transaction.iter_mut().collect(), PATIENT, 0);
                 table.record(transaction);
             }
             _ => self.line = None,
         }
     }
 
-    /// Reads until every one of `ops` is answered.
+    /// Reads, from anywhere, until every one of `ops` is answered.
     pub fn insist(&mut self, table: &Table, ops: Vec<Op>) {
         let mut requests = requests(ops);
-        self.send(table, &mut requests, PATIENT);
-        for request in &mut requests {
-            while request.answer().is_none() && self.resend(table, request) {}
-        }
+        while self.resend(table, requests.iter_mut().filter(|request| request.answer().is_none())) {}
         table.record(requests);
     }
 
-    /// Sends a ONCE write again. Returns false once it is no use trying.
-    pub fn resend(&mut self, table: &Table, request: &mut Request) -> bool {
-        if self.world.is_abandoned()
-            || request.attempts.iter().any(|it| matches!(it.outcome, Outcome::Failed(_)))
-        {
+    /// Sends ONCE writes or reads again, in one pipeline. Returns false if there are none, or it is no use.
+    pub fn resend<'r>(&mut self, table: &Table, requests: impl IntoIterator<Item = &'r mut Request>) -> bool {
+        let has_failed = |it: &Request| it.attempts.iter().any(|it| matches!(it.outcome, Outcome::Failed(_)));
+        let requests: Vec<_> = requests.into_iter().filter(|request| !has_failed(request)).collect();
+        if requests.is_empty() || self.world.is_abandoned() {
             return false;
         }
-        self.send(table, std::slice::from_mut(request), PATIENT);
+        self.move_to_any_region();
+        self.send(table, requests, PATIENT);
         true
     }
 
-    fn settle(&mut self, table: &Table, request: &mut Request) {
+    /// Retries go together, and idle repeats come last: the judge takes a request's wait for the cluster's fault.
+    fn settle(&mut self, table: &Table, requests: &mut [Request]) {
         // Some refused writes are left at that, to see whether they take effect after all.
         let insist = self.rng.random_bool(0.5);
-        let mut repeat = self.rng.random_bool(0.05);
+        let is_open =
+            |it: &&mut Request| it.token.is_some() && (it.is_in_doubt() || insist && it.is_refused());
         let home = self.region.clone();
-        while request.is_in_doubt() || (insist && request.is_refused()) || std::mem::take(&mut repeat) {
-            self.move_to_any_region();
-            if !self.resend(table, request) {
-                break;
-            }
+        while self.resend(table, requests.iter_mut().filter(is_open)) {}
+        if self.rng.random_bool(0.05) {
+            self.resend(table, requests.iter_mut().filter(|it| it.token.is_some() && it.answer().is_some()));
         }
         if self.region != home {
             (self.region, self.line) = (home, None);
         }
     }
 
-    fn send(&mut self, table: &Table, requests: &mut [Request], patience: Duration) {
+    fn send(&mut self, table: &Table, requests: Vec<&mut Request>, patience: Duration) {
         if let Some((node, _)) = self.connect() {
             let node = node.clone();
             self.exchange(table, &node, requests, patience, 0);
@@ -132,13 +128,13 @@ impl<'a> Caller<'a> {
         &mut self,
         table: &Table,
         node: &Node,
-        requests: &mut [Request],
+        requests: Vec<&mut Request>,
         patience: Duration,
         earlier: usize,
     ) -> bool {
         let (_, client) = self.line.as_mut().expect("the caller has just connected");
         let mut lengths = Vec::new();
-        for request in requests.iter() {
+        for request in &requests {
             let commands = request.op.commands(&table.keys, request.token.as_deref());
             commands.iter().for_each(|command| client.send(command));
             lengths.push(commands.len());
@@ -151,7 +147,7 @@ impl<'a> Caller<'a> {
         };
         let earlier: Vec<_> = (0..earlier).map(|_| receive()).collect();
         let mut all_answered = true;
-        for (request, length) in requests.iter_mut().zip(lengths) {
+        for (request, length) in requests.into_iter().zip(lengths) {
             let outcome = outcome(&request.op, (0..length).map(|_| receive()).collect());
             all_answered &= matches!(outcome, Outcome::Answered(_));
             let span = Span { from, until: self.world.clock.now() };

@@ -182,7 +182,6 @@ impl Troupe {
         }
         tables.extend(self.elder.take().map(|group| Table::new(group, 0)));
         for table in tables.iter().rev() {
-            auditor.move_to_any_region();
             auditor.insist(table, self.team.audit());
         }
         let groups: Vec<Group> = tables.into_iter().map(Table::into_group).collect();
@@ -211,7 +210,5 @@ impl Troupe {
 /// A token must be remembered through all the faults that came after it.
 fn repeat_first_once(auditor: &mut Caller, table: &Table) {
     let mut requests = table.requests.lock();
-    if let Some(request) = requests.iter_mut().find(|it| it.token.is_some() && it.answer().is_some()) {
-        auditor.resend(table, request);
-    }
+    auditor.resend(table, requests.iter_mut().find(|it| it.token.is_some() && it.answer().is_some()));
 }

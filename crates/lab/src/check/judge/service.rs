@@ -4,7 +4,7 @@ use super::{Breach, Promise};
 use crate::check::history::{Group, Outcome, Request, SECOND, Span, Time, Timeline};
 
 /// No key stays locked for more than 5 s. The rest is for the waiting request's own round trips.
-const LONGEST_WAIT: Time = 7 * SECOND;
+const LONGEST_WAIT: Time = 6 * SECOND;
 
 pub fn check(group: &Group, timeline: &Timeline) -> Vec<Breach> {
     let mut breaches = Vec::new();
