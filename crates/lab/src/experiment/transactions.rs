@@ -31,7 +31,6 @@ fn run<T: Send>(
     let (outcome, side_result) = market::run(&rig.lab.cluster()?, load, options, meanwhile)?;
     if options.snapshot_rate > 0 {
         study.figure("snapshots in which gold was conserved", outcome.snapshots_checked as f64).at_least(1.0);
-        study.figure("slowest snapshot, ms", outcome.snapshots.percentile_ms(100.0));
     }
     study.note("gold and items were conserved at the end");
     Ok((outcome, side_result))
@@ -47,6 +46,9 @@ fn latency(study: &mut Study, options: Options, rate: u32, limit: fn(f64) -> f64
         .by_region("p99, ms", |region| Some(outcome.p99_ms[region]))
         .at_most(|at| limit(outcome.ordered_path_ms[at]));
     study.by_region("slowest, ms", |region| Some(outcome.max_ms[region]));
+    if outcome.snapshots.count() > 0 {
+        study.figure("slowest snapshot, ms", outcome.snapshots.percentile_ms(100.0));
+    }
     study.figure("TRYAGAIN or UNKNOWN", (outcome.try_again + outcome.unknown) as f64);
     outcome.errors.iter().for_each(|(error, count)| study.note(format!("{count} times: {error}")));
     study.figure("declined for lack of gold", outcome.declined as f64);

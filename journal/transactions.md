@@ -1,0 +1,72 @@
+# Transactions across shards
+
+## The problem
+
+A trade must be atomic over two players' shards, and 5,000 deposits a second must go into one guild bank. Two-phase commit holds
+each lock for two round trips, about 300 ms, so a bank would take three deposits a second.
+
+## The design
+
+Lock and read every shard but one. Run the whole request on that *home* shard as one ordinary write, which is the commit. Then
+write back. The home is the shard of the hottest key, so the bank is never locked. The steps are in `crates/commands/src/transaction`
+and the coordinator in `crates/protocol/src/transaction`; [model-check.md](model-check.md) has the check of the commit rules.
+
+The options below were rejected by reasoning, not built, unless a figure is given.
+
+- **Steps have their own session.** In the plain one, an unlock would wait behind the write that is waiting for that unlock.
+- **Hashes travel in part.** A hash over 8 KiB brings only the fields that the arguments name, and its length. If the script needs
+  more, it does not run and is tried again, which costs two more round trips. Whole inventories would have put a cap on their size.
+- **Pipelined deposits follow each other.** If each waited for the one before it on its connection, a connection would carry three
+  a second. So each decision is sent right behind the last, and commits only if that one did.
+- **A gateway's waiters share a turn.** Buyers of one item have two hot keys, the listing and the seller's wallet, and one must be
+  locked. One by one, 200 buyers would need over a minute; in batches the slowest took 2.3 s.
+- **The younger gives way, and the oldest waiter leaves a claim.** Aborting the younger holder instead takes two round trips, by
+  which time it has nearly always finished, and leaves a record that nobody may delete.
+- **Finding the hot key.** A gateway counts uses. The second deposit that it sees withdraws the first one's lock on the bank. A
+  gateway that sees no deposits at all is warned off by a counter in the bank's header.
+- **Abandoned locks are found by a patrol** of the leading node, in a ledger of 256 fixed cells. With a cell for each transaction,
+  every survey would walk over the tombstones of all earlier ones. With 16 cells, the bank's shard would rewrite 7 kB a deposit.
+
+## Figures
+
+The protocol alone, in simulated time (`cargo run --release -p onetrip-sim --example transaction_latency`). Twice the ordered
+path is 180, 300, 300, 320 and 360 ms.
+
+```text
+                            p50/p99/max in ms from us-east, us-west, eu, asia and sa
+trades                        182/183/183    281/282/291    301/302/303    321/323/323    361/363/363
+deposits                      182/183/270    291/293/439    301/303/441    321/323/457    361/363/521
+deposits, one connection      182/183/183    291/293/293    301/303/304    321/323/323    361/498/545
+deposits, 5,000 at random   182/1002/2002  292/1131/1786  302/1156/1655  322/1106/1812  362/1164/1809
+```
+
+The first deposits are included. In the last row a third of the deposits meet a lock on their own wallet.
+
+Real processes (`onetrip-lab experiment deposits trades contention abandoned-locks --seconds 10`), on 32 cores that other work kept
+at a load of about 40. **Both latency targets were missed there**, and they have yet to be measured on a quiet machine.
+
+| ms | us-east | us-west | eu | asia | sa |
+|---|---|---|---|---|---|
+| trades at 2,000/s, p50 | 188 | 212 | 294 | 319 | 356 |
+| p99 | 236 | 322 | 343 | 398 | 399 |
+| target | 200 | 320 | 320 | 340 | 380 |
+| deposits at 5,000/s, p50 | 204 | 316 | 324 | 345 | 374 |
+| p99 (target 500) | 325 | 436 | 444 | 497 | 503 |
+
+- Gold was conserved in every snapshot and at the end of every run.
+- In 6 of 11 deposit runs, at loads of 40 to 70, gateways shed work with TRYAGAIN: 0.1% to 7% of it, and once 70%. Where we recorded
+  the reason, it was that the shard was overloaded. We take that for the machine's load, but have not shown it.
+- Ten clients trading among three wallets made 45 trades in 10 s. None failed, each made at least 4, and the slowest took 3.7 s.
+- After a gateway was killed amid trades, every wallet could be read within 2.7 s; with all the leaders too, 2.8 s.
+- Plain writes at 5,000/s, before and after transactions were added: p50 92.5 and 92.7 ms from us-east, and 1,194 and 1,166 µs of CPU
+  a write. That is the one pair of three in which the machine was not saturated. They gain one atomic load in the client.
+
+Our first trade benchmark took snapshots too, which made it a contended one: p99 was 360 to 650 ms.
+
+## Known costs
+
+- A snapshot read takes locks like any transaction, so one over thousands of wallets holds up their owners for a few round trips.
+- A transaction pipelined behind a plain command on one of its keys waits for that answer, and up to one tick more.
+- If a patrol aborts an attempt whose coordinator never hears of it, a record of about 60 bytes stays for good. Expiring it would let
+  a late decision commit.
+- Age goes by the gateway's clock, so one whose clock is far ahead always gives way under contention.
