@@ -54,7 +54,7 @@ at a load of about 40. **Both latency targets were missed there**, and they have
 | p99 (target 500) | 325 | 436 | 444 | 497 | 503 |
 
 - Gold was conserved in every snapshot and at the end of every run.
-- In 6 of 11 deposit runs, at loads of 40 to 70, gateways shed work with TRYAGAIN: 0.1% to 7% of it, and once 70%. Where we recorded
+- In 6 of 11 deposit runs, at loads of 40 to 70, gateways shed work with TRYAGAIN: 0.1% to 7% of it, and once 59%. Where we recorded
   the reason, it was that the shard was overloaded. We take that for the machine's load, but have not shown it.
 - Ten clients trading among three wallets made 45 trades in 10 s. None failed, each made at least 4, and the slowest took 3.7 s.
 - After a gateway was killed amid trades, every wallet could be read within 2.7 s; with all the leaders too, 2.8 s.
