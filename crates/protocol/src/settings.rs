@@ -40,6 +40,8 @@ pub struct ReplicaSettings {
     pub tail_bytes: usize,
     /// Bound on the entries sent to one follower and not yet confirmed. The link must have room for it.
     pub in_flight_bytes: usize,
+    /// Bound on the leader's copies of cells.
+    pub cache_bytes: usize,
     /// Bound on the witness's records, overhead included.
     pub witness_bytes: usize,
     /// Log kept behind the store's durable point, so that a follower can catch up without a snapshot.
@@ -72,6 +74,7 @@ impl ReplicaSettings {
             checkpoint_bytes: 1 << 20,
             tail_bytes: 32 << 20,
             in_flight_bytes: 2 << 20,
+            cache_bytes: 32 << 20,
             witness_bytes: 32 << 20,
             retained_log_bytes: 32 << 20,
             orphan_after_us: 2_000_000,

@@ -155,6 +155,7 @@ impl Setup {
             checkpoint_delay_us: dice.pick(&[0, 50_000, 250_000, 1_000_000]),
             checkpoint_bytes: dice.pick(&[1, 1_000, 1 << 20, 1 << 20]),
             tail_bytes: dice.pick(&[1_500, 6_000, 32 << 20, 32 << 20]),
+            cache_bytes: dice.pick(&[0, 500, 1 << 20]),
             witness_bytes: dice.pick(&[1_000, 4_000, 32 << 20, 32 << 20]),
             in_flight_bytes: dice.pick(&[1, 2_000, 2 << 20, 2 << 20]),
             retained_log_bytes: dice.pick(&[0, 0, 1_000, 32 << 20]),

@@ -116,11 +116,10 @@ impl Replica {
     }
 
     pub fn handle_stored(&mut self, _: &mut Context, index: Index) {
-        self.core.raft.mut_store().release_through(index, |entry| {
-            if let Some(leader) = &mut self.leader {
-                leader.handle_stored(entry);
-            }
-        });
+        self.core.raft.mut_store().release_through(index);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_stored(index);
+        }
         let confirmed = self.leader.as_ref().and_then(|leader| leader.slowest_live_follower(&self.core));
         self.core
             .raft

@@ -124,13 +124,12 @@ impl Log {
         self.tail.extend(entries.iter().cloned());
     }
 
-    /// Lets go of the entries that the store now has, showing each to `released`.
-    pub fn release_through(&mut self, index: Index, mut released: impl FnMut(&Entry)) {
+    /// The store now has the entries through `index`.
+    pub fn release_through(&mut self, index: Index) {
         let mut bytes = 0;
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= index) {
             bytes += size(&entry);
             self.stored = (entry.index, entry.term);
-            released(&entry);
             self.recent.push_back(entry);
         }
         self.recent_bytes += bytes;

@@ -240,6 +240,7 @@ impl Config {
             tail_bytes: resources.tail_bytes_per_shard,
             checkpoint_bytes: (resources.tail_bytes_per_shard / 4).min(1 << 20),
             retained_log_bytes: resources.retained_log_bytes_per_shard,
+            cache_bytes: resources.cache_bytes_per_shard,
             witness_bytes: resources.witness_bytes_per_shard,
             in_flight_bytes: resources.in_flight_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())

@@ -29,6 +29,7 @@ pub struct Resources {
     pub link_bytes: usize,
     /// A shard's part of such a link, so that all of them together do not overflow it.
     pub in_flight_bytes_per_shard: usize,
+    pub cache_bytes_per_shard: usize,
     pub tail_bytes_per_shard: usize,
     pub witness_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
@@ -51,7 +52,7 @@ impl Resources {
         let own_shards = usize::from(config.shards).div_ceil(neighbours);
         let percent = |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
         let workers = config.workers.unwrap_or((cores / 2).clamp(1, 32)).min(config.shards.into());
-        let mut disk = DiskSettings::new(percent(28));
+        let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
         disk.sync_gap = Duration::from_micros(config.sync_pace_us);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
@@ -66,6 +67,7 @@ impl Resources {
             link_bytes,
             in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
+            cache_bytes_per_shard: percent(12) / own_shards,
             tail_bytes_per_shard: (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB),
             witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
             pending_bytes_per_shard: (percent(4) / usize::from(config.shards)).clamp(MIB / 4, 64 * MIB),

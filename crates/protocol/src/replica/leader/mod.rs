@@ -4,6 +4,7 @@
 //! arrival against the [`tail`], and its reply goes out at once, with a verdict that tells the client what
 //! it must hear from the replicas before it may believe that reply.
 
+mod cache;
 mod conflicts;
 mod homes;
 mod members;
@@ -19,7 +20,6 @@ pub(super) mod vacancies;
 use std::sync::Arc;
 
 use onetrip_commands::Key;
-use raft::eraftpb::Entry;
 
 use self::conflicts::Conflicts;
 use self::homes::Homes;
@@ -189,8 +189,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_stored(&mut self, entry: &Entry) {
-        self.tail.handle_stored(entry);
+    pub fn handle_stored(&mut self, index: Index) {
+        self.tail.handle_stored(index);
     }
 
     pub fn handle_warmed(&mut self, core: &mut Core, cx: &mut Context, token: u64) {

@@ -1,12 +1,13 @@
 //! The leader's view of the shard: the store, plus everything that it has logged since.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use bytes::Bytes;
 use onetrip_commands::{Cell, Cells, Effects};
-use raft::eraftpb::Entry;
 
+use super::cache::Cache;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
 use crate::replica::{Core, Store};
@@ -17,6 +18,7 @@ pub struct Tail {
     state: State,
     /// The newest value of each cell that was written after the store's last checkpoint.
     cells: BTreeMap<Cell, (Index, Option<Bytes>)>,
+    cache: RefCell<Cache>,
     term: Term,
     /// The entry that is being filled.
     ///
@@ -39,6 +41,7 @@ impl Tail {
         let mut tail = Tail {
             state: core.committed.clone(),
             cells: BTreeMap::new(),
+            cache: RefCell::new(Cache::new(core.settings.cache_bytes, core.id.0)),
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,
@@ -64,7 +67,7 @@ impl Tail {
     }
 
     pub fn over<'a>(&'a self, store: &'a dyn Store) -> impl Cells + 'a {
-        Overlay { cells: &self.cells, store }
+        Overlay { cells: &self.cells, cache: &self.cache, store }
     }
 
     /// The index that whatever is logged next will have.
@@ -81,6 +84,7 @@ impl Tail {
     pub fn log_effects(&mut self, core: &Core, effects: Effects) {
         let index = self.open_index(core);
         self.open.push_effects(&effects);
+        effects.iter().for_each(|(cell, value)| self.cache.get_mut().set(cell, value.as_deref()));
         self.cells.extend(effects.into_iter().map(|(cell, value)| (cell, (index, value))));
     }
 
@@ -114,12 +118,8 @@ impl Tail {
         while self.uncommitted.pop_front_if(|entry| entry.index <= index).is_some() {}
     }
 
-    pub fn handle_stored(&mut self, entry: &Entry) {
-        for (cell, _) in entry::effects(entry::data_of(entry)) {
-            if self.cells.get(cell).is_some_and(|&(index, _)| index <= entry.index) {
-                self.cells.remove(cell);
-            }
-        }
+    pub fn handle_stored(&mut self, stored: Index) {
+        self.cells.retain(|_, &mut (index, _)| index > stored);
     }
 
     pub fn is_all_committed(&self) -> bool {
@@ -148,15 +148,18 @@ impl Tail {
 
 struct Overlay<'a> {
     cells: &'a BTreeMap<Cell, (Index, Option<Bytes>)>,
+    cache: &'a RefCell<Cache>,
     store: &'a dyn Store,
 }
 
 impl Cells for Overlay<'_> {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        match self.cells.get(cell) {
+        let mut cache = self.cache.borrow_mut();
+        cache.get(cell).or_else(|| match self.cells.get(cell) {
             Some((_, value)) => value.clone(),
-            None => self.store.get(cell),
-        }
+            // Absence is not remembered: it may only mean that the cell was not in memory.
+            None => self.store.get(cell).inspect(|value| cache.set(cell, Some(value))),
+        })
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
