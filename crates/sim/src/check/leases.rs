@@ -1,14 +1,16 @@
 //! Linearizability of one key that is overwritten, deleted and expired.
 //!
-//! An absent key looks the same each time, so here the order has to be searched for. The search is
-//! short, because every reply names the value that was there before.
+//! Every reply names the value that was there before, which strings the operations into *runs*: from one
+//! that found the key absent to the last that saw what came of it. A run cannot be interrupted, so only
+//! the order of the runs is open. One whose value is gone in time for all the others can go first without
+//! loss. That leaves a choice only where a write with no answer must explain why a value vanished.
 
 use std::collections::BTreeSet;
 
 use super::{Promise, Violation};
 use crate::history::{Action, History, KeyId, Moment, OpId, Seen};
 
-/// A set of positions in the list of a lease's uses.
+/// A set of runs.
 type Set = u128;
 
 /// The workload leaves a lease alone before it has been used this often.
@@ -40,7 +42,8 @@ pub fn check(history: &History, key: KeyId) -> Result<(), Violation> {
     let is_known = |used: &Use| used.reply.is_some() || seen.contains(&used.operation);
     let (known, unheard): (Vec<_>, _) = uses.iter().copied().partition(is_known);
     assert!(known.len() <= MAX_USES);
-    if (Search { uses: known, unheard, dead_ends: BTreeSet::new() }).can_finish(Position::default()) {
+    let search = runs_of(&known).map(|runs| Search { runs, unheard, dead_ends: BTreeSet::new() });
+    if search.is_some_and(|mut search| search.can_finish(Position::default())) {
         return Ok(());
     }
     let lines = uses.iter().map(|used| match used.reply {
@@ -88,9 +91,71 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
     uses
 }
 
+impl Use {
+    fn precedes(&self, other: &Use) -> bool {
+        self.reply.is_some_and(|reply| reply.at < other.began)
+            || self.stream == other.stream && self.began < other.began
+    }
+
+    fn until_ms(&self) -> u64 {
+        match self.action {
+            Action::Swap { until_ms } => until_ms.unwrap_or(u64::MAX),
+            _ => 0,
+        }
+    }
+}
+
+struct Run {
+    /// The reply that found the key absent. With none, the run may have replaced any value.
+    start: Option<Reply>,
+    /// From when the key may be absent again.
+    until_ms: u64,
+    /// The runs that must come before it.
+    after: Set,
+}
+
+/// None if some run contradicts itself.
+fn runs_of(uses: &[Use]) -> Option<Vec<Run>> {
+    let mut runs = Vec::new();
+    // By use: its run, and its rank there. Reads of one value share a rank.
+    let mut places = vec![None; uses.len()];
+    for first in (0..uses.len()).filter(|&at| uses[at].reply.is_none_or(|reply| reply.holder.is_none())) {
+        let (mut last, mut rank) = (first, 0);
+        places[first] = Some((runs.len(), rank));
+        while matches!(uses[last].action, Action::Swap { .. }) {
+            let value = &uses[last];
+            let mut replaced_by = None;
+            for (at, used) in uses.iter().enumerate() {
+                let Some(reply) = used.reply.filter(|reply| reply.holder == Some(value.operation)) else {
+                    continue;
+                };
+                if value.until_ms() < reply.earliest_clock_ms
+                    || used.action.writes() && replaced_by.replace(at).is_some()
+                {
+                    return None;
+                }
+                places[at] = Some((runs.len(), rank + 1 + usize::from(used.action.writes())));
+            }
+            let Some(next) = replaced_by else { break };
+            (last, rank) = (next, rank + 2);
+        }
+        runs.push(Run { start: uses[first].reply, until_ms: uses[last].until_ms(), after: 0 });
+    }
+    let places: Vec<_> = places.into_iter().collect::<Option<_>>()?;
+    for (earlier, &(earlier_run, earlier_rank)) in uses.iter().zip(&places) {
+        for (_, &(run, rank)) in uses.iter().zip(&places).filter(|(later, _)| earlier.precedes(later)) {
+            if run != earlier_run {
+                runs[run].after |= 1 << earlier_run;
+            } else if rank < earlier_rank {
+                return None;
+            }
+        }
+    }
+    Some(runs)
+}
+
 struct Search {
-    /// Those that were answered, or whose value was seen.
-    uses: Vec<Use>,
+    runs: Vec<Run>,
     /// Writes that nobody knows anything of. All that one can explain is a value's vanishing.
     unheard: Vec<Use>,
     dead_ends: BTreeSet<Position>,
@@ -99,69 +164,42 @@ struct Search {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Position {
     placed: Set,
-    /// The use whose value stands.
-    holder: Option<usize>,
+    /// The last run left a value that cannot have expired in time for all that are yet to find none.
+    is_occupied: bool,
     /// How many vanishings have been put down to unheard writes.
     excuses: usize,
 }
 
 impl Search {
     fn can_finish(&mut self, from: Position) -> bool {
-        let open: Vec<_> = (0..self.uses.len()).filter(|at| from.placed & 1 << at == 0).collect();
-        let replies = open.iter().filter_map(|&at| self.uses[at].reply);
-        let Some(first_answer) = replies.map(|reply| reply.at).min() else { return true };
-        if !self.dead_ends.insert(from) {
-            return false;
+        let open: Vec<_> = (0..self.runs.len()).filter(|run| from.placed & 1 << run == 0).collect();
+        if open.is_empty() || !self.dead_ends.insert(from) {
+            return open.is_empty();
         }
         assert!(self.dead_ends.len() < MAX_POSITIONS, "the search for a lease's order gave up");
         let mut moves = Vec::new();
-        for &next in open.iter().filter(|&&at| self.uses[at].began < first_answer) {
-            let is_pipelined_before =
-                |&at: &usize| at < next && self.uses[at].stream == self.uses[next].stream;
-            let Some(to) = self.place(from, next, &open).filter(|_| !open.iter().any(is_pipelined_before))
-            else {
-                continue;
-            };
-            // Nothing is gained by putting off a read that fits.
-            if to.holder == from.holder && !self.uses[next].action.writes() {
-                return self.can_finish(to);
+        for &next in open.iter().filter(|&&run| self.runs[run].after & !from.placed == 0) {
+            let Run { start, until_ms, .. } = self.runs[next];
+            let mut later_starts =
+                open.iter().filter(|&&run| run != next).filter_map(|&run| self.runs[run].start);
+            let is_occupied = later_starts.any(|start| start.latest_clock_ms < until_ms);
+            let mut to = Position { placed: from.placed | 1 << next, is_occupied, ..from };
+            match start {
+                Some(start) if from.is_occupied => {
+                    let is_excuse =
+                        |write: &&Use| write.began < start.at && write.until_ms() <= start.latest_clock_ms;
+                    to.excuses += 1;
+                    if to.excuses > self.unheard.iter().filter(is_excuse).count() {
+                        continue;
+                    }
+                }
+                Some(_) if !is_occupied => return self.can_finish(to),
+                _ => {}
             }
-            moves.push(to);
+            // A run that may replace any value is best spent on an occupied key, and saved otherwise.
+            moves.push((start.is_none() != from.is_occupied, to));
         }
-        moves.into_iter().any(|to| self.can_finish(to))
-    }
-
-    fn place(&self, from: Position, next: usize, open: &[usize]) -> Option<Position> {
-        let (used, value) = (&self.uses[next], from.holder.map(|at| self.uses[at].operation));
-        let is_overdue = |at: usize, reply: Reply| matches!(self.uses[at].action, Action::Swap { until_ms: Some(until) } if until < reply.earliest_clock_ms);
-        if from
-            .holder
-            .zip(used.reply)
-            .is_some_and(|(at, reply)| reply.holder == value && is_overdue(at, reply))
-        {
-            return None;
-        }
-        let mut to = Position { placed: from.placed | 1 << next, ..from };
-        if let Some(reply) = used.reply.filter(|reply| reply.holder != value) {
-            let may_expire = |used: &Use| matches!(used.action, Action::Swap { until_ms: Some(until) } if until <= reply.latest_clock_ms);
-            let is_excuse =
-                |used: &&Use| used.began < reply.at && (used.action == Action::Take || may_expire(used));
-            to.excuses += usize::from(!may_expire(&self.uses[from.holder?]));
-            to.holder = None;
-            let lacks_excuse =
-                to.excuses > from.excuses && to.excuses > self.unheard.iter().filter(is_excuse).count();
-            if reply.holder.is_some() || lacks_excuse {
-                return None;
-            }
-        }
-        to.holder = match used.action {
-            Action::Swap { .. } => Some(next),
-            Action::Take => None,
-            _ => to.holder,
-        };
-        // A value never comes back.
-        let saw_it =
-            |&at: &usize| at != next && self.uses[at].reply.is_some_and(|reply| reply.holder == value);
-        (value.is_none() || to.holder == from.holder || !open.iter().any(saw_it)).then_some(to)
+        moves.sort();
+        moves.into_iter().any(|(_, to)| self.can_finish(to))
     }
 }

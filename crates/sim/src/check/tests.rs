@@ -118,3 +118,27 @@ fn a_lease_is_not_seen_once_every_clock_is_past_it() {
         assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
     }
 }
+
+#[test]
+fn only_an_unanswered_write_explains_a_lease_that_vanishes_early() {
+    for (takes, is_lawful) in [(2, true), (1, false)] {
+        let mut story = Story::new();
+        (1..=takes).for_each(|stream| _ = story.send(stream, &[(LEASE, Action::Take)]));
+        for _ in 0..3 {
+            story.call(LEASE, Action::Swap { until_ms: None }, Seen::Holder(None));
+        }
+        assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
+    }
+}
+
+/// The short ones fit in any order, and the search must not try them all.
+#[test]
+fn sixty_concurrent_leases_are_checked_at_once() {
+    for (lasting, is_lawful) in [(1, true), (2, false)] {
+        let mut story = Story::new();
+        let swap = |stream| [(LEASE, Action::Swap { until_ms: (stream >= lasting).then_some(60) })];
+        let writes: Vec<_> = (0..60).map(|stream| story.send(stream, &swap(stream))).collect();
+        writes.into_iter().for_each(|write| story.answer(write, Outcome::Done(vec![Seen::Holder(None)])));
+        assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
+    }
+}

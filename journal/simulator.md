@@ -1,0 +1,85 @@
+# The simulator
+
+The real node, replica, client, coordinator and command code run on one thread, over a simulated network, disk and clock.
+
+    cargo run --profile sim -p onetrip-sim -- run --seeds 10000 [--first N] [--hostile]
+    cargo run --profile sim -p onetrip-sim -- replay SEED        # every message, save and answer
+    cargo run --profile sim -p onetrip-sim -- breaks             # each safety rule broken in turn
+
+A seed names a schedule only for one commit: any change in the code's timing changes what follows. So each bug
+gets a scenario (`crates/sim/scenarios/`) or a unit test, never a seed, as its regression test.
+
+## What a schedule is
+A seed draws a cluster (1, 3 or 5 regions, 1 to 3 shards, distances, a write path, and bounds as tiny as one write to an entry
+or a 1,500-byte tail), a subset of the faults, and a subset of the request shapes. The nodes found the cluster themselves.
+Up to 300 operations meet 2 to 7 s of faults. Then all heals, and the cluster must settle unaided: every call answered, every
+region voting, witnesses empty, no lock left, every store at one index. Then the record is checked.
+
+Many faults wait for a cue instead of a time: a fast completion, a new leader's question about records, a staged snapshot,
+the end of a swap. The heaviest one stalls the log, lets fast writes pile up, and strikes the leader just after one.
+
+## The oracle
+It sees only what clients sent and were told. Options:
+
+- **A general linearizability search.** Not built. An outage leaves dozens of UNKNOWN writes on one key, which may land in any
+  order, and multi-key commands tie keys together. The small version of it below showed what that would have cost.
+- **Take the order from the committed log.** Cheap, but it trusts the protocol, and a transaction has no one place there.
+- **Values that tell their own order** (chosen). Most keys are only appended to, each write adding its own number. The last value
+  is then the order of all writes, and each reply says how many it saw. With real time and pipelines that is a graph, and the
+  history is strictly serializable if it has no cycle. No search, and the failure prints as a sentence.
+
+Keys that are overwritten and expire cannot be checked that way, and took three tries:
+
+1. A memoised search over operations. It ran for nine minutes within the first 3,000 seeds, trying subsets of unanswered writes.
+2. The same, with writes that nobody saw reduced to a count of excuses for a value's vanishing. That passed 200,000 seeds in a row,
+   but gave up at a million positions on a later one: concurrent writes that all found the key absent fit in any order.
+3. Operations are strung into runs by the values that they saw, and a run that harms no other is placed without trying the
+   alternatives. Side by side with the second on about 31,000 histories, two thirds of them with a rule broken, it
+   always finished, and rejected all 684 that the second rejected and 2 more. A search that gives up still fails the schedule.
+
+## Does it bite?
+`breaks` counts only a wrong answer or differing replicas. A failed assertion or a hang would not show that the oracle works.
+At 3084635, all 49 breaks are caught by a scenario, and 46 also by random schedules: 37 within 100 seeds, the last at seed 1,691.
+
+Three escape 20,000 random schedules, so **random runs say little about these rules**, and their scenarios matter:
+`ListBeforeNewTerm`, `SwapWithoutPause` and `CountAnyReplica`. Each needs several particular messages lost within one round trip.
+
+Two breaks showed gaps the first time. `ReadWithoutQuorum` survived 4,000 seeds, since a cut-off leader steps down about when its
+successor is elected; a fault that freezes the leader and strands it with a client then caught it at seed 147. `DirectAckLastIndex`
+as first written changed almost nothing, because a follower tells only the clients of entries that it has just appended. It now
+reports its last index on heartbeats.
+
+## Results
+Bugs are in [bugs.md](bugs.md). The worst, a lost write on a one-node cluster, came from giving one seed in twenty a single region.
+Five or three regions have not yet lost a write.
+
+At 3084635, seeds 0 to 199,999 pass, and so do 20,000 with a hostile client (41 million messages). The first took 340 s on ten
+threads of a busy machine, or 16 ms of CPU a schedule. The profile is flat: memmove 10%, the event queue 9%.
+
+| reached | total | in schedules |
+|---|---|---|
+| fast writes | 2,506,808 | 83% |
+| writes recovered from witnesses | 1,276,240 | 64% |
+| elections | 1,025,621 | 100% |
+| crashes | 847,385 | 85% |
+| snapshots installed | 1,200,801 | 77% |
+| disks wiped | 85,750 | 30% |
+| disks rolled back | 26,156 | 12% |
+| replicas retired by a move | 54,716 | 17% |
+| requests across shards, or queued behind one | 5,377,929 | 32% |
+
+## Where the simulator was wrong
+- It called a run of a million events endless. One with a write to each entry and reordered links resent its window so often that it
+  took 1.4 million, and then passed. Ignoring stale rejections saved under 1% of them and was dropped. The guard is now 20 million.
+- It refused an EXEC that failed on an unchanged key. A watch of a missing key lapses after ten minutes, as documented, and a clock had
+  jumped further than that. That one case is now allowed.
+- It retried a refused request at once and gave up after three tries, which no backing-off client could meet. It now tries four times, 1.1 s apart.
+- A node that was asked to stop and had nobody to hand over to never stopped, though the server does after 8 s.
+
+## What it does not cover
+- The server's threads, RocksDB, raft-engine, the transport and the Redis parser. It models their contract; `onetrip-lab check` runs them.
+- Corrupt bytes, failed fsyncs and backups.
+- An old disk within the window that cannot be detected, and the loss of a majority of disks. It stays out of both.
+- Changes of the cluster map are handed to a node, not written through the store.
+- Speed. It did show pipelined transactions from four gateways on a few shared keys finishing only about ten a second on a calm
+  network. One of the waits involved has been shortened since, and that case has not been measured again.
