@@ -14,7 +14,6 @@ One line each: what went wrong, what found it, and its regression test.
 - With a tail smaller than a checkpoint, committed entries filled it while they waited for a lazy checkpoint, and an idle shard refused writes for seconds. Found by the simulator. `crates/sim/scenarios/lazy_checkpoints_do_not_fill_the_tail.txt`
 - Two regions that were equally good for a leader could hand it back and forth for ever, since each node's distances differ by noise and placement weighs them twentyfold. The incumbent now gets the benefit of the doubt. Found by the simulator (1 schedule in 60,000). `geography::tests::noise_does_not_move_a_leader`
 - A leader with no room for an orphan told its client so, and that client, with nothing under way, refused all requests for a second each time. Found by the simulator. `admission::tests::a_full_log_holds_back_only_a_client_that_is_waiting_for_it`
-- A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. Its idea of the horizon now runs on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
 - A dead gateway's locks lasted 7.5 s with a majority up, because the patrol moves with the leader and each new one started its 2.2 s afresh: once at the failover, and again when the leader moved back. An attempt is now dated from the patrol's previous survey, with 0.7 s of grace. Found by `onetrip-lab check`. `a_dead_gateways_lock_does_not_outlast_a_series_of_leaders`
 - A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. The leader now names a horizon with room to spare, and the client lets it run on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
 - A client that lied about which of its writes had completed could leave a witness record that no entry would ever free, which kept its keys off the fast path. Found by the simulator's hostile client (5 schedules in 5,000). `crates/sim/tests/lying_client.rs`
@@ -26,3 +25,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because clients backed off as if their requests were lost. Found by the simulator. `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`
 - A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
 - `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
+- Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review; it has no test, because the hash is seeded at random and the collision can't be arranged from outside.
