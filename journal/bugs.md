@@ -25,4 +25,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because clients backed off as if their requests were lost. Found by the simulator. `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`
 - A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
 - `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
-- Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review; it has no test, because the hash is seeded at random and the collision can't be arranged from outside.
+- Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review. `writing_one_key_again_does_not_uncover_another_with_its_hash`

@@ -154,3 +154,51 @@ impl Checker {
         self.keys.binary_search(key).is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use onetrip_commands::Command;
+
+    use super::*;
+
+    fn request(client: u64, seq: Seq, keys: &[&Key]) -> Request {
+        let mut keys: Vec<_> = keys.iter().copied().cloned().collect();
+        keys.sort();
+        let id = RequestId { session: SessionId { client, born_ms: 0 }, seq };
+        let command = Command { keys, read_only: false, program: Default::default() };
+        Request { id, completed_below: 0, follows: SmallVec::new(), region: 0, command }
+    }
+
+    fn record(pool: &mut Pool, request: Request) {
+        pool.insert(&request, Record { body: codec::encode(&request)[..].into(), batch: 0 });
+    }
+
+    fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
+        let mut seen = HashMap::default();
+        let mut keys = (0u64..).map(|n| Key::user(n.to_string().as_bytes()));
+        keys.find_map(|key| Some((seen.insert(pool.hash(&key), key.clone())?, key))).expect("hashes are few")
+    }
+
+    #[test]
+    fn keys_with_one_hash_do_not_conflict() {
+        let mut pool = Pool::default();
+        let (a, b) = keys_with_one_hash(&pool);
+        record(&mut pool, request(1, 1, &[&a]));
+        assert!(pool.conflicts_with(&request(2, 1, &[&a])));
+        assert!(!pool.conflicts_with(&request(2, 1, &[&b])));
+    }
+
+    #[test]
+    fn writing_one_key_again_does_not_uncover_another_with_its_hash() {
+        let mut pool = Pool::default();
+        let (a, b) = keys_with_one_hash(&pool);
+        record(&mut pool, request(1, 1, &[&a, &b]));
+        record(&mut pool, request(1, 2, &[&a]));
+        record(&mut pool, request(1, 3, &[&a]));
+        assert!(pool.conflicts_with(&request(2, 1, &[&b])));
+        for seq in 1..=3 {
+            pool.remove(request(1, seq, &[]).id);
+        }
+        assert!(pool.claims.is_empty());
+    }
+}
