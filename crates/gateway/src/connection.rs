@@ -82,7 +82,9 @@ impl Connection {
         let starved = self.take_commands(cx)?;
         self.session.write_replies(cx, &mut self.output);
         let flushed = self.write(cx)?;
-        let no_more_commands = self.session.is_closing() || starved && self.input_ended;
+        // Many clients try another node only once this one hangs up.
+        let is_leaving = self.shared.draining.load(Relaxed);
+        let no_more_commands = self.session.is_closing() || starved && (self.input_ended || is_leaving);
         if no_more_commands && flushed && !self.session.is_waiting() {
             return Poll::Ready(Ok(()));
         }

@@ -112,7 +112,7 @@ impl Gateway {
     }
 
     /// Answers new commands with TRYAGAIN from now on, and gives those under way a moment to finish, so
-    /// that stopping the node leaves no caller in doubt.
+    /// that stopping the node leaves no caller in doubt. Each connection is closed once it is owed nothing.
     pub async fn drain(&self) {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
@@ -129,6 +129,9 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
     loop {
         let (mut tcp, address) = accept_next(&listener).await;
+        if shared.draining.load(Relaxed) {
+            return;
+        }
         if shared.connections.load(Relaxed) >= shared.limits.max_connections {
             shared.refused.fetch_add(1, Relaxed);
             let _ = tcp.write(b"-ERR max number of clients reached\r\n");

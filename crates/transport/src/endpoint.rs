@@ -58,6 +58,8 @@ pub trait Handler: Send + Sync + 'static {
     fn node_message(&self, _from: NodeId, _message: Bytes) {}
     /// The control link to `node` is up, for the first time or again.
     fn peer_connected(&self, _node: NodeId) {}
+    /// The control link from `node` has ended.
+    fn peer_hung_up(&self, _node: NodeId) {}
     fn peer_refused(&self, _node: NodeId, _why: Refusal) {}
     /// The sender has been checked to be `from`, and to be allowed everything in the frame.
     fn client_frame(&self, from: ClientId, frame: Frame);

@@ -152,7 +152,7 @@ async fn serve(
     match purpose {
         Purpose::Peer { node, boot, cluster, lane } => {
             let nothing_to_say = Link::new(thread, 0);
-            pump::run(stream, lane, &nothing_to_say, |frame| {
+            let outcome = pump::run(stream, lane, &nothing_to_say, |frame| {
                 // We may have learned our cluster since the hello.
                 check_cluster(endpoint, cluster)?;
                 let frame = frame.filtered(|shard, message| {
@@ -166,7 +166,11 @@ async fn serve(
                 }
                 Ok(())
             })
-            .await
+            .await;
+            if lane == Lane::Control {
+                handler.peer_hung_up(node);
+            }
+            outcome
         }
         Purpose::Snapshot { node, boot } => {
             if !endpoint.is_refused((node, boot)) {

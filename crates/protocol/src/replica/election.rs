@@ -7,7 +7,7 @@ use raft::StateRole;
 
 use super::leader::placement;
 use super::{Context, Core};
-use crate::ids::{Index, Now, Regions, ReplicaId};
+use crate::ids::{Index, NodeId, Now, Regions, ReplicaId};
 use crate::message::{PeerBody, PeerMessage, Recipient};
 use crate::settings::{ReplicaSettings, TICK_US};
 
@@ -41,6 +41,8 @@ pub struct Election {
     random: u64,
     /// Who led last, and when we last heard from it.
     last_leader: Option<(ReplicaId, u64)>,
+    /// When the leader's node closed its link, unless it has been heard since.
+    hung_up_us: Option<u64>,
     campaigns: u32,
     lost_elections: u32,
     /// When next to knock or, as a leader, to invite.
@@ -49,15 +51,34 @@ pub struct Election {
 
 impl Election {
     pub fn new(seed: u64, now: Now) -> Election {
-        Election { random: seed, last_leader: None, campaigns: 0, lost_elections: 0, call_at_us: now.mono_us }
+        Election {
+            random: seed,
+            last_leader: None,
+            hung_up_us: None,
+            campaigns: 0,
+            lost_elections: 0,
+            call_at_us: now.mono_us,
+        }
     }
 
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
         self.last_leader
+            .map(|(leader, heard_us)| (leader, if self.hung_up_us.is_some() { 0 } else { heard_us }))
+    }
+
+    /// A process that dies closes its links, so there is no need to sit out its silence. If the leader is
+    /// alive after all, the others still hear it and refuse our pre-vote.
+    pub fn note_hang_up(&mut self, core: &Core, node: NodeId, now: Now) {
+        if core.known_leader().is_some_and(|leader| leader != core.id && leader.node() == node) {
+            self.hung_up_us = Some(now.mono_us);
+        }
     }
 
     pub fn heard(&mut self, core: &Core, from: ReplicaId, now: Now) {
         if core.known_leader() == Some(from) {
+            // Its last words may arrive a little later on another lane.
+            let is_same = self.last_leader.is_some_and(|(leader, _)| leader == from);
+            self.hung_up_us.take_if(|at_us| !is_same || now.mono_us > *at_us + TICK_US);
             self.last_leader = Some((from, now.mono_us));
             (self.campaigns, self.lost_elections) = (0, 0);
             self.call_at_us = now.mono_us + core.settings.election_timeout_us;
@@ -68,6 +89,7 @@ impl Election {
         let role = core.raft.raft.state;
         if role == StateRole::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
+            self.hung_up_us = None;
             core.raft.tick();
             let is_owner = cx.surroundings.owners.contains(&core.id.node());
             if !is_owner && self.is_time_to_call(core, cx.now) {
@@ -85,6 +107,10 @@ impl Election {
         }
         // Raft draws its own timeout from an unseeded source whenever it likes, so ours is set each tick.
         let base = timeout_ticks(&core.settings);
+        if let Some(at_us) = self.hung_up_us.filter(|_| core.known_leader().is_some()) {
+            let elapsed = &mut core.raft.raft.election_elapsed;
+            *elapsed = (*elapsed).max(base + (cx.now.mono_us.saturating_sub(at_us) / TICK_US) as usize);
+        }
         let overdue = core.raft.raft.election_elapsed + 1 >= base;
         let timeout = if overdue { self.timeout_ticks(core, cx, base) } else { base };
         core.raft.raft.set_randomized_election_timeout(timeout);

@@ -27,7 +27,7 @@ use self::log::Log;
 use self::saving::{Reply, Saves};
 use self::witness::Witness;
 use crate::codec;
-use crate::ids::{ClientId, Now, ReplicaId, ShardId, Term};
+use crate::ids::{ClientId, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::message::{ClientBody, PeerBody, PeerMessage, Recipient, Request, ToClient, ToReplica, View};
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
@@ -206,6 +206,11 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// `node` has closed the link that carries its heartbeats. Only a hint: it may be alive.
+    pub fn handle_hang_up(&mut self, cx: &mut Context, node: NodeId) {
+        self.election.note_hang_up(&self.core, node, cx.now);
     }
 
     fn step_raft(&mut self, cx: &mut Context, message: Message) {

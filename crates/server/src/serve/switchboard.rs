@@ -56,6 +56,10 @@ impl Handler for Switchboard {
         self.0.notify(Event::Connected(node));
     }
 
+    fn peer_hung_up(&self, node: NodeId) {
+        self.0.shards.peer_hung_up(node);
+    }
+
     fn peer_refused(&self, node: NodeId, why: Refusal) {
         if let Refusal::OtherCluster { .. } = why {
             self.0.notify(Event::Stranger(node));

@@ -50,6 +50,7 @@ pub enum Event {
     },
     World(Arc<World>),
     ClientConnected(ClientId),
+    HungUp(NodeId),
     RequestDigest {
         shard: ShardId,
         id: u64,

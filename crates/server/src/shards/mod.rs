@@ -241,6 +241,10 @@ impl Shards {
         inbox::deliver(&self.host.inboxes, Source::Peer(from, lane), &frame);
     }
 
+    pub fn peer_hung_up(&self, node: NodeId) {
+        self.tell_all(|| Event::HungUp(node));
+    }
+
     pub fn client_frame(&self, from: ClientId, frame: Frame) {
         inbox::deliver(&self.host.inboxes, Source::Client(from), &frame);
     }

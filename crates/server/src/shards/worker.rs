@@ -155,6 +155,11 @@ impl Worker {
                     }
                 }
             }
+            Event::HungUp(node) => {
+                for hosted in self.replicas.iter_mut().flatten().filter(|hosted| !hosted.has_ended()) {
+                    hosted.step(&mut step, |replica, cx| replica.handle_hang_up(cx, node));
+                }
+            }
             Event::RequestDigest { shard, id } => {
                 if let Some(hosted) = of_shard(&mut self.replicas, shard) {
                     hosted.request_digest(&mut step, id);

@@ -221,6 +221,9 @@ impl Faults {
                 }
             }
             Fault::Pause => {
+                if end_us.is_multiple_of(4) {
+                    world.hang_up(victim);
+                }
                 world.pause(victim);
                 self.agenda.plan(end_us, Plan::Resume(victim));
             }
@@ -256,6 +259,10 @@ impl Faults {
     fn crash(&mut self, world: &mut World, node: NodeId) {
         world.crash(node);
         let end_us = self.draw_end_us(world);
+        // A process that dies closes its links. A machine that dies does not.
+        if end_us.is_multiple_of(2) {
+            world.hang_up(node);
+        }
         self.agenda.plan(end_us, Plan::Start(node));
     }
 

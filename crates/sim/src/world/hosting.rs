@@ -1,6 +1,6 @@
 //! The host's side of the contract in `replica::io`, kept to the letter and no further.
 
-use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
+use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::replica::{Context, Outbox, Replica, Task, Warm};
 use onetrip_protocol::state::STATE_CELL;
@@ -26,6 +26,7 @@ pub struct Hosted {
 pub enum Chore {
     Flush,
     Synced(u64),
+    HungUp(NodeId),
     Apply { generation: usize },
     Stored(Index),
     MakeDurable { generation: usize, index: Index },
@@ -74,6 +75,12 @@ impl Machine {
         }
     }
 
+    pub fn hear_hang_up(&self, env: &mut Env, node: NodeId) {
+        for (&shard, files) in &self.disk.replicas {
+            self.plan(env, env.now_us, Local::Replica(shard, files.id, Chore::HungUp(node)));
+        }
+    }
+
     pub(super) fn do_chore(&mut self, env: &mut Env, shard: ShardId, id: ReplicaId, chore: Chore) {
         let Some(files) = self.disk.replicas.get_mut(&shard).filter(|files| files.id == id) else { return };
         let now_us = env.now_us;
@@ -89,6 +96,7 @@ impl Machine {
                 env.note(format_args!("n{} s{shard} synced {number}", self.id));
                 self.step(env, shard, |replica, cx| replica.handle_synced(cx, number));
             }
+            Chore::HungUp(node) => self.step(env, shard, |replica, cx| replica.handle_hang_up(cx, node)),
             Chore::Apply { .. } if now_us < self.store_stalled_until_us => {
                 self.plan_chore(env, self.store_stalled_until_us.min(now_us + 100_000), shard, chore);
             }

@@ -128,6 +128,11 @@ impl<'a> World<'a> {
         self.machines[usize::from(node)].crash(&mut self.env, true);
     }
 
+    /// The other nodes see the links from `node` close, whether or not it has died.
+    pub fn hang_up(&mut self, node: NodeId) {
+        self.machines.iter().for_each(|machine| machine.hear_hang_up(&mut self.env, node));
+    }
+
     /// A crash that loses all that it may.
     pub fn cut_power(&mut self, node: NodeId) {
         self.machines[usize::from(node)].crash(&mut self.env, false);

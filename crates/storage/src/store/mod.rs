@@ -5,11 +5,13 @@
 //!
 //! - [`apply`]: the threads that write checkpoints and flush them.
 //! - [`view`]: reads for a replica, which need not wait for the disk.
+//! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`copy`]: reading a whole set of cells as of one moment, and filling a new one.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
 mod copy;
+mod page_cache;
 mod tuning;
 mod view;
 
@@ -60,6 +62,7 @@ impl CellsId {
 pub(crate) struct Store {
     db: DB,
     cache: Cache,
+    tries_page_cache: bool,
     write_options: WriteOptions,
     /// One for each applying thread.
     queues: Vec<Queue>,
@@ -84,6 +87,7 @@ impl Store {
         let store = Arc::new(Store {
             db: DB::open(&options, dir)?,
             cache,
+            tries_page_cache: settings.tries_page_cache,
             write_options: tuning::write_options(),
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),

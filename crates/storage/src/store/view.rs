@@ -8,6 +8,7 @@ use onetrip_commands::Cells;
 use onetrip_protocol::replica;
 use rust_rocksdb::{Error, ErrorKind, ReadOptions, ReadTier};
 
+use super::page_cache::PageCache;
 use super::{CellsId, PREFIX_BYTES, Store};
 
 /// The newest stored cells. Disk reads are off until they are allowed.
@@ -18,12 +19,14 @@ pub struct CellsView {
     from_memory: ReadOptions,
     disk_allowed: Cell<bool>,
     missed: Cell<bool>,
+    page_cache: PageCache,
     key: RefCell<Vec<u8>>,
 }
 
 impl CellsView {
     pub(crate) fn new(store: Arc<Store>, cells: CellsId) -> CellsView {
         CellsView {
+            page_cache: PageCache::new(store.tries_page_cache),
             store,
             cells,
             from_disk: read_options(true),
@@ -36,6 +39,28 @@ impl CellsView {
 
     pub fn id(&self) -> CellsId {
         self.cells
+    }
+
+    fn scan_with(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        disk_allowed: bool,
+    ) {
+        let mut options = read_options(disk_allowed);
+        options.set_iterate_upper_bound(self.cells.key(until));
+        let mut cursor = self.store.db.raw_iterator_opt(options);
+        cursor.seek(self.cells.key(from));
+        while let Some((key, value)) = cursor.item() {
+            if !visit(&key[PREFIX_BYTES..], value) {
+                return;
+            }
+            cursor.next();
+        }
+        if let Err(error) = cursor.status() {
+            self.note_failure(error);
+        }
     }
 
     /// A failed read must never pass for an absent cell: the replica would log the wrong effects.
@@ -57,7 +82,14 @@ fn read_options(disk_allowed: bool) -> ReadOptions {
 impl Cells for CellsView {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
         let options = if self.disk_allowed.get() { &self.from_disk } else { &self.from_memory };
-        match self.store.db.get_pinned_opt(self.cells.key_in(&mut self.key.borrow_mut(), cell), options) {
+        let mut key = self.key.borrow_mut();
+        let key = self.cells.key_in(&mut key, cell);
+        let found = self.store.db.get_pinned_opt(key, options).or_else(|error| {
+            let read = || self.store.db.get_pinned_opt(key, &self.from_disk);
+            let is_miss = error.kind() == ErrorKind::Incomplete;
+            is_miss.then(|| self.page_cache.try_read(read)).flatten().unwrap_or(Err(error))
+        });
+        match found {
             Ok(value) => value.map(|value| Bytes::copy_from_slice(&value)),
             Err(error) => {
                 self.note_failure(error);
@@ -70,18 +102,8 @@ impl Cells for CellsView {
         if from >= until {
             return;
         }
-        let mut options = read_options(self.disk_allowed.get());
-        options.set_iterate_upper_bound(self.cells.key(until));
-        let mut cursor = self.store.db.raw_iterator_opt(options);
-        cursor.seek(self.cells.key(from));
-        while let Some((key, value)) = cursor.item() {
-            if !visit(&key[PREFIX_BYTES..], value) {
-                return;
-            }
-            cursor.next();
-        }
-        if let Err(error) = cursor.status() {
-            self.note_failure(error);
+        if self.page_cache.try_read(|| self.scan_with(from, until, visit, true)).is_none() {
+            self.scan_with(from, until, visit, self.disk_allowed.get());
         }
     }
 }

@@ -123,12 +123,18 @@ fn an_abandoned_snapshot_is_deleted() {
 
 #[test]
 fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
+    assert!(count_misses(false) > 0, "the data is several times the cache, yet nothing missed");
+    count_misses(true);
+}
+
+fn count_misses(tries_page_cache: bool) -> u32 {
     const CELLS: u32 = 40_000;
     let dir = tempfile::tempdir().unwrap();
-    let disk = open(dir.path());
+    let settings = DiskSettings { tries_page_cache, ..settings() };
+    let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     let staged = stage(&disk, CELLS);
     let view = disk.view(staged.id());
-    let (mut hits, mut misses) = (0, 0);
+    let mut misses = 0;
     for number in (0..CELLS - 3).step_by(7) {
         let (name, value) = cell(number);
         let read = || {
@@ -147,12 +153,11 @@ fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
             assert_eq!(read(), right);
             view.allow_disk_reads(false);
         } else {
-            hits += 1;
             assert_eq!(found, right);
         }
         let (name, value) = cell((number * 7919) % CELLS);
         let found = view.get(&name);
         assert!(view.take_missed() || found.unwrap() == value);
     }
-    assert!(misses > 0, "the data is several times the cache, yet none of {hits} missed");
+    misses
 }

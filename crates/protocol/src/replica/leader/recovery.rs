@@ -149,9 +149,12 @@ impl Recovery {
         self.retry_at_us = now.mono_us + core.settings.election_timeout_us;
     }
 
-    /// Our own record of an earlier term will not do: it goes once the inherited barrier commits.
+    /// What was sent as we were elected is in our own term's records, and in the others' older ones. Our
+    /// record of a term before `of_term` will not do: it goes once the inherited barrier commits.
     fn body<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
-        core.witness.body_of_term(self.of_term, id).or_else(|| self.fetched.get(&id).map(|body| &body[..]))
+        let own =
+            [self.of_term, core.term()].into_iter().find_map(|term| core.witness.body_of_term(term, id));
+        own.or_else(|| self.fetched.get(&id).map(|body| &body[..]))
     }
 
     pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, state: &State, bodies: Vec<Bytes>) {
