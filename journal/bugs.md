@@ -26,3 +26,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
 - `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
 - Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review. `writing_one_key_again_does_not_uncover_another_with_its_hash`
+- A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). `crates/sim/scenarios/hand_over_is_not_called_off_at_the_last_moment.txt`

@@ -233,8 +233,21 @@ impl Replica {
             MessageType::MsgSnapshot | MessageType::MsgPropose | MessageType::MsgTransferLeader => return,
             _ => {}
         }
+        let last_index = raft.raft.raft_log.last_index();
+        let is_successor_ready = |raft: &RawNode<Log>| {
+            raft.raft
+                .lead_transferee
+                .and_then(|id| raft.raft.prs().get(id))
+                .is_some_and(|pr| pr.matched == last_index)
+        };
+        let was_ready = is_successor_ready(raft);
         // The only errors are for messages from non-members and of local kinds, which are to be ignored.
         let _ = raft.step(message);
+        // It has just been told to stand. Were the hand-over to time out now, our next entries would cost it
+        // the election, and the shard would be without a leader for nothing.
+        if !was_ready && is_successor_ready(raft) {
+            raft.raft.election_elapsed = 0;
+        }
         // raft 0.7 lets a stale rejection move `next_idx` back onto entries that are known to match.
         if let Some(progress) = raft.raft.mut_prs().get_mut(from.0) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
