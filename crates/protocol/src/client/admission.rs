@@ -13,6 +13,7 @@ use crate::settings::ClientSettings;
 const PERIOD_US: u64 = 200_000;
 const TOLERATED_QUEUE_US: u64 = 80_000;
 const ALLOWED_QUEUE_US: u64 = 120_000;
+const DRAINING_US: u64 = PERIOD_US / 20;
 const MIN_WINDOW: usize = 16;
 /// A hiccup must not turn requests away, so the window closes only after this many slow periods in a row.
 const SLOW_PERIODS: u32 = 3;
@@ -31,6 +32,8 @@ pub struct Admission {
     /// The quickest answer from this leader.
     base_us: Option<u64>,
     period: Period,
+    /// The quickest answer of the last period that had any.
+    last_quickest_us: u64,
     slow_periods: u32,
     calm_periods: u32,
     silent_periods: u32,
@@ -126,10 +129,16 @@ impl Admission {
             _ => return self.note_silence(period.answers),
         };
         self.silent_periods = 0;
+        let last_quickest_us = std::mem::replace(&mut self.last_quickest_us, quickest_us);
         if quickest_us <= base_us + TOLERATED_QUEUE_US {
             (self.slow_periods, self.calm_periods) = (0, self.calm_periods.saturating_add(1));
             let wider = self.window.map(|window| window + window / 4);
             self.window = wider.filter(|_| self.calm_periods < CALM_PERIODS_TO_OPEN);
+            return;
+        }
+        // A queue that is shrinking, as after a change of leader, needs no help.
+        if self.window.is_none() && quickest_us + DRAINING_US < last_quickest_us {
+            self.slow_periods = 0;
             return;
         }
         (self.slow_periods, self.calm_periods) = (self.slow_periods.saturating_add(1), 0);
@@ -166,6 +175,15 @@ mod tests {
         admission.note_full(Now::default());
         assert!(refuses(&admission, 1));
         assert!(!refuses(&admission, 0));
+    }
+
+    #[test]
+    fn a_queue_that_is_draining_turns_nobody_away() {
+        let mut admission = Admission::default();
+        for took_us in [100_000, 900_000, 800_000, 700_000, 600_000, 500_000] {
+            fall_behind(&mut admission, took_us);
+            assert!(!refuses(&admission, 600));
+        }
     }
 
     #[test]

@@ -133,8 +133,9 @@ impl<T> ShardClient<T> {
             self.awaiting_order.insert((place.index, id));
         }
         pending.answer = Some((result, place));
-        self.admission
-            .note_answer((pending.retries == 0).then(|| now.mono_us.saturating_sub(pending.sent_us)));
+        // A new leader may answer from its own witness just as we send again, which would look like no distance.
+        let was_sent_once = pending.sent_us == pending.began_us;
+        self.admission.note_answer(was_sent_once.then(|| now.mono_us.saturating_sub(pending.sent_us)));
         self.last_answer =
             LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(pending.sent_us) };
         self.try_complete(id, out);
