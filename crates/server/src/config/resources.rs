@@ -44,14 +44,14 @@ impl Resources {
 
     pub fn new(config: &Config, cores: usize, machine_bytes: usize) -> Resources {
         let sharing = nodes_on_this_machine(config);
-        let cores = cores / sharing;
         // The other half is left to the page cache.
         let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
         let neighbours = config.nodes.iter().filter(|node| node.region == config.region_name()).count();
         let own_shards = usize::from(config.shards).div_ceil(neighbours);
         let percent = |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
-        let workers = config.workers.unwrap_or((cores / 2).clamp(1, 32)).min(config.shards.into());
+        // More than an equal share of a shared machine, since one node may lead every shard.
+        let workers = config.workers.unwrap_or(cores.div_ceil(sharing + 1).min(32)).min(config.shards.into());
         let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
         disk.sync_gap = Duration::from_micros(config.sync_pace_us);
@@ -59,7 +59,7 @@ impl Resources {
         let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
         Resources {
             workers,
-            io_threads: config.io_threads.unwrap_or((cores / 3).clamp(1, 16)),
+            io_threads: config.io_threads.unwrap_or((cores / (sharing + 2)).clamp(1, 16)),
             memory_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             disk,

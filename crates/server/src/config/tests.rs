@@ -53,6 +53,6 @@ fn founders_on_one_host_divide_it() {
     let resources = |text: &str| Resources::new(&Config::parse(text).unwrap(), 24, 48 << 30);
     let shared = resources(examples()[1]);
     let alone = resources(&examples()[1].replace("127.0.0.1:9008\" }", "10.0.0.3:9001\" }"));
-    assert_eq!((shared.workers, shared.memory_bytes), (4, 8 << 30));
+    assert_eq!((shared.workers, shared.memory_bytes), (6, 8 << 30));
     assert_eq!((alone.workers, alone.memory_bytes), (12, 24 << 30));
 }
