@@ -55,6 +55,8 @@ Five or three regions have not yet lost a write.
 
 At 3084635, seeds 0 to 199,999 pass, and so do 20,000 with a hostile client (41 million messages). The first took 340 s on ten
 threads of a busy machine, or 16 ms of CPU a schedule. The profile is flat: memmove 10%, the event queue 9%.
+The next 100,000 seeds found one more livelock, in hand-overs. With that fixed (f44f50f), seeds 300,000 to 449,999 pass.
+The table is for the first 200,000.
 
 | reached | total | in schedules |
 |---|---|---|
