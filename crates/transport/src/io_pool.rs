@@ -82,6 +82,7 @@ impl IoThread {
         let bell = Arc::new(Mutex::new(Bell::default()));
         let thread = IoThread { runtime: runtime.handle().clone(), bell: Some(bell.clone()) };
         std::thread::Builder::new().name(format!("io-{number}")).spawn(move || {
+            onetrip_pacing::prefer_short_turns();
             OWN_BELL.set(Arc::as_ptr(&bell));
             runtime.spawn(answer_bell(bell));
             runtime.block_on(std::future::pending::<()>());
@@ -133,6 +134,7 @@ mod pacing {
     }
 
     pub fn before_wait(pace: Duration) {
+        let pace = onetrip_pacing::slot(pace);
         // If the last wait was long, sleeping would gather nothing and only add a wake-up.
         if LAST_WAIT.get() < pace / 2 {
             std::thread::sleep(pace.saturating_sub(SLOT_BEGAN.get().elapsed()));

@@ -107,6 +107,7 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
     process::fit_allocators_to(resources.memory_bytes);
+    onetrip_pacing::follow_load()?;
     let (id, contacts) = match config.founder_id().or(saved_id) {
         Some(id) => (id, None),
         None => newcomer::learn_id(&config, security).await.map(|(id, map)| (id, Some(map)))?,

@@ -80,7 +80,8 @@ impl Worker {
     }
 
     pub fn run(mut self) {
-        let (inbox, slot) = (self.host.inboxes[self.number].clone(), self.host.settings.slot);
+        onetrip_pacing::prefer_short_turns();
+        let inbox = self.host.inboxes[self.number].clone();
         let mut turn = Turn::default();
         while !self.stopping {
             let asked = Instant::now();
@@ -89,6 +90,7 @@ impl Worker {
                 inbox.take(Duration::from_micros(self.due_us().saturating_sub(elapsed_us)), &mut turn);
             let began = Instant::now();
             self.take_turn(&mut turn, began);
+            let slot = onetrip_pacing::slot(self.host.settings.slot);
             // After a long wait, sleeping would gather nothing and only add a wake-up.
             if !behind && began - asked < slot / 2 {
                 std::thread::sleep(slot.saturating_sub(began.elapsed()));

@@ -32,6 +32,7 @@ impl Writer {
 
     pub fn run(mut self, sync_gap: Duration) {
         let (mut changes, mut waiters) = (Vec::new(), Vec::new());
+        onetrip_pacing::prefer_short_turns();
         while self.take_work(&mut changes, &mut waiters) {
             let started = Instant::now();
             if let Err(error) = self.commit(&mut changes) {
@@ -39,7 +40,7 @@ impl Writer {
                 return;
             }
             waiters.drain(..).for_each(|synced| synced());
-            std::thread::sleep(sync_gap.saturating_sub(started.elapsed()));
+            std::thread::sleep(onetrip_pacing::slot(sync_gap).saturating_sub(started.elapsed()));
         }
     }
 

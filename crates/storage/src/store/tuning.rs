@@ -69,6 +69,7 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     options.set_max_background_jobs(settings.store_threads as i32 + 2);
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
+    options.set_strict_bytes_per_sync(true);
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
