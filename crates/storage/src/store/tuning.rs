@@ -70,7 +70,6 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
-    options.set_auto_tuned_ratelimiter(1000 << 20, 1500, 10);
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
