@@ -74,9 +74,13 @@ impl Election {
         }
     }
 
+    pub fn has_hung_up(&self, id: ReplicaId) -> bool {
+        self.hung_up_us.is_some() && self.last_leader.is_some_and(|(leader, _)| leader == id)
+    }
+
     pub fn heard(&mut self, core: &Core, from: ReplicaId, now: Now) {
         if core.known_leader() == Some(from) {
-            // Its last words may arrive a little later on another lane.
+            // Its last heartbeats may have been waiting in the host's queue.
             let is_same = self.last_leader.is_some_and(|(leader, _)| leader == from);
             self.hung_up_us.take_if(|at_us| !is_same || now.mono_us > *at_us + TICK_US);
             self.last_leader = Some((from, now.mono_us));

@@ -222,6 +222,8 @@ impl Replica {
             MessageType::MsgHeartbeat if is_current && message.commit > raft.raft.raft_log.last_index() => {
                 return cx.out.tasks.push(Task::DiskIsStale);
             }
+            // Entries that were held up on the way would put off the election, and change who can win it.
+            MessageType::MsgAppend if self.election.has_hung_up(from) => return,
             // Our disk is behind. The leader will send these again.
             MessageType::MsgAppend
                 if raft.store().tail_bytes() > 2 * self.core.settings.tail_bytes
