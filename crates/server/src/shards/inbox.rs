@@ -22,8 +22,10 @@ use super::worker::World;
 
 pub const MAX_WORKERS: usize = 64;
 
-/// About a millisecond of work each.
-const LOG_BYTES_A_TURN: usize = 2 << 20;
+/// Witnesses' records share each fsync with log entries. When a stalled log arrives all at once, they
+/// must not wait behind the whole of it.
+const LOG_BYTES_A_SYNC: usize = 512 << 10;
+/// About a millisecond of work.
 const CLIENT_BYTES_A_TURN: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
@@ -103,6 +105,8 @@ pub struct StagedSnapshot {
 pub struct Turn {
     pub events: Vec<Event>,
     pub arrivals: Vec<Arrival>,
+    /// The log traffic taken since the worker last set this to zero.
+    pub log_bytes: usize,
 }
 
 struct Queue {
@@ -144,8 +148,9 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.control.bytes + self.log.bytes + self.clients.bytes == 0
+    fn has_nothing_for(&self, turn: &Turn) -> bool {
+        let log_bytes = if turn.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
+        self.events.is_empty() && self.control.bytes + log_bytes + self.clients.bytes == 0
     }
 }
 
@@ -183,14 +188,16 @@ impl Inbox {
     /// Fills `turn`, waiting up to `patience` if there is nothing. True if messages were left behind.
     pub fn take(&self, patience: Duration, turn: &mut Turn) -> bool {
         let mut waiting = self.waiting.lock();
-        if waiting.is_empty() && !patience.is_zero() {
+        if waiting.has_nothing_for(turn) && !patience.is_zero() {
             self.filled.wait_for(&mut waiting, patience);
         }
         turn.events.append(&mut waiting.events);
         waiting.control.take(usize::MAX, &mut turn.arrivals);
-        waiting.log.take(LOG_BYTES_A_TURN, &mut turn.arrivals);
+        let log_bytes = waiting.log.bytes;
+        waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(turn.log_bytes), &mut turn.arrivals);
+        turn.log_bytes += log_bytes - waiting.log.bytes;
         waiting.clients.take(CLIENT_BYTES_A_TURN, &mut turn.arrivals);
-        !waiting.is_empty()
+        !waiting.has_nothing_for(turn)
     }
 
     pub fn count_drops(&self, stats: &mut ShardsStats) {

@@ -66,6 +66,10 @@ impl Outgoing {
         self.warms.push(job);
     }
 
+    pub fn has_saves(&self) -> bool {
+        !self.saves.is_empty()
+    }
+
     /// Messages go first, since saving may have to wait for a slow disk.
     pub fn hand_over(&mut self, host: &Arc<Host>, worker: usize) {
         // Views before the answers that name them.

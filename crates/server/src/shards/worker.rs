@@ -57,6 +57,7 @@ pub struct Worker {
     world: Arc<World>,
     now: Now,
     next_tick_us: u64,
+    saves_in_flight: usize,
     delays: Delays,
     overloaded: bool,
     stopping: bool,
@@ -71,6 +72,7 @@ impl Worker {
             world: Arc::default(),
             now: host.now(),
             next_tick_us: 0,
+            saves_in_flight: 0,
             delays: Delays::default(),
             overloaded: false,
             stopping: false,
@@ -108,6 +110,7 @@ impl Worker {
 
     fn take_turn(&mut self, turn: &mut Turn, began: Instant) {
         self.now = self.host.now();
+        let has_synced = turn.events.iter().any(|event| matches!(event, Event::Synced(_)));
         for event in turn.events.drain(..) {
             self.handle_event(event);
         }
@@ -128,7 +131,11 @@ impl Worker {
                 ended.close(&mut self.outgoing);
             }
         }
+        self.saves_in_flight += usize::from(self.outgoing.has_saves());
         self.outgoing.hand_over(&self.host, self.number);
+        if has_synced || self.saves_in_flight == 0 {
+            turn.log_bytes = 0;
+        }
         if ticking {
             self.publish();
             self.host.cuts.drop_expired();
@@ -178,6 +185,7 @@ impl Worker {
                 }
             }
             Event::Synced(saves) => {
+                self.saves_in_flight -= 1;
                 for save in saves {
                     save.replaced.inspect(|&cells| self.host.disk.discard(cells));
                     if let Some(hosted) = with_id(&mut self.replicas, save.shard, save.id) {
