@@ -1,12 +1,15 @@
 //! Runs commands and expires keys.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::keyspace::{Slot, Value, expiry};
-use crate::lua::Interpreter;
+use crate::lua::{Allowance, Interpreter};
 use crate::meter::Meter;
 use crate::ops::Scope;
+use crate::pace::{Pace, Stopwatch};
 use crate::program::{Program, kind, malformed};
 use crate::wire::{Put, Reader};
 use crate::{Cell, Cells, Command, Effects, Key, Reply, Scan, limits, request, sha1_hex, transaction};
@@ -27,6 +30,15 @@ pub enum Outcome {
     Overdue(Key),
     /// A transaction holds this key. Run the command again once the key has been written.
     Locked(Key),
+}
+
+/// Why [`Executor::execute_briefly`] has no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Postponed {
+    /// A script takes more than [`limits::BRIEF_STEPS`], or is slow.
+    Long,
+    /// Scripts have had their share of this thread for the moment.
+    Busy,
 }
 
 /// One step of the background search for overdue keys.
@@ -53,7 +65,51 @@ impl Outcome {
 }
 
 impl Executor {
-    /// Runs `command` as `writer`. Keys count as overdue by `leader_now_ms`.
+    /// One for a thread that has other work too. It times its scripts, which the default one never does.
+    pub fn paced() -> Executor {
+        let mut executor = Executor::default();
+        executor.lua.pace = Some(Pace::new());
+        executor
+    }
+
+    pub fn has_time_for_brief(&self) -> bool {
+        self.lua.pace.as_ref().is_none_or(Pace::allows_brief)
+    }
+
+    pub fn has_time_for_long(&self) -> bool {
+        self.lua.pace.as_ref().is_none_or(Pace::allows_long)
+    }
+
+    /// As [`Executor::execute`], but any outcome that it gives is one that a replay will give too.
+    pub fn execute_briefly(
+        &mut self,
+        command: &Command,
+        writer: Version,
+        leader_now_ms: u64,
+        cells: &dyn Cells,
+    ) -> Result<Outcome, Postponed> {
+        self.lua.allowance = Allowance::BriefIfTime;
+        let outcome = self.run(command, writer, leader_now_ms, cells);
+        match self.lua.allowance {
+            Allowance::Exceeded(why) => Err(why),
+            _ => Ok(outcome),
+        }
+    }
+
+    /// As [`Executor::execute_briefly`], but it starts however busy the thread is. None if a script is long.
+    pub fn replay(
+        &mut self,
+        command: &Command,
+        writer: Version,
+        leader_now_ms: u64,
+        cells: &dyn Cells,
+    ) -> Option<Outcome> {
+        self.lua.allowance = Allowance::Brief(None);
+        let outcome = self.run(command, writer, leader_now_ms, cells);
+        matches!(self.lua.allowance, Allowance::Brief(_)).then_some(outcome)
+    }
+
+    /// Runs `command` as `writer`, however long its scripts. Keys count as overdue by `leader_now_ms`.
     pub fn execute(
         &mut self,
         command: &Command,
@@ -61,6 +117,14 @@ impl Executor {
         leader_now_ms: u64,
         cells: &dyn Cells,
     ) -> Outcome {
+        let began = self.lua.pace.is_some().then(Instant::now);
+        self.lua.allowance = Allowance::Long(began.map(|_| Stopwatch::start(limits::SCRIPT_MS)));
+        let outcome = self.run(command, writer, leader_now_ms, cells);
+        self.lua.pace.iter_mut().zip(began).for_each(|(pace, began)| pace.note_long(began));
+        outcome
+    }
+
+    fn run(&mut self, command: &Command, writer: Version, leader_now_ms: u64, cells: &dyn Cells) -> Outcome {
         match self.dispatch(command, writer, leader_now_ms, cells) {
             Some(Outcome::Done { effects, .. }) if command.read_only && !effects.is_empty() => {
                 Outcome::answer(&malformed())
@@ -117,8 +181,10 @@ impl Executor {
             (kind::WATCH, [slot]) => watch(slot, writer, Reader(body).number()?.max(now_ms)).encode(),
             (kind::FETCH, [slot]) => Reply::from(slot.string().ok()?).encode(),
             (kind::STORE, [slot]) => {
-                let stored =
-                    self.lua.check(body).and_then(|()| slot.set_string(command.program.slice(1..), &meter));
+                let stored = self
+                    .lua
+                    .check(body, &meter)
+                    .and_then(|()| slot.set_string(command.program.slice(1..), &meter));
                 stored.map_or_else(|error| error, |()| Reply::bulk(sha1_hex(body))).encode()
             }
             (kind::RESTORE, [_]) => return crate::restore::run(slots.pop()?, Reader(body)),

@@ -2,8 +2,8 @@
 //!
 //! A shard's state is an ordered map of *cells*. A [`Command`] reads cells and yields a reply and
 //! [`Effects`]; it changes nothing itself. The leader logs those effects, so only recovery ever runs
-//! a command twice, and then it must give the same reply: nothing here reads a clock, a random
-//! source, or anything that an earlier command left in the interpreter.
+//! a command twice, and then it must give the same reply: none depends on a clock, a random source,
+//! or anything that an earlier command left in the interpreter. `pace` has the one exception.
 
 mod cells;
 mod command;
@@ -16,6 +16,7 @@ mod lua;
 mod meter;
 mod op;
 mod ops;
+mod pace;
 mod program;
 mod reply;
 mod request;
@@ -28,7 +29,7 @@ mod wire;
 
 pub use cells::{Cell, Cells, Effects, tag_cell};
 pub use command::{Command, Moment, Once, Placement, Watch};
-pub use executor::{Executor, Outcome, Sweep, Version};
+pub use executor::{Executor, Outcome, Postponed, Sweep, Version};
 pub use key::{Key, shard_of_tag};
 pub use op::Op;
 pub use reply::Reply;

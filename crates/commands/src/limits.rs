@@ -27,11 +27,17 @@ pub const HASH_FIELDS: usize = 100_000;
 pub const HASH_NAME_BYTES: usize = 6 << 20;
 
 pub const SCRIPT_BYTES: usize = 256 << 10;
+/// Its `and`, `or`, `elseif` and `break`. Compiling can't be interrupted, and may take their square.
+pub const SCRIPT_BRANCHES: usize = 5_000;
 /// What a script may allocate in total. Nothing is collected while it runs.
 pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;
 pub const SCRIPT_STRING_BYTES: usize = 16 << 20;
 /// The work of one request. A Lua instruction is one step; calls and long strings cost more.
 pub const STEPS: usize = 5_000_000;
+/// A script that takes more is *long*: it waits its turn, and completes by the ordered path only.
+pub const BRIEF_STEPS: usize = 25_000;
+/// The processor time of a request's long scripts. Well below an election timeout.
+pub const SCRIPT_MS: usize = 100;
 
 /// The values that a transaction may read from all its shards but one.
 pub const TRANSACTION_BYTES: usize = 4 << 20;

@@ -19,6 +19,8 @@ pub mod cost {
 #[derive(Default)]
 pub struct Meter {
     steps: Cell<usize>,
+    /// Set while a script runs that must be brief.
+    is_brief: Cell<bool>,
     written_bytes: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the rest of
     /// a MULTI block goes on past it.
@@ -41,7 +43,12 @@ impl Meter {
 
     pub fn charge(&self, steps: usize) -> Result<(), Reply> {
         self.steps.set(self.steps.get().saturating_add(steps));
-        self.check("the work of this script or request, in steps,", self.steps.get(), limits::STEPS)
+        let limit = if self.is_brief.get() { limits::BRIEF_STEPS } else { limits::STEPS };
+        self.check("the work of this script or request, in steps,", self.steps.get(), limit)
+    }
+
+    pub fn set_brief(&self, is_brief: bool) {
+        self.is_brief.set(is_brief);
     }
 
     pub fn charge_write(&self, bytes: usize) -> Result<(), Reply> {

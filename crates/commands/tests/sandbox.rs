@@ -27,13 +27,14 @@ fn a_runaway_script_is_stopped_and_changes_nothing() {
         "unpack({}, -2^31, 2^31 - 1)",
         "local t = {} for i = 1, 1e5 do t[i] = 1 end for i = 1, 1e5 do t[i] = nil end while true do next(t) end",
         "while true do redis.pcall('GET', KEYS[1]) end",
+        &format!("local a return a{}", " or a".repeat(50_000)),
         "local t = {} t[1] = t return t",
         "local t = {} for i = 1, 60 do t = {t, t} end return t",
         "local t = {} for i = 1, 60 do t = {t, t} end pcall(cjson.encode, t)",
     ] {
         let started = std::time::Instant::now();
         assert_error(shard.eval(&format!("redis.call('SET', KEYS[1], 1) {runaway}")), "over the limit");
-        println!("stopped after {:4} ms: {runaway}", started.elapsed().as_millis());
+        println!("stopped after {:4} ms: {runaway:.100}", started.elapsed().as_millis());
         assert!(shard.cells.is_empty(), "{runaway}");
     }
 }

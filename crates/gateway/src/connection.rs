@@ -177,7 +177,11 @@ impl Connection {
             self.shared.buffer_bytes.fetch_sub(before - now, Relaxed);
         } else if now > before {
             let total = self.shared.buffer_bytes.fetch_add(now - before, Relaxed) + now - before;
-            if now > MAX_HELD_BYTES || total > self.shared.limits.buffer_bytes {
+            // Those within an even share are spared, or a hog could have others closed in its place.
+            let limit = self.shared.limits.buffer_bytes;
+            if now > MAX_HELD_BYTES
+                || total > limit && now > limit / self.shared.stats().connections.max(1) as usize
+            {
                 tracing::warn!(held, total, "closed a Redis connection whose buffers grew too large");
                 return Err(io::ErrorKind::OutOfMemory.into());
             }

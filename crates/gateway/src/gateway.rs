@@ -22,7 +22,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct Limits {
     pub max_connections: usize,
-    /// Bound on the large buffers of all connections together. One that would exceed it is closed.
+    /// Bound on the large buffers of all connections together. Beyond it, one that grows past an even share is closed.
     pub buffer_bytes: usize,
     pub once_ttl_ms: u64,
 }

@@ -20,13 +20,15 @@ mod stack;
 
 use std::ffi::c_int;
 use std::ptr::{self, NonNull};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use mlua_sys as ffi;
 
 use crate::meter::{Meter, cost};
 use crate::ops::Answer;
-use crate::{Reply, sha1_hex};
+use crate::pace::{BRIEF_MS, Pace, Stopwatch};
+use crate::{Postponed, Reply, limits, sha1_hex};
 use heap::{Heap, Image};
 use stack::{Stack, Value};
 
@@ -49,7 +51,27 @@ pub struct Invocation<'a> {
 
 /// Costs nothing until the first script.
 #[derive(Default)]
-pub struct Interpreter(Option<Machine>);
+pub struct Interpreter {
+    machine: Option<Machine>,
+    pub pace: Option<Pace>,
+    /// What the scripts of the current request may take.
+    pub allowance: Allowance,
+}
+
+pub enum Allowance {
+    /// Decided at the request's first script, so that a batch of many is never given up halfway.
+    BriefIfTime,
+    Brief(Option<Stopwatch>),
+    Long(Option<Stopwatch>),
+    /// A script was not run to its end, so the request's outcome is worthless.
+    Exceeded(Postponed),
+}
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance::Long(None)
+    }
+}
 
 struct Machine {
     shared: NonNull<Shared>,
@@ -67,13 +89,14 @@ unsafe impl Send for Machine {}
 /// What Lua's callbacks can reach.
 struct Shared {
     heap: Heap,
-    /// Points into the frame of [`Interpreter::run`], and is null outside it.
+    /// Points into the frame of [`Machine::run`], and is null outside it.
     run: *mut Run<'static>,
 }
 
 struct Run<'a> {
     meter: &'a Meter,
     call: &'a mut dyn FnMut(&[&[u8]]) -> Answer,
+    stopwatch: Option<&'a mut Stopwatch>,
     random: u64,
     /// Where the error that ended the script was raised.
     failed_at_line: c_int,
@@ -81,18 +104,61 @@ struct Run<'a> {
 
 impl Interpreter {
     /// Says whether `source` compiles.
-    pub fn check(&mut self, source: &[u8]) -> Result<(), Reply> {
-        self.0.get_or_insert_with(Machine::new).load(source)
+    pub fn check(&mut self, source: &[u8], meter: &Meter) -> Result<(), Reply> {
+        self.within_allowance(meter, |machine, _| machine.load(source))
     }
 
     /// An error means that the script raised one or hit a limit. One that it returns is `Ok`.
     pub fn run(&mut self, source: &[u8], invocation: Invocation) -> Answer {
+        self.within_allowance(invocation.meter, |machine, stopwatch| {
+            machine.run(source, invocation, stopwatch)
+        })
+    }
+
+    fn within_allowance<T>(
+        &mut self,
+        meter: &Meter,
+        work: impl FnOnce(&mut Machine, Option<&mut Stopwatch>) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        let machine = self.machine.get_or_insert_with(Machine::new);
+        if let Allowance::BriefIfTime = self.allowance {
+            self.allowance = match &self.pace {
+                Some(pace) if !pace.allows_brief() => Allowance::Exceeded(Postponed::Busy),
+                pace => Allowance::Brief(pace.as_ref().map(|_| Stopwatch::start(BRIEF_MS))),
+            };
+        }
+        let stopwatch = match &mut self.allowance {
+            Allowance::Long(stopwatch) => return work(machine, stopwatch.as_mut()),
+            Allowance::Brief(stopwatch) => stopwatch.as_mut(),
+            Allowance::BriefIfTime | Allowance::Exceeded(_) => {
+                return Err(meter.halt(Reply::error("ERR postponed")));
+            }
+        };
+        let began = self.pace.is_some().then(Instant::now);
+        meter.set_brief(true);
+        let answer = work(machine, stopwatch);
+        meter.set_brief(false);
+        self.pace.iter_mut().zip(began).for_each(|(pace, began)| pace.note_brief(began));
+        if meter.steps() > limits::BRIEF_STEPS {
+            self.allowance = Allowance::Exceeded(Postponed::Long);
+        }
+        answer
+    }
+}
+
+impl Machine {
+    fn run(
+        &mut self,
+        source: &[u8],
+        invocation: Invocation,
+        mut stopwatch: Option<&mut Stopwatch>,
+    ) -> Answer {
         let Invocation { keys, argv, seed, meter, call } = invocation;
         // Charged as if it had to be compiled, whether it is cached or not.
         meter.charge(cost::SCRIPT + source.len())?;
-        let machine = self.0.get_or_insert_with(Machine::new);
-        machine.load(source)?;
-        let stack = machine.stack;
+        check_time(stopwatch.as_deref_mut(), meter)?;
+        self.load(source)?;
+        let stack = self.stack;
         for (name, words) in [("KEYS", keys), ("ARGV", argv)] {
             stack.push_table(words.len(), 0);
             for (index, word) in words.iter().enumerate() {
@@ -102,14 +168,14 @@ impl Interpreter {
             stack.set_global(name);
         }
 
-        let mut run = Run { meter, call, random: seed, failed_at_line: 0 };
+        let mut run = Run { meter, call, stopwatch, random: seed, failed_at_line: 0 };
         // SAFETY: `run` outlives the call, and the stack holds the handler and the script.
         let status = unsafe {
-            (*machine.shared.as_ptr()).run = (&raw mut run).cast();
+            (*self.shared.as_ptr()).run = (&raw mut run).cast();
             stack.heap(|heap| heap.enforce_limits(true));
             let status = ffi::lua_pcall(stack.0, 0, 1, HANDLER);
             stack.heap(|heap| heap.enforce_limits(false));
-            (*machine.shared.as_ptr()).run = ptr::null_mut();
+            (*self.shared.as_ptr()).run = ptr::null_mut();
             status
         };
         let answer = stack.check_limits(meter).and_then(|()| match status {
@@ -119,9 +185,7 @@ impl Interpreter {
         stack.heap(Heap::release_pages);
         answer
     }
-}
 
-impl Machine {
     fn new() -> Machine {
         let shared = NonNull::from(Box::leak(Box::new(Shared { heap: Heap::new(), run: ptr::null_mut() })));
         // SAFETY: `shared` lives as long as the state, and allocation cannot fail while limits are off.
@@ -133,7 +197,7 @@ impl Machine {
         };
         library::open(stack);
         stack.push_function(library::note_failed_line);
-        // SAFETY: the hook runs only inside `Interpreter::run`, since nothing else runs Lua code from here on.
+        // SAFETY: the hook runs only inside `Machine::run`, since nothing else runs Lua code from here on.
         unsafe {
             ffi::lua_sethook(
                 stack.0,
@@ -152,6 +216,9 @@ impl Machine {
             stack.heap(|heap| heap.restore(image));
             return Ok(());
         }
+        let words = source.split(|byte| !byte.is_ascii_alphabetic());
+        let branches = words.filter(|word| matches!(*word, b"and" | b"or" | b"elseif" | b"break")).count();
+        limits::check("the script's number of and, or, elseif and break", branches, limits::SCRIPT_BRANCHES)?;
         stack.heap(|heap| heap.restore(&self.blank));
         if let Err(reason) = stack.compile(source, c"@user_script") {
             return Err(Reply::error(format!("ERR Error compiling script (new function): {reason}")));
@@ -183,9 +250,19 @@ unsafe extern "C-unwind" fn count_instructions(state: *mut ffi::lua_State, _: *m
         stack::host(state, |stack, run| {
             run.meter
                 .charge(INSTRUCTIONS_PER_CHECK * (1 + stack.heap(|heap| heap.largest_string() / 2048)))?;
+            check_time(run.stopwatch.as_deref_mut(), run.meter)?;
             Ok(0)
         });
     }
+}
+
+fn check_time(stopwatch: Option<&mut Stopwatch>, meter: &Meter) -> Result<(), Reply> {
+    stopwatch.map_or(Ok(()), Stopwatch::check).map_err(|reason| {
+        let reason = meter.halt(reason);
+        // This makes a brief script long. It also ends a batch of transactions, whose others are not to blame.
+        _ = meter.charge(limits::STEPS);
+        reason
+    })
 }
 
 /// Words the error on top of the stack as Redis does.

@@ -1,9 +1,7 @@
 //! What the gateway adds to Redis, and how it holds up against clients that behave badly.
 
-use std::time::Duration;
-
 use onetrip_commands::{limits, sha1_hex};
-use onetrip_lab::process::wait_for;
+use onetrip_lab::Fault;
 use onetrip_lab::resp::encode;
 
 use crate::Cluster;
@@ -71,15 +69,49 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     let (mut hog, mut requests) = (open(), Vec::new());
     (0..600).for_each(|_| encode(&mut requests, &["GET", "big"]));
     hog.write(&requests).unwrap();
+    good.expect(&[("STRLEN big", ":1048576"), ("INCR {big}n", ":1")]);
     encode(&mut requests, &["ECHO", &too_long[..limits::VALUE_BYTES]]);
     assert!((0..1000).any(|_| hog.write(&requests).is_err()), "the hog was never cut off");
 
     let mut crowd: Vec<Wire> = (0..10).map(|_| open()).collect();
     assert_eq!(crowd.last_mut().unwrap().read().unwrap().text, "-ERR max number of clients reached");
-    // The shard may still be shedding the load that the hog put on it.
-    let length =
-        || Ok(Some(good.call(&["STRLEN", "big"]).text).filter(|text| !text.starts_with("-TRYAGAIN")));
-    assert_eq!(wait_for(Duration::from_secs(30), length).unwrap().unwrap(), ":1048576");
-    good.expect(&[("QUIT", "+OK")]);
+    good.expect(&[("STRLEN big", ":1048576"), ("INCR {big}n", ":2"), ("QUIT", "+OK")]);
     assert_eq!(good.read(), None);
+}
+
+#[test]
+fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
+    let elections = || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
+    let (before, mut requests) = (elections(), Vec::new());
+    // The first two would run for many seconds within the limit on steps.
+    let colliding = "local t, k = {}, 2^52 for i = 1, 9000 do t[k + i * 16383] = 1 end while not t[k] do end";
+    let copying = "local function f(...) while true do type(...) end end f(unpack({}, 1, 7000))";
+    let runaways = [colliding, copying].into_iter().chain(["while true do end"; 60]);
+    for (number, script) in runaways.enumerate() {
+        encode(&mut requests, &["EVAL", script, "1", &format!("{{p}}{number}")]);
+    }
+    hog.write(&requests).unwrap();
+    for number in 1..=20 {
+        good.expect(&[("EVAL \"return redis.call('INCR', KEYS[1])\" 1 {p}n", &format!(":{number}"))]);
+    }
+    for _ in 0..62 {
+        let reply = hog.read().unwrap().text;
+        assert!(reply.contains("over the limit") || reply.starts_with("-UNKNOWN"), "{reply}");
+    }
+    assert_eq!(elections(), before);
+}
+
+/// Recovery does not replay a long script, so witnesses alone must not complete one.
+#[test]
+fn a_long_script_waits_for_the_log() {
+    let cluster = Cluster::start("three-regions", |options| options.set("request_timeout_ms", 1500));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let script = "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])";
+    assert_eq!(wire.call(&["EVAL", script, "1", "n", "100000"]).text, ":1");
+    assert_eq!(wire.call(&["GET", "n"]).text, "$1");
+    cluster.fault(Fault::StallLog).unwrap();
+    assert_eq!(wire.call(&["EVAL", script, "1", "n", "10"]).text, ":2");
+    assert!(wire.call(&["EVAL", script, "1", "n", "100000"]).text.starts_with("-UNKNOWN"));
 }

@@ -21,11 +21,18 @@ const SLOW_PERIODS: u32 = 3;
 const SILENT_PERIODS: u32 = 15;
 const MIN_RETRIES_PER_TICK: usize = 16;
 const CALM_PERIODS_TO_OPEN: u32 = 10;
+const STREAM_GROUPS: usize = 31;
+
+fn group(stream: u64) -> usize {
+    (stream % STREAM_GROUPS as u64) as usize
+}
 
 #[derive(Default)]
 pub struct Admission {
     /// Pending requests with no answer from the leader.
     unanswered: usize,
+    /// The same, by [`group`] of streams.
+    unanswered_by: [u32; STREAM_GROUPS],
     /// The most of those that there may be, while the leader is short of capacity.
     window: Option<usize>,
     full_until_us: u64,
@@ -52,13 +59,17 @@ impl Admission {
         &self,
         settings: &ClientSettings,
         now: Now,
+        stream: u64,
         pending: usize,
         bytes: usize,
     ) -> Option<&'static str> {
         // With nothing under way, what the leader had no room for was an orphan of ours, or is through.
         if self.found_full(now) && pending > 0 {
             Some("the shard's log is full")
-        } else if self.window.is_some_and(|window| self.unanswered >= window) {
+        } else if self
+            .window
+            .is_some_and(|window| self.unanswered >= window && self.counted_against(stream) >= window)
+        {
             Some("the shard is overloaded")
         } else if pending >= settings.max_pending || bytes >= settings.max_pending_bytes {
             Some("too many requests are waiting for this shard")
@@ -67,17 +78,26 @@ impl Admission {
         }
     }
 
-    pub fn note_begun(&mut self) {
-        self.unanswered += 1;
+    /// A stream that has nearly all of the queue to itself is refused alone.
+    fn counted_against(&self, stream: u64) -> usize {
+        let most = self.unanswered_by.into_iter().max().unwrap_or(0);
+        let is_anothers = self.unanswered_by[group(stream)] < most && most as usize > self.unanswered / 4 * 3;
+        self.unanswered - if is_anothers { most as usize } else { 0 }
     }
 
-    pub fn note_ended_unanswered(&mut self) {
+    pub fn note_begun(&mut self, stream: u64) {
+        self.unanswered += 1;
+        self.unanswered_by[group(stream)] += 1;
+    }
+
+    pub fn note_ended_unanswered(&mut self, stream: u64) {
         self.unanswered -= 1;
+        self.unanswered_by[group(stream)] -= 1;
     }
 
     /// `took_us` is unknown for a request that was sent twice, since either copy may have been answered.
-    pub fn note_answer(&mut self, took_us: Option<u64>) {
-        self.unanswered -= 1;
+    pub fn note_answer(&mut self, stream: u64, took_us: Option<u64>) {
+        self.note_ended_unanswered(stream);
         self.period.answers += 1;
         self.answers_this_tick += 1;
         for quickest_us in [&mut self.period.quickest_us, &mut self.base_us] {
@@ -85,9 +105,10 @@ impl Admission {
         }
     }
 
-    /// All `pending` requests are about to go to a new leader.
-    pub fn restart(&mut self, pending: usize) {
-        *self = Admission { unanswered: pending, ..Admission::default() };
+    /// The pending requests, one for each of `streams`, are about to go to a new leader.
+    pub fn restart(&mut self, streams: impl Iterator<Item = u64>) {
+        *self = Admission::default();
+        streams.for_each(|stream| self.note_begun(stream));
     }
 
     pub fn note_full(&mut self, now: Now) {
@@ -159,13 +180,13 @@ mod tests {
     use super::*;
 
     fn refuses(admission: &Admission, pending: usize) -> bool {
-        admission.refusal(&ClientSettings::default(), Now::default(), pending, 0).is_some()
+        admission.refusal(&ClientSettings::default(), Now::default(), 0, pending, 0).is_some()
     }
 
     /// One period in which 100 requests are answered, each after `took_us`, and 100 more are left waiting.
     fn fall_behind(admission: &mut Admission, took_us: u64) {
-        (0..200).for_each(|_| admission.note_begun());
-        (0..100).for_each(|_| admission.note_answer(Some(took_us)));
+        (0..200).for_each(|_| admission.note_begun(0));
+        (0..100).for_each(|_| admission.note_answer(0, Some(took_us)));
         admission.tick(Now { mono_us: admission.period.began_us + PERIOD_US, wall_ms: 0 });
     }
 
@@ -195,8 +216,10 @@ mod tests {
         }
         fall_behind(&mut admission, 400_000);
         assert!(refuses(&admission, 400));
+        let to_another_stream = admission.refusal(&ClientSettings::default(), Now::default(), 1, 400, 0);
+        assert_eq!(to_another_stream, None);
         // They may all still be waiting for a stalled log.
-        (0..400).for_each(|_| admission.note_answer(None));
+        (0..400).for_each(|_| admission.note_answer(0, None));
         assert!(!refuses(&admission, 400));
     }
 }

@@ -108,7 +108,7 @@ impl<T> ShardClient<T> {
         if new_term {
             self.progress.by_leader = 0;
             self.awaiting_order.clear();
-            self.admission.restart(self.pending.len());
+            self.admission.restart(self.pending.values().map(|pending| pending.stream()));
             self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
             self.send_again(now, out, |_, _| true);
         } else if new_voters {
@@ -135,7 +135,10 @@ impl<T> ShardClient<T> {
         pending.answer = Some((result, place));
         // A new leader may answer from its own witness just as we send again, which would look like no distance.
         let was_sent_once = pending.sent_us == pending.began_us;
-        self.admission.note_answer(was_sent_once.then(|| now.mono_us.saturating_sub(pending.sent_us)));
+        self.admission.note_answer(
+            pending.stream(),
+            was_sent_once.then(|| now.mono_us.saturating_sub(pending.sent_us)),
+        );
         self.last_answer =
             LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(pending.sent_us) };
         self.try_complete(id, out);

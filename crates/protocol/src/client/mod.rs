@@ -191,7 +191,7 @@ impl<T> ShardClient<T> {
     /// Commands of one `stream` that share a key take effect in the order in which they are submitted.
     pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
         if let Some(reason) =
-            self.admission.refusal(&self.settings, now, self.pending.len(), self.pending_bytes)
+            self.admission.refusal(&self.settings, now, stream, self.pending.len(), self.pending_bytes)
         {
             return out.done.push((token, Err(Failure::TryAgain(reason))));
         }
@@ -315,7 +315,7 @@ impl<T> ShardClient<T> {
             bytes: bytes + PENDING_OVERHEAD,
         };
         self.pending_bytes += pending.bytes;
-        self.admission.note_begun();
+        self.admission.note_begun(pending.stream());
         self.pending.insert(id, Box::new(pending));
         self.send(now, id, out);
     }
@@ -363,7 +363,7 @@ impl<T> ShardClient<T> {
         self.pending_bytes -= pending.bytes;
         match &pending.answer {
             Some((_, place)) => _ = self.awaiting_order.remove(&(place.index, id)),
-            None => self.admission.note_ended_unanswered(),
+            None => self.admission.note_ended_unanswered(pending.stream()),
         }
         match &pending.kind {
             Kind::Write { keys, .. } => {

@@ -32,6 +32,13 @@ pub struct Pending<T> {
     pub bytes: usize,
 }
 
+impl<T> Pending<T> {
+    pub fn stream(&self) -> u64 {
+        let (Kind::Write { stream, .. } | Kind::Read { stream, .. }) = self.kind;
+        stream
+    }
+}
+
 pub enum Kind {
     Write {
         session: SessionId,

@@ -134,7 +134,8 @@ impl Warm {
                 for key in &command.keys {
                     cells.get(&onetrip_commands::tag_cell(key.tag()));
                 }
-                if let Outcome::Overdue(key) = executor.execute(command, Default::default(), *now_ms, cells) {
+                let outcome = executor.execute_briefly(command, Default::default(), *now_ms, cells);
+                if let Ok(Outcome::Overdue(key)) = outcome {
                     executor.expire(&key, cells);
                 }
             }

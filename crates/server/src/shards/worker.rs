@@ -67,7 +67,7 @@ impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
         Worker {
             replicas: (0..host.settings.shards).map(|_| None).collect(),
-            executor: Executor::default(),
+            executor: Executor::paced(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             world: Arc::default(),
             now: host.now(),

@@ -28,6 +28,7 @@ use self::parked::{Blocker, Parked};
 use self::placement::Traffic;
 use self::recovery::Recovery;
 use self::sending::Sender;
+use self::serve::Licence;
 use self::tail::Tail;
 use self::upkeep::Upkeep;
 use self::vacancies::Vacancies;
@@ -67,6 +68,8 @@ pub struct Leader {
     last_warm_token: u64,
     /// The size of the values read since the last flush.
     read_bytes: usize,
+    /// When to look again whether the thread has time for the scripts that wait.
+    scripts_due_us: Option<u64>,
     /// With when it was last found hot.
     hot_key: Option<(Key, u64)>,
 }
@@ -105,6 +108,7 @@ impl Leader {
             // Tokens of an earlier term may still come back.
             last_warm_token: core.term() << 40,
             read_bytes: 0,
+            scripts_due_us: None,
             hot_key: None,
         };
         match recovery {
@@ -196,7 +200,7 @@ impl Leader {
     pub fn handle_warmed(&mut self, core: &mut Core, cx: &mut Context, token: u64) {
         self.sweep_if_warmed(core, cx, token);
         self.parked.wake(&Blocker::Disk(token));
-        self.run_woken(core, cx, true);
+        self.run_woken(core, cx, Licence::ReadDisk);
     }
 
     pub fn request_digest(&mut self, core: &mut Core, cx: &mut Context, id: u64) -> bool {
@@ -231,7 +235,8 @@ impl Leader {
         if self.is_replaying() {
             self.replay(core, cx);
         }
-        self.run_woken(core, cx, false);
+        self.run_woken(core, cx, Licence::Plain);
+        self.run_postponed(core, cx);
         self.sweep_if_due(core, cx);
     }
 
@@ -254,7 +259,7 @@ impl Leader {
         if self.is_replaying() || self.parked.has_woken() {
             return Some(0);
         }
-        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).min()
+        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).chain(self.scripts_due_us).min()
     }
 
     pub fn describe(&self, core: &Core, status: &mut Status) {

@@ -67,13 +67,16 @@ pub enum Blocker {
     Write(RequestId),
     Lock(Key),
     Disk(u64),
+    /// Its script waits for the thread to have time for a brief one, or for a long one.
+    BriefTurn,
+    LongTurn,
 }
 
 #[derive(Default)]
 pub struct Parked {
     work: BTreeMap<WorkId, Work>,
     /// Each list is in order of arrival, and has the time at which it began.
-    waiting: BTreeMap<Blocker, (u64, Vec<WorkId>)>,
+    waiting: BTreeMap<Blocker, (u64, VecDeque<WorkId>)>,
     woken: VecDeque<WorkId>,
     bytes: usize,
 }
@@ -90,7 +93,7 @@ impl Parked {
     pub fn park(&mut self, work: Work, blocker: Blocker, now: Now) {
         let id = work.id();
         self.bytes += work.bytes();
-        self.waiting.entry(blocker).or_insert((now.mono_us, Vec::new())).1.push(id);
+        self.waiting.entry(blocker).or_insert((now.mono_us, VecDeque::new())).1.push_back(id);
         assert!(self.work.insert(id, work).is_none(), "repeats of parked work are dropped on arrival");
     }
 
@@ -111,9 +114,26 @@ impl Parked {
     }
 
     pub fn take_woken(&mut self) -> Option<Work> {
-        let work = self.work.remove(&self.woken.pop_front()?).expect("woken work is parked");
+        self.woken.pop_front().map(|id| self.take(id))
+    }
+
+    pub fn waits_for(&self, blocker: &Blocker) -> bool {
+        self.waiting.contains_key(blocker)
+    }
+
+    pub fn take_oldest(&mut self, blocker: &Blocker) -> Option<Work> {
+        let (_, ids) = self.waiting.get_mut(blocker)?;
+        let id = ids.pop_front().expect("no list is empty");
+        if ids.is_empty() {
+            self.waiting.remove(blocker);
+        }
+        Some(self.take(id))
+    }
+
+    fn take(&mut self, id: WorkId) -> Work {
+        let work = self.work.remove(&id).expect("listed work is parked");
         self.bytes -= work.bytes();
-        Some(work)
+        work
     }
 
     /// What has blocked work since before `before_us`, and is not itself a write that is parked here.
@@ -122,7 +142,7 @@ impl Parked {
             |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
         let stuck = self
             .waiting
-            .iter()
+            .range(..Blocker::BriefTurn)
             .filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }

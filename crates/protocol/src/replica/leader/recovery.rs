@@ -205,6 +205,9 @@ impl Leader {
         cx.store.allow_disk_reads(true);
         for _ in 0..REPLAYS_PER_FLUSH {
             let Phase::Recovering(recovery) = &mut self.phase else { return };
+            if !cx.executor.has_time_for_brief() {
+                return;
+            }
             match recovery.next(core) {
                 Some((Some(request), may_hold)) => self.replay_one(core, cx, &request, may_hold),
                 Some((None, _)) => {}
@@ -229,7 +232,9 @@ impl Leader {
         let now_ms = command.clock_ms().min(cx.now.wall_ms);
         loop {
             let outcome =
-                cx.executor.execute(command, request.id.version(), now_ms, &self.tail.over(cx.store));
+                cx.executor.replay(command, request.id.version(), now_ms, &self.tail.over(cx.store));
+            // A long script was given no fast verdict.
+            let Some(outcome) = outcome else { return };
             match outcome {
                 Outcome::Done { reply, effects } => {
                     core.counters.recovered_writes += 1;

@@ -1,7 +1,7 @@
 //! Runs reads and writes on arrival, and gives each its verdict.
 
 use bytes::Bytes;
-use onetrip_commands::{Effects, Key, Outcome, Reply};
+use onetrip_commands::{Effects, Key, Outcome, Postponed, Reply};
 
 use super::homes::{HomeSet, Tags};
 use super::parked::{Blocker, Work};
@@ -22,6 +22,16 @@ const WOKEN_PER_FLUSH: usize = 256;
 const READ_BYTES_PER_FLUSH: usize = 32 << 20;
 /// A logged read with a longer reply than this may use only half of the tail.
 const LONG_READ_BYTES: usize = 16 << 10;
+const POSTPONED_POLL_US: u64 = 1_000;
+
+/// How far one run of a request may hold up the thread.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Licence {
+    Plain,
+    ReadDisk,
+    /// And read the disk. The reply may then depend on time, so it must never need a replay.
+    RunLong,
+}
 
 impl Leader {
     pub fn handle_write(&mut self, core: &mut Core, cx: &mut Context, request: Request, execute: Execute) {
@@ -38,34 +48,51 @@ impl Leader {
             core.tell_client(cx, work.session().client, ClientBody::View(self.view.clone()));
         }
         if !self.parked.holds(&work) {
-            self.attempt(core, cx, work, false);
+            self.attempt(core, cx, work, Licence::Plain);
             // What waited for a lock goes before the next request, which may be for that same lock.
-            self.run_woken(core, cx, false);
+            self.run_woken(core, cx, Licence::Plain);
         }
     }
 
     /// Work whose cells were just warmed may read the disk, so that a small cache cannot starve it.
-    pub(super) fn run_woken(&mut self, core: &mut Core, cx: &mut Context, may_read_disk: bool) {
+    pub(super) fn run_woken(&mut self, core: &mut Core, cx: &mut Context, licence: Licence) {
         for _ in 0..WOKEN_PER_FLUSH {
             let Some(work) = self.parked.take_woken() else { break };
-            self.attempt(core, cx, work, may_read_disk);
+            self.attempt(core, cx, work, licence);
         }
     }
 
-    fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, may_read_disk: bool) {
+    /// Runs the scripts that were waiting for the thread, as far as it has time for them.
+    pub(super) fn run_postponed(&mut self, core: &mut Core, cx: &mut Context) {
+        for _ in 0..WOKEN_PER_FLUSH {
+            let (blocker, licence) =
+                if self.parked.waits_for(&Blocker::LongTurn) && cx.executor.has_time_for_long() {
+                    (Blocker::LongTurn, Licence::RunLong)
+                } else if self.parked.waits_for(&Blocker::BriefTurn) && cx.executor.has_time_for_brief() {
+                    (Blocker::BriefTurn, Licence::Plain)
+                } else {
+                    break;
+                };
+            let work = self.parked.take_oldest(&blocker).expect("it is waiting");
+            self.attempt(core, cx, work, licence);
+        }
+        let any_waits =
+            [Blocker::BriefTurn, Blocker::LongTurn].iter().any(|turn| self.parked.waits_for(turn));
+        self.scripts_due_us = any_waits.then_some(cx.now.mono_us + POSTPONED_POLL_US);
+    }
+
+    fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, licence: Licence) {
         let outcome = match &work {
             _ if !matches!(self.phase, Phase::Serving) => Err(Blocker::Leader),
-            Work::Write { request, witnesses } => {
-                self.write(core, cx, &work, request, *witnesses, may_read_disk)
-            }
+            Work::Write { request, witnesses } => self.write(core, cx, &work, request, *witnesses, licence),
             Work::Read(_) if self.read_bytes >= READ_BYTES_PER_FLUSH => Ok(()),
-            Work::Read(read) => self.read(core, cx, &work, read, may_read_disk),
+            Work::Read(read) => self.read(core, cx, &work, read, licence),
         };
         let Err(blocker) = outcome else { return };
         if self.parked.bytes() > core.settings.tail_bytes / 2 {
             return match blocker {
                 // Everything else may be waiting for this one.
-                Blocker::Disk(_) => self.attempt(core, cx, work, true),
+                Blocker::Disk(_) => self.attempt(core, cx, work, Licence::ReadDisk),
                 _ => self.refuse(core, cx, work.session().client),
             };
         }
@@ -91,7 +118,7 @@ impl Leader {
         work: &Work,
         request: &Request,
         asked: Regions,
-        may_read_disk: bool,
+        licence: Licence,
     ) -> Result<(), Blocker> {
         let id = request.id;
         if self.tail.is_full(core) {
@@ -107,12 +134,12 @@ impl Leader {
             }
             Standing::Completed => return Ok(()),
         }
-        let (mut reply, mut effects) = self.execute(core, cx, work, may_read_disk)?;
+        let (mut reply, mut effects) = self.execute(core, cx, work, licence)?;
         // A client never gives up a shadow, so a pipeline of long reads would keep the log full for minutes.
         // Replay may give the value instead, which contradicts nothing: a read that failed had no effect.
         if request.command.read_only
             && reply.len() > LONG_READ_BYTES
-            && self.tail.bytes(core) > core.settings.tail_bytes / 2
+            && self.tail.bytes(core) + reply.len() > core.settings.tail_bytes / 2
         {
             reply = Reply::error("TRYAGAIN too many long reads of one key are pipelined").encode();
         }
@@ -122,7 +149,11 @@ impl Leader {
 
         let (index, committed) = (self.tail.open_index(core), core.committed.index);
         let homes = self.homes.possible(&tags);
-        let verdict = self.write_verdict(core, request, homes);
+        let verdict = if licence == Licence::RunLong {
+            self.slow(core)
+        } else {
+            self.write_verdict(core, request, homes)
+        };
         let was_at_home = homes == HomeSet::default().with(Some(request.region));
         let mut advice = Advice { at_home: was_at_home, hot: false };
         let changes_nothing = effects.is_empty();
@@ -230,9 +261,9 @@ impl Leader {
         cx: &mut Context,
         work: &Work,
         read: &Read,
-        may_read_disk: bool,
+        licence: Licence,
     ) -> Result<(), Blocker> {
-        let (reply, _) = self.execute(core, cx, work, may_read_disk)?;
+        let (reply, _) = self.execute(core, cx, work, licence)?;
         let keys = &read.command.keys;
         let is_settled = !self.conflicts.any(keys, read.session, read.began_at, core.committed.index)
             || broken(Break::ReadUncommitted);
@@ -263,7 +294,7 @@ impl Leader {
         core: &mut Core,
         cx: &mut Context,
         work: &Work,
-        may_read_disk: bool,
+        licence: Licence,
     ) -> Result<(Bytes, Effects), Blocker> {
         if let Some(missing) = work.follows().find(|&id| self.tail.state().is_new(id))
             && !broken(Break::IgnoreFollows)
@@ -274,12 +305,19 @@ impl Leader {
             Work::Write { request, .. } => request.id.version(),
             Work::Read(_) => Default::default(),
         };
-        cx.store.allow_disk_reads(may_read_disk);
+        cx.store.allow_disk_reads(licence != Licence::Plain);
         let mut now_ms = cx.now.wall_ms.max(work.command().clock_ms());
         loop {
-            let outcome = cx.executor.execute(work.command(), writer, now_ms, &self.tail.over(cx.store));
+            let outcome = if licence == Licence::RunLong {
+                Ok(cx.executor.execute(work.command(), writer, now_ms, &self.tail.over(cx.store)))
+            } else {
+                cx.executor.execute_briefly(work.command(), writer, now_ms, &self.tail.over(cx.store))
+            };
             self.check_warm(cx)?;
-            match outcome {
+            match outcome.map_err(|why| match why {
+                Postponed::Busy => Blocker::BriefTurn,
+                Postponed::Long => Blocker::LongTurn,
+            })? {
                 Outcome::Done { reply, effects } => return Ok((reply, effects)),
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
                 // Only our own clock expires keys. But replay may believe the client's, so a request that
