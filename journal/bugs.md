@@ -27,3 +27,5 @@ One line each: what went wrong, what found it, and its regression test.
 - `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
 - Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review. `writing_one_key_again_does_not_uncover_another_with_its_hash`
 - A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). `crates/sim/scenarios/hand_over_is_not_called_off_at_the_last_moment.txt`
+- 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each was stopped in time, but they ran back to back, and each new leader replayed them. Found by review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
+- A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`

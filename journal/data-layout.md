@@ -49,5 +49,5 @@ Work is counted in steps, because time would differ on replay. What counting ins
   `long .. i` made one chain of tens of thousands. Strings with one hash now count as one long string, and the test takes 4 s.
 
 A plain endless loop is stopped after 16 ms. The two worst scripts in `tests/sandbox.rs` took 625 and 985 ms, which is longer
-than an election timeout, so we doubled both their prices (489 and 569 ms, on a busier machine). Steps only approximate time: a hostile user with write access can
-still stall a shard's thread for some hundreds of milliseconds a request.
+than an election timeout, so we doubled both their prices (489 and 569 ms, on a busier machine). Steps only approximate
+time, and prices alone were not enough: see [costly-requests.md](costly-requests.md).

@@ -76,3 +76,27 @@ The clients first retried a pipeline's writes one after another, while the judge
 send. With seed 21 it called a write stuck for 7 s, of which the client had spent 4.1 s on the write before it, partly on an
 idle repeat; no send had waited over 2.3 s. Retries now go together. As the client's own delay no longer counts, the limit came
 down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more) are still a breach.
+
+## A second reader's verdict on every test that was changed after it failed
+
+| Change | Verdict |
+|---|---|
+| The corrupt-log test, split in two | Sound. The first demands right answers from the damaged node, and the second that it notices. |
+| Retries in one pipeline, 6 s for 7 s | Sound, and stricter. The old wait included the client's own delay. |
+| `move_rest_ms=0` in the check | Sound: more faults land in moves. The membership tests keep the default. |
+| The good client may repeat on `TRYAGAIN` for 30 s | **A loosening, undone.** It must now be answered at the first try, during the hog's burst too. The system was fixed: [costly-requests.md](costly-requests.md). |
+| Blocks in the differential test use loaded scripts | Sound: it avoids one listed difference, and only inside MULTI. |
+| The proxy loses a dead sender's held bytes | Sound: the lab was made harsher, and its test says so. A living sender still loses nothing. |
+| The benchmark settles a repeat only once nothing is in flight | Sound: a repeat uses another connection. The final audit is as exact as before. |
+| A refused EXEC after a clock jump | Sound: only for a missing key, with clocks ten minutes apart, and never if the block was applied. |
+| The simulator's guard, 1 to 20 million events | Accepted: the 60 s to settle is unchanged. But the run that hit it was resending far too much, as real machines later did. Since the bound on bytes in flight, 30,000 schedules stay under the old guard. |
+| A stopping node exits after 8 s | Sound: so does the server. |
+| The last probes wait 1.1 s between tries | Sound. Without the wait, 1 schedule in 30,000 spends all its tries in one instant, on a 1,500-byte log that really is full. |
+| Leases are checked by runs | Sound by reading: each old condition is there, and a search that gives up still fails. |
+| Partners from any shard | Stricter. |
+| Two scenarios' outputs accepted anew | Sound: two answers changed places with the same values, and one write became fast by the rule for moving homes. |
+| The model's false counterexample, and `AcceptsOfAnyTerm` under overlap | Sound: a client never completes a write twice, and the break is still required to be caught. |
+| The model's smaller bounds | Weaker, but the larger ones never finished, and they are listed. |
+| The model's rule for moving homes | Sound: it asks for the rule of every log that a successor could have, as the server does. |
+| `TransactionOvertakes` left out of `break-real-cluster` | Accepted as a stated blind spot of the check. `./test` requires the simulator to catch it. |
+| No snapshots in the uncontended trades | Sound: they take locks. Deposits keep them, and the final state is still checked. |

@@ -60,10 +60,7 @@ A read that is followed by another command on its key gets a logged copy, reply 
 A test that pipelined 600 GETs of a 1 MB value to fill the gateway's buffers instead left the shard answering `TRYAGAIN` to
 everyone for the 15 s that we watched. Counting each command for the connection's recent reply size did not cure it: the first
 burst is sent before any reply is known. The leader now logs an error in place of a long read's reply once its tail is half
-full, and stops reading at 32 MB a turn.
-
-That test first demanded that another client's very next read succeed. It now lets that client repeat on `TRYAGAIN`, for up to
-30 s, since an overloaded shard may shed load; the hog was made heavier at the same time.
+full. [costly-requests.md](costly-requests.md) has the rest of the cure.
 
 Two reads of one key still cost a logged write. A stamp on the leader's answers would order them without one.
 

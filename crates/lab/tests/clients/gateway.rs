@@ -115,3 +115,11 @@ fn a_long_script_waits_for_the_log() {
     assert_eq!(wire.call(&["EVAL", script, "1", "n", "10"]).text, ":2");
     assert!(wire.call(&["EVAL", script, "1", "n", "100000"]).text.starts_with("-UNKNOWN"));
 }
+
+#[test]
+fn a_pipeline_of_long_reads_is_answered_in_full() {
+    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 2048));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    assert_eq!(wire.call(&["SET", "big", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
+    wire.expect(&[("GET big", "$x"); 60]);
+}

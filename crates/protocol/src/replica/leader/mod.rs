@@ -14,6 +14,7 @@ mod recovery;
 mod sending;
 mod serve;
 mod tail;
+mod turns;
 mod upkeep;
 pub(super) mod vacancies;
 
@@ -28,8 +29,8 @@ use self::parked::{Blocker, Parked};
 use self::placement::Traffic;
 use self::recovery::Recovery;
 use self::sending::Sender;
-use self::serve::Licence;
 use self::tail::Tail;
+use self::turns::{Licence, Turns};
 use self::upkeep::Upkeep;
 use self::vacancies::Vacancies;
 use super::{Context, Core, Status, Task};
@@ -66,10 +67,7 @@ pub struct Leader {
     misplaced_since_us: Option<u64>,
     settled: bool,
     last_warm_token: u64,
-    /// The size of the values read since the last flush.
-    read_bytes: usize,
-    /// When to look again whether the thread has time for the scripts that wait.
-    scripts_due_us: Option<u64>,
+    turns: Turns,
     /// With when it was last found hot.
     hot_key: Option<(Key, u64)>,
 }
@@ -107,8 +105,7 @@ impl Leader {
             settled: false,
             // Tokens of an earlier term may still come back.
             last_warm_token: core.term() << 40,
-            read_bytes: 0,
-            scripts_due_us: None,
+            turns: Turns::default(),
             hot_key: None,
         };
         match recovery {
@@ -236,12 +233,11 @@ impl Leader {
             self.replay(core, cx);
         }
         self.run_woken(core, cx, Licence::Plain);
-        self.run_postponed(core, cx);
+        self.give_turns(core, cx);
         self.sweep_if_due(core, cx);
     }
 
     pub fn flush(&mut self, core: &mut Core, cx: &mut Context) {
-        self.read_bytes = 0;
         if self.tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
             self.tail.close(core, cx.now);
         }
@@ -259,7 +255,7 @@ impl Leader {
         if self.is_replaying() || self.parked.has_woken() {
             return Some(0);
         }
-        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).chain(self.scripts_due_us).min()
+        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).chain(self.turns.due_us).min()
     }
 
     pub fn describe(&self, core: &Core, status: &mut Status) {

@@ -67,9 +67,10 @@ pub enum Blocker {
     Write(RequestId),
     Lock(Key),
     Disk(u64),
-    /// Its script waits for the thread to have time for a brief one, or for a long one.
-    BriefTurn,
-    LongTurn,
+    /// From here on: its [turn](super::turns), which is sure to come.
+    Reads,
+    BriefScript,
+    LongScript,
 }
 
 #[derive(Default)]
@@ -121,6 +122,10 @@ impl Parked {
         self.waiting.contains_key(blocker)
     }
 
+    pub fn waits_for_a_turn(&self) -> bool {
+        self.waiting.last_key_value().is_some_and(|(blocker, _)| *blocker >= Blocker::Reads)
+    }
+
     pub fn take_oldest(&mut self, blocker: &Blocker) -> Option<Work> {
         let (_, ids) = self.waiting.get_mut(blocker)?;
         let id = ids.pop_front().expect("no list is empty");
@@ -142,7 +147,7 @@ impl Parked {
             |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
         let stuck = self
             .waiting
-            .range(..Blocker::BriefTurn)
+            .range(..Blocker::Reads)
             .filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }

@@ -5,6 +5,7 @@ use onetrip_commands::{Effects, Key, Outcome, Postponed, Reply};
 
 use super::homes::{HomeSet, Tags};
 use super::parked::{Blocker, Work};
+use super::turns::{LONG_READ_BYTES, Licence};
 use super::{Leader, Phase};
 use crate::entry::Op;
 use crate::ids::{ClientId, Regions, RequestId, majority};
@@ -18,20 +19,6 @@ use crate::state::Standing;
 
 /// Woken requests run in slices, so that other shards on the thread get their turn.
 const WOKEN_PER_FLUSH: usize = 256;
-/// A short read can ask for a long value. Beyond this, reads go unanswered and are sent again.
-const READ_BYTES_PER_FLUSH: usize = 32 << 20;
-/// A logged read with a longer reply than this may use only half of the tail.
-const LONG_READ_BYTES: usize = 16 << 10;
-const POSTPONED_POLL_US: u64 = 1_000;
-
-/// How far one run of a request may hold up the thread.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Licence {
-    Plain,
-    ReadDisk,
-    /// And read the disk. The reply may then depend on time, so it must never need a replay.
-    RunLong,
-}
 
 impl Leader {
     pub fn handle_write(&mut self, core: &mut Core, cx: &mut Context, request: Request, execute: Execute) {
@@ -62,30 +49,16 @@ impl Leader {
         }
     }
 
-    /// Runs the scripts that were waiting for the thread, as far as it has time for them.
-    pub(super) fn run_postponed(&mut self, core: &mut Core, cx: &mut Context) {
-        for _ in 0..WOKEN_PER_FLUSH {
-            let (blocker, licence) =
-                if self.parked.waits_for(&Blocker::LongTurn) && cx.executor.has_time_for_long() {
-                    (Blocker::LongTurn, Licence::RunLong)
-                } else if self.parked.waits_for(&Blocker::BriefTurn) && cx.executor.has_time_for_brief() {
-                    (Blocker::BriefTurn, Licence::Plain)
-                } else {
-                    break;
-                };
-            let work = self.parked.take_oldest(&blocker).expect("it is waiting");
-            self.attempt(core, cx, work, licence);
-        }
-        let any_waits =
-            [Blocker::BriefTurn, Blocker::LongTurn].iter().any(|turn| self.parked.waits_for(turn));
-        self.scripts_due_us = any_waits.then_some(cx.now.mono_us + POSTPONED_POLL_US);
-    }
-
-    fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, licence: Licence) {
+    pub(super) fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, licence: Licence) {
         let outcome = match &work {
             _ if !matches!(self.phase, Phase::Serving) => Err(Blocker::Leader),
+            _ if work.command().read_only
+                && licence != Licence::RunLong
+                && !self.turns.allows_reads(cx.now) =>
+            {
+                Err(Blocker::Reads)
+            }
             Work::Write { request, witnesses } => self.write(core, cx, &work, request, *witnesses, licence),
-            Work::Read(_) if self.read_bytes >= READ_BYTES_PER_FLUSH => Ok(()),
             Work::Read(read) => self.read(core, cx, &work, read, licence),
         };
         let Err(blocker) = outcome else { return };
@@ -278,7 +251,6 @@ impl Leader {
             self.behind_all_logged(core, cx, read.session.client)
         };
         core.counters.reads += 1;
-        self.read_bytes += reply.len();
         let (ticket, logged_up_to) = (read.ticket, self.tail.state().logged_up_to(read.session));
         core.tell_client(
             cx,
@@ -315,10 +287,13 @@ impl Leader {
             };
             self.check_warm(cx)?;
             match outcome.map_err(|why| match why {
-                Postponed::Busy => Blocker::BriefTurn,
-                Postponed::Long => Blocker::LongTurn,
+                Postponed::Busy => Blocker::BriefScript,
+                Postponed::Long => Blocker::LongScript,
             })? {
-                Outcome::Done { reply, effects } => return Ok((reply, effects)),
+                Outcome::Done { reply, effects } => {
+                    self.turns.note_read(reply.len(), cx.now);
+                    return Ok((reply, effects));
+                }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
                 // Only our own clock expires keys. But replay may believe the client's, so a request that
                 // meets a key on which the two disagree must not complete by the fast path.

@@ -1,0 +1,30 @@
+# Requests that are short to send and costly to run
+
+A worker's turn is bounded by the bytes that it takes in, and a script by its steps. Neither bounds time. On five regions,
+one connection sent each of these while another incremented a key of the same shard for 6 s (single runs, on a busy machine):
+
+| The bad client sends | Before: the other's slowest write, and elections | Now |
+|---|---|---|
+| 300 pipelined `while true do end` | `UNKNOWN` after 10 s; 42 | 0.17 s; none |
+| 3 loops over a table with 9,000 colliding keys | `UNKNOWN` after 10 s; 60 (with a limit in time on long scripts only) | 0.29 s; none |
+| 200 pipelined GETs of 1 MB | 0.85 s; none in two runs, 4 in one | 0.35 s; none |
+
+Each endless loop was stopped after 18 ms, but they ran back to back, and then every new leader replayed them.
+
+## Options
+- **Better prices.** We had raised them twice. Reading Lua's source gave three more holes at once: colliding number keys,
+  `...` with thousands of values, and compiling a long chain of `or`. The list has no end.
+- **A limit in time for every script.** A replay on a slower machine could then contradict an acknowledged reply.
+- **Two sizes** (built). A script is first tried with 25,000 steps and 10 ms. If that is not enough it waits its turn, runs with 100 ms
+  of processor time, and gets no fast verdict. Recovery replays with 25,000 steps and no clock, and skips what needs more, since that
+  cannot have completed. So time decides which path a write takes, and never what a replay answers.
+
+The first version did not time the first try. The colliding table then held the thread there, within its steps, which is the second row.
+
+Long reads were dropped beyond 32 MB a turn, and their logged copies ran regardless. Both now wait, at 256 MB/s a shard.
+A queue of one connection's requests would still have shut the gateway's window on the others, so a connection that has three
+quarters of it is refused alone.
+
+## What is left
+One Lua instruction can't be interrupted, and the one that grows a table takes the square of the number of its colliding keys.
+That needs a seeded hash in Lua itself. The simulator has no long scripts, so their rule rests on `a_long_script_waits_for_the_log`.
