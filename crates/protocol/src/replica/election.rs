@@ -4,6 +4,7 @@
 //! leader's death is usually unopposed, and won by the replica that placement would have chosen anyway.
 
 use raft::StateRole;
+use raft::eraftpb::MessageType;
 
 use super::leader::placement;
 use super::{Context, Core};
@@ -41,12 +42,19 @@ pub struct Election {
     random: u64,
     /// Who led last, and when we last heard from it.
     last_leader: Option<(ReplicaId, u64)>,
-    /// When the leader's node closed its link, unless it has been heard since.
-    hung_up_us: Option<u64>,
+    /// The leader's node closed its link, and has sent no heartbeat since.
+    hang_up: Option<HangUp>,
     campaigns: u32,
     lost_elections: u32,
     /// When next to knock or, as a leader, to invite.
     call_at_us: u64,
+}
+
+#[derive(Clone, Copy)]
+struct HangUp {
+    at_us: u64,
+    /// When the last of the leader's entries arrived, if that was later.
+    quiet_from_us: u64,
 }
 
 impl Election {
@@ -54,7 +62,7 @@ impl Election {
         Election {
             random: seed,
             last_leader: None,
-            hung_up_us: None,
+            hang_up: None,
             campaigns: 0,
             lost_elections: 0,
             call_at_us: now.mono_us,
@@ -62,27 +70,29 @@ impl Election {
     }
 
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
-        self.last_leader
-            .map(|(leader, heard_us)| (leader, if self.hung_up_us.is_some() { 0 } else { heard_us }))
+        self.last_leader.map(|(leader, heard_us)| (leader, if self.hang_up.is_some() { 0 } else { heard_us }))
     }
 
     /// A process that dies closes its links, so there is no need to sit out its silence. If the leader is
     /// alive after all, the others still hear it and refuse our pre-vote.
     pub fn note_hang_up(&mut self, core: &Core, node: NodeId, now: Now) {
         if core.known_leader().is_some_and(|leader| leader != core.id && leader.node() == node) {
-            self.hung_up_us = Some(now.mono_us);
+            self.hang_up = Some(HangUp { at_us: now.mono_us, quiet_from_us: now.mono_us });
         }
     }
 
-    pub fn has_hung_up(&self, id: ReplicaId) -> bool {
-        self.hung_up_us.is_some() && self.last_leader.is_some_and(|(leader, _)| leader == id)
-    }
-
-    pub fn heard(&mut self, core: &Core, from: ReplicaId, now: Now) {
+    pub fn heard(&mut self, core: &mut Core, from: ReplicaId, kind: MessageType, now: Now) {
         if core.known_leader() == Some(from) {
             // Its last heartbeats may have been waiting in the host's queue.
             let is_same = self.last_leader.is_some_and(|(leader, _)| leader == from);
-            self.hung_up_us.take_if(|at_us| !is_same || now.mono_us > *at_us + TICK_US);
+            let is_entries = kind == MessageType::MsgAppend;
+            self.hang_up.take_if(|hang_up| !is_same || !is_entries && now.mono_us > hang_up.at_us + TICK_US);
+            // Entries that were held up on the way are no sign of life. But an election while they still
+            // arrive would go to whoever happens to have the most, so it waits for the last of them.
+            if let Some(hang_up) = self.hang_up.as_mut().filter(|_| is_entries) {
+                hang_up.quiet_from_us = now.mono_us;
+                core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
+            }
             self.last_leader = Some((from, now.mono_us));
             (self.campaigns, self.lost_elections) = (0, 0);
             self.call_at_us = now.mono_us + core.settings.election_timeout_us;
@@ -93,7 +103,7 @@ impl Election {
         let role = core.raft.raft.state;
         if role == StateRole::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
-            self.hung_up_us = None;
+            self.hang_up = None;
             core.raft.tick();
             let is_owner = cx.surroundings.owners.contains(&core.id.node());
             if !is_owner && self.is_time_to_call(core, cx.now) {
@@ -111,9 +121,10 @@ impl Election {
         }
         // Raft draws its own timeout from an unseeded source whenever it likes, so ours is set each tick.
         let base = timeout_ticks(&core.settings);
-        if let Some(at_us) = self.hung_up_us.filter(|_| core.known_leader().is_some()) {
+        if let Some(HangUp { quiet_from_us, .. }) = self.hang_up.filter(|_| core.known_leader().is_some()) {
             let elapsed = &mut core.raft.raft.election_elapsed;
-            *elapsed = (*elapsed).max(base + (cx.now.mono_us.saturating_sub(at_us) / TICK_US) as usize);
+            *elapsed =
+                (*elapsed).max(base + (cx.now.mono_us.saturating_sub(quiet_from_us) / TICK_US) as usize);
         }
         let overdue = core.raft.raft.election_elapsed + 1 >= base;
         let timeout = if overdue { self.timeout_ticks(core, cx, base) } else { base };
@@ -145,8 +156,11 @@ impl Election {
         let leaving = cx.surroundings.leaving.contains(&core.id.node());
         let turn = rank + if leaving { core.settings.regions } else { 0 };
         let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
+        // Replicas get through a flood of late entries at different speeds.
+        let is_flooded = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us + TICK_US);
+        let wait = turn * base / 3 + if is_flooded && turn > 0 { base } else { 0 };
         // Two ticks more than the others' leases, so that theirs have run out when we ask.
-        (base + 2 + turn * base / 3 + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
+        (base + 2 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }
 }
 

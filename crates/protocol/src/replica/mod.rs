@@ -215,15 +215,13 @@ impl Replica {
 
     fn step_raft(&mut self, cx: &mut Context, message: Message) {
         let raft = &mut self.core.raft;
-        let from = ReplicaId(message.from);
+        let (from, kind) = (ReplicaId(message.from), message.msg_type);
         let is_current = message.term >= raft.raft.term;
-        match message.msg_type {
+        match kind {
             // A leader never tells us to commit beyond what we have confirmed to it.
             MessageType::MsgHeartbeat if is_current && message.commit > raft.raft.raft_log.last_index() => {
                 return cx.out.tasks.push(Task::DiskIsStale);
             }
-            // Entries that were held up on the way would put off the election, and change who can win it.
-            MessageType::MsgAppend if self.election.has_hung_up(from) => return,
             // Our disk is behind. The leader will send these again.
             MessageType::MsgAppend
                 if raft.store().tail_bytes() > 2 * self.core.settings.tail_bytes
@@ -254,7 +252,7 @@ impl Replica {
         if let Some(progress) = raft.raft.mut_prs().get_mut(from.0) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
-        self.election.heard(&self.core, from, cx.now);
+        self.election.heard(&mut self.core, from, kind, cx.now);
         self.follow_raft_role(cx);
         if let Some(leader) = &mut self.leader {
             leader.heard(from, cx.now);
