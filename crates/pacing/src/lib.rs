@@ -1,71 +1,52 @@
 //! How the threads on a write's path (network, shards, log) share the processor.
 //!
 //! Each works in slots, so that many requests share a wake-up and its system calls. Long slots save
-//! processor time and short ones save latency. Which is scarcer depends on the machine's load, so all
-//! slots stretch together as it fills up. `journal/cpu.md` has the measurements.
+//! processor time and short ones save latency. Which matters more depends on the load, so all slots
+//! stretch together as it rises. `journal/cpu.md` has the measurements.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-/// Slots keep their configured length until this share of the machine is busy,
-const ROOMY: f32 = 0.6;
-/// and grow to [`MOST_STRETCH`] times that at this share.
-const CROWDED: f32 = 0.7;
+/// Slots keep their configured length until the node stores this many cells a second,
+const LIGHT: f32 = 85_000.0;
+/// and grow to [`MOST_STRETCH`] times that at this many.
+const HEAVY: f32 = 130_000.0;
 const MOST_STRETCH: f32 = 3.0;
-const MEASURE_EVERY: Duration = Duration::from_millis(250);
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
 /// One for the process, as the processor is.
 static STRETCH_PERCENT: AtomicU32 = AtomicU32::new(100);
+static CELLS: AtomicUsize = AtomicUsize::new(0);
 
 /// The length that a slot configured as `base` has now.
 pub fn slot(base: Duration) -> Duration {
-    base * STRETCH_PERCENT.load(Ordering::Relaxed) / 100
+    base * STRETCH_PERCENT.load(Relaxed) / 100
 }
 
-/// Makes slots follow the machine's load from now on. Where there is no `/proc`, they stay as configured.
+/// Stored cells are the measure of load because leaders and followers agree on it.
+pub fn count_stored(cells: usize) {
+    CELLS.fetch_add(cells, Relaxed);
+}
+
+/// Makes slots follow the load from now on.
 pub fn follow_load() -> io::Result<()> {
     let follow = || {
-        let (mut before, mut busy) = (CpuTicks::now()?, 0.0);
+        let mut rate = 0.0;
         loop {
+            let began = Instant::now();
             thread::sleep(MEASURE_EVERY);
-            // It may fail for a while, such as when file descriptors run out.
-            let Some(now) = CpuTicks::now() else { continue };
-            // Smoothed, since stretching lowers the very load that calls for it.
-            busy += (now.busy_share_since(before) - busy) / 3.0;
-            STRETCH_PERCENT.store((100.0 * stretch_at(busy)) as u32, Ordering::Relaxed);
-            before = now;
+            // Smoothed, since checkpoints come in bursts.
+            rate += (CELLS.swap(0, Relaxed) as f32 / began.elapsed().as_secs_f32() - rate) / 2.0;
+            STRETCH_PERCENT.store((100.0 * stretch_at(rate)) as u32, Relaxed);
         }
     };
-    thread::Builder::new().name("pacing".into()).spawn::<_, Option<()>>(follow).map(drop)
+    thread::Builder::new().name("pacing".into()).spawn::<_, ()>(follow).map(drop)
 }
 
-fn stretch_at(busy: f32) -> f32 {
-    1.0 + (MOST_STRETCH - 1.0) * ((busy - ROOMY) / (CROWDED - ROOMY)).clamp(0.0, 1.0)
-}
-
-#[derive(Clone, Copy)]
-struct CpuTicks {
-    busy: u64,
-    all: u64,
-}
-
-impl CpuTicks {
-    fn now() -> Option<CpuTicks> {
-        CpuTicks::parse(&fs::read_to_string("/proc/stat").ok()?)
-    }
-
-    /// The first line is: cpu, user, nice, system, idle, iowait, irq, softirq, steal.
-    fn parse(stat: &str) -> Option<CpuTicks> {
-        let ticks = stat.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
-        let ticks: Vec<u64> = ticks.collect::<Option<_>>()?;
-        let all = ticks.iter().sum();
-        Some(CpuTicks { busy: all - ticks.get(3)? - ticks.get(4)?, all })
-    }
-
-    fn busy_share_since(self, before: CpuTicks) -> f32 {
-        self.busy.saturating_sub(before.busy) as f32 / self.all.saturating_sub(before.all).max(1) as f32
-    }
+fn stretch_at(cells_per_s: f32) -> f32 {
+    1.0 + (MOST_STRETCH - 1.0) * ((cells_per_s - LIGHT) / (HEAVY - LIGHT)).clamp(0.0, 1.0)
 }
 
 /// Tells the kernel that the calling thread runs in short bursts. On waking, it then goes ahead of a
@@ -93,10 +74,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slots_stretch_only_on_a_busy_machine() {
-        let before = CpuTicks::parse("cpu  10 0 10 70 10 0 0 0 0 0\ncpu0 1").unwrap();
-        let stretch = |stat| stretch_at(CpuTicks::parse(stat).unwrap().busy_share_since(before));
-        assert_eq!(stretch("cpu  30 0 20 80 70 0 0 0 0 0"), 1.0, "waiting for the disk is not work");
-        assert_eq!(stretch("cpu  60 0 30 80 10 0 10 10 0 0"), MOST_STRETCH);
+    fn slots_never_shrink_and_their_stretch_has_a_limit() {
+        assert_eq!([0.0, LIGHT, HEAVY, 1e9].map(stretch_at), [1.0, 1.0, MOST_STRETCH, MOST_STRETCH]);
     }
 }

@@ -17,6 +17,8 @@ pub struct DiskSettings {
     pub flush_after: Duration,
     /// Threads that apply checkpoints, and threads that compact.
     pub store_threads: usize,
+    /// The most that flushes and compactions write together.
+    pub store_bytes_per_s: usize,
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in memory.
     pub tries_page_cache: bool,
 }
@@ -30,6 +32,7 @@ impl DiskSettings {
             sync_gap: Duration::from_micros(500),
             flush_after: Duration::from_secs(60),
             store_threads: 1,
+            store_bytes_per_s: 600 * MIB,
             tries_page_cache: true,
         }
     }

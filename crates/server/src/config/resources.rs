@@ -54,6 +54,8 @@ impl Resources {
         let workers = config.workers.unwrap_or(cores.div_ceil(sharing + 1).min(32)).min(config.shards.into());
         let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
+        let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
+        disk.store_bytes_per_s = config.store_mb_per_s.map_or(disk_share, |mb| mb * MIB);
         disk.sync_gap = Duration::from_micros(config.sync_pace_us);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
         let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);

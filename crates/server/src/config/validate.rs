@@ -73,6 +73,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("io_threads", config.io_threads, 1..=256)?;
     check_range("io_pace_us", Some(config.io_pace_us), 0..=5_000)?;
     check_range("worker_pace_us", Some(config.worker_pace_us), 0..=5_000)?;
+    check_range("store_mb_per_s", config.store_mb_per_s, 1..=100_000)?;
     check_range("sync_pace_us", Some(config.sync_pace_us), 0..=20_000)?;
     check_range("moves_at_once", Some(config.moves_at_once), 1..=64)?;
     check_range("move_rest_ms", Some(config.move_rest_ms), 0..=60_000)?;

@@ -101,6 +101,7 @@ fn fill<'a>(
     writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
 ) {
     let mut writes: Vec<_> = writes.collect();
+    onetrip_pacing::count_stored(writes.len());
     // Stable, so writes to one cell stay in order.
     writes.sort_by_key(|&(cell, _)| cell);
     let mut key = Vec::new();
@@ -117,7 +118,7 @@ fn fill<'a>(
 pub struct Flusher {
     unflushed: Mutex<Unflushed>,
     due: Condvar,
-    limit_bytes: usize,
+    most_bytes: usize,
     flush_after: Duration,
 }
 
@@ -125,15 +126,23 @@ pub struct Flusher {
 struct Unflushed {
     newest: BTreeMap<CellsId, (Index, Watcher)>,
     bytes: usize,
+    /// The next flush is due at this many bytes.
+    limit_bytes: usize,
     closed: bool,
+}
+
+/// All replicas store the same bytes, so with one limit they would all flush, and slow down, at once.
+fn draw_limit(most_bytes: usize) -> usize {
+    rand::random_range(most_bytes / 2..=most_bytes)
 }
 
 impl Flusher {
     pub fn new(settings: &DiskSettings) -> Flusher {
+        let most_bytes = settings.write_buffer_bytes();
         Flusher {
-            unflushed: Mutex::default(),
+            unflushed: Mutex::new(Unflushed { limit_bytes: draw_limit(most_bytes), ..Unflushed::default() }),
             due: Condvar::new(),
-            limit_bytes: settings.write_buffer_bytes(),
+            most_bytes,
             flush_after: settings.flush_after,
         }
     }
@@ -143,7 +152,7 @@ impl Flusher {
         let mut unflushed = self.unflushed.lock();
         unflushed.bytes += bytes;
         unflushed.newest.extend(checkpoint.map(|(cells, index, watcher)| (cells, (index, watcher))));
-        if unflushed.bytes >= self.limit_bytes {
+        if unflushed.bytes >= unflushed.limit_bytes {
             self.due.notify_one();
         }
     }
@@ -151,7 +160,7 @@ impl Flusher {
     pub fn flush(&self, store: &Store) -> Result<(), StorageError> {
         let newest = {
             let mut unflushed = self.unflushed.lock();
-            unflushed.bytes = 0;
+            (unflushed.bytes, unflushed.limit_bytes) = (0, draw_limit(self.most_bytes));
             mem::take(&mut unflushed.newest)
         };
         let mut options = FlushOptions::default();
@@ -166,7 +175,7 @@ impl Flusher {
         loop {
             let mut unflushed = self.unflushed.lock();
             let is_early =
-                |unflushed: &mut Unflushed| unflushed.bytes < self.limit_bytes && !unflushed.closed;
+                |unflushed: &mut Unflushed| unflushed.bytes < unflushed.limit_bytes && !unflushed.closed;
             self.due.wait_while_for(&mut unflushed, is_early, self.flush_after);
             if unflushed.closed {
                 return Ok(());

@@ -61,15 +61,17 @@ fn set_memory(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
 
 fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), StorageError> {
     let buffer_bytes = settings.write_buffer_bytes() as u64;
-    options.set_level_zero_file_num_compaction_trigger(4);
+    options.set_level_zero_file_num_compaction_trigger(8);
     options.set_level_zero_slowdown_writes_trigger(32);
     options.set_level_zero_stop_writes_trigger(48);
-    options.set_max_bytes_for_level_base(4 * buffer_bytes);
+    options.set_max_bytes_for_level_base(8 * buffer_bytes);
     options.set_target_file_size_base(64 * MIB);
     options.set_max_background_jobs(settings.store_threads as i32 + 2);
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
+    // A burst that fills the disk holds up the log's fsyncs for up to 100 ms each.
+    options.set_ratelimiter(settings.store_bytes_per_s as i64, 5_000, 10);
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
