@@ -21,6 +21,7 @@ Each module's header says what it abstracts and why that loses nothing. Those ar
 No invariant is violated in any configuration. Each must also reach its examples (the last leader rescues an acknowledged write,
 a leader inherits half a recovery, a write is rescued after the swap, and so on), or it fails as empty.
 Times are on 6 threads of a busy machine. States are counted after replicas that nothing tells apart are merged.
+The rows for moves and first homes were run again once writes could be fast under both homes' rules.
 
 "Overlap" lets deposed leaders and their witnesses carry on. The last leader only recovers, except under "all serve".
 
@@ -38,15 +39,15 @@ Times are on 6 threads of a busy machine. States are counted after replicas that
 | following: 3 replicas, 3 writes, 3 leaders | 3,044,944 | 9.8 |  |
 | following: 5 replicas, 2 writes, 3 leaders | 391,792 | 2.2 |  |
 | following across keys: 3 replicas, 3 writes, 3 leaders | 2,168,524 | 11.6 |  |
-| move: 3 replicas, 2 writes, 3 leaders | 361,349 | 2.1 | yes |
-| move, rename: 5 replicas, 2 writes, 2 leaders | 13,185 | 0.1 | yes |
-| move, rename: 5 replicas, 1 writes, 3 leaders | 140,133 | 1.4 | yes |
-| first home: 5 replicas, 2 writes, 2 leaders | 11,296 | 0.1 | yes |
+| move: 3 replicas, 2 writes, 3 leaders | 361,335 | 1.2 | yes |
+| move, rename: 5 replicas, 2 writes, 2 leaders | 13,377 | 0.1 | yes |
+| move, rename: 5 replicas, 1 writes, 3 leaders | 140,013 | 0.8 | yes |
+| first home: 5 replicas, 2 writes, 2 leaders | 11,300 | 0.1 | yes |
 | home vacated: 5 replicas, 2 writes, 2 leaders | 8,985 | 0.1 | yes |
 | two tags: 5 replicas, 3 writes, 2 leaders | 137,674 | 1.0 | yes |
-| first home: 5 replicas, 2 writes, 3 leaders | 9,568,656 | 112.7 |  |
-| move: 5 replicas, 2 writes, 3 leaders | 10,203,738 | 65.9 |  |
-| move while following: 3 replicas, 2 writes, 3 leaders | 820,105 | 4.3 |  |
+| first home: 5 replicas, 2 writes, 3 leaders | 9,562,512 | 39.4 |  |
+| move: 5 replicas, 2 writes, 3 leaders | 10,203,234 | 42.8 |  |
+| move while following: 3 replicas, 2 writes, 3 leaders | 826,593 | 2.6 |  |
 | read: 3 replicas, 1 writes, 2 leaders, all serve | 239,952 | 0.5 | yes |
 | read: 3 replicas, 2 writes, 2 leaders, overlap | 440,589 | 0.9 | yes |
 | read: 3 replicas, 1 writes, 3 leaders, overlap | 1,772,124 | 4.2 |  |
