@@ -8,6 +8,8 @@ const LEADER_GAIN_US: f64 = 1_000.0;
 const LEADER_GAIN_SHARE: f64 = 0.005;
 const SLIGHT_GAIN_US: f64 = 20_000.0;
 const WITNESS_GAIN_US: u64 = 2_000;
+/// Added for going against `leader_regions`. It outweighs any distance, and is no measurement.
+const PINNED: f64 = 1e9;
 
 /// Recent writes by region, fading over some ten seconds.
 #[derive(Default)]
@@ -34,7 +36,6 @@ impl Traffic {
 
 /// The regions of `up` with their costs as the leader's place, best first.
 pub fn rank(core: &Core, cx: &Context, up: Regions, share: impl Fn(Region) -> f64) -> Vec<(Region, f64)> {
-    const PINNED: f64 = 1e9;
     let pinned = core.settings.leader_regions;
     // Shards take the pinned regions in turn.
     let own_turn = pinned.iter().nth(usize::from(core.shard) % pinned.len().max(1));
@@ -58,7 +59,7 @@ pub fn better_leader(ranking: &[(Region, f64)], current: Region) -> Option<(Regi
     let Some(&(_, cost)) = ranking.iter().find(|&&(region, _)| region == current) else {
         return Some((best, false));
     };
-    (cost - best_cost > LEADER_GAIN_US.max(best_cost * LEADER_GAIN_SHARE))
+    (cost - best_cost > LEADER_GAIN_US.max(best_cost % PINNED * LEADER_GAIN_SHARE))
         .then_some((best, cost - best_cost < SLIGHT_GAIN_US))
 }
 
@@ -75,4 +76,15 @@ pub fn better_witnesses(
     let best = geography.nearest(home, candidates, quorum);
     let is_nearer = geography.reach_us(home, best) + WITNESS_GAIN_US < geography.reach_us(home, current);
     (best.len() == quorum && (!up.covers(current) || is_nearer)).then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distance_still_counts_while_the_pinned_region_is_down() {
+        let ranking = [(1, 2.0 * PINNED + 200_000.0), (4, 2.0 * PINNED + 400_000.0)];
+        assert_eq!(better_leader(&ranking, 4), Some((1, false)));
+    }
 }

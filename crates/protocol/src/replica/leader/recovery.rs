@@ -18,7 +18,8 @@ use crate::sabotage::{Break, broken};
 use crate::state::State;
 
 const IDS_PER_FETCH: usize = 256;
-const FETCHES_PER_ROUND: usize = 32;
+/// All of a node's shards may ask one holder at once, and its link drops what it has no room for.
+const FETCHES_PER_ROUND: usize = 16;
 /// Replay runs in slices, so that the thread's shards keep up their heartbeats.
 const REPLAYS_PER_FLUSH: usize = 256;
 
@@ -180,6 +181,7 @@ impl Recovery {
             _ if cx.now.mono_us < self.retry_at_us => {}
             Step::Listing => self.ask_for_lists(core, cx, state),
             Step::Fetching { .. } if broken(Break::SkipMissingBody) => self.step = Step::Replaying,
+            Step::Fetching { progressed: true, .. } => self.fetch(core, cx, state),
             // A holder may have died. Its record may be a completed write, so it cannot be skipped, but
             // then every other majority has a holder too.
             Step::Fetching { .. } => self.restart(core, cx, state),
