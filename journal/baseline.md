@@ -1,0 +1,31 @@
+# The baseline, and one comparison with it
+
+The baseline is `4e8a07c73c0d60cfc947f0d1371e5ff3e38f5dc4`, the first commit with both a serving cluster and the load
+generator. On a fresh machine, install `libclang1-14` before building it: its install script fails to. "After" is `3929ca6`,
+so it includes the protocol's changes ([leader-under-load.md](leader-under-load.md)) as well as those in [cpu.md](cpu.md).
+
+    nice -n -9 onetrip-lab up --dir .lab/a &
+    nice -n -9 onetrip-lab bench --cluster .lab/a/cluster.json --rate 50000 --seconds 15 --timeline
+
+One 32-core virtual machine ran everything, with default settings, and each commit used its own lab. Other jobs ran beside
+it at times, hence the `nice`. These are all the runs of the comparison, in order. Latencies are of player writes, in ms.
+
+| | offered/s | seconds | done/s | refused | µs a write | p50: us-east, us-west, eu, asia, sa | p99 |
+|---|---|---|---|---|---|---|---|
+| the floor | | | | | | 90, 100, 140, 150, 175 | |
+| baseline | 50,000 | 15 | 45,495 | 141,653 | 311 | 94.4, 107.3, 144.9, 181.1, 179.5 | failed |
+| after | 50,000 | 15 | 50,016 | 0 | 342 | 94.0, 103.8, 144.1, 154.5, 178.9 | 97.0, 107.2, 147.3, 160.8, 182.1 |
+| baseline | 50,000 | 15 | 39,526 | 329,325 | 319 | 100.5, 124.4, 156.3, 203.1, 190.6 | failed |
+| after | 50,000 | 15 | 50,035 | 0 | 336 | 93.9, 103.7, 144.0, 154.4, 178.8 | 97.1, 106.7, 147.3, 158.3, 182.0 |
+| baseline | 50,000 | 15 | 39,003 | 350,894 | 316 | 97.1, 123.8, 149.9, 206.1, 186.6 | failed |
+| after | 50,000 | 15 | 50,194 | 3,449 | 309 | 94.4, 104.1, 144.5, 155.1, 179.2 | 308, 365, 396, 436, 403 |
+| baseline | 10,000 | 60 | 10,019 | 0 | 775 | 92.7, 102.7, 142.8, 153.1, 177.8 | 95.1, 106.4, 145.8, 166.7, 180.9 |
+| after | 10,000 | 15 | 9,982 | 0 | 1,106 | 92.9, 102.9, 143.1, 153.2, 178.0 | 95.1, 105.5, 145.8, 155.9, 180.9 |
+| after | 100,000 | 20 | 100,054 | 0 | 186 | 99.8, 108.3, 149.4, 165.1, 182.9 | 482, 509, 553, 602, 561 |
+
+- **Gained:** the baseline could not carry 50,000 writes/s. Now twice that is carried without a refusal.
+- **Lost:** a lightly loaded cluster uses more processor time, since twice as many threads wake up.
+- **Met:** p99 within 10 ms at 10,000/s. At 50,000/s it was met in one run, missed by 0.8 ms in asia in another, and far off in the third.
+- **Missed:** p50 is 2.9 to 3.2 ms over the floor at 10,000/s and 3.7 to 5.1 at 50,000/s, against 3. At 100,000/s a write
+  costs 186 µs against 150 (156 to 175 in earlier runs), and p99 is hundreds of milliseconds over, against 25: in that run
+  257 of one follower's 15,032 fsyncs took over 25 ms.
