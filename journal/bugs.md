@@ -29,3 +29,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). `crates/sim/scenarios/hand_over_is_not_called_off_at_the_last_moment.txt`
 - 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each was stopped in time, but they ran back to back, and each new leader replayed them. Found by review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
 - A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`
+- A follower that needed a snapshot under heavy load could need one after another, because the leader dropped the entries logged during each transfer. It now keeps eight times as much log for such a follower. Found on real machines during a bulk preload. `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`

@@ -13,6 +13,8 @@ use crate::state::Members;
 
 /// A follower that is catching up holds the log back, but only up to this many allowances.
 const CATCH_UP_ALLOWANCES: u64 = 8;
+/// One that is being sent a snapshot needs all that is logged meanwhile, or it would need another, for ever.
+const SNAPSHOT_ALLOWANCES: u64 = 64;
 
 /// Committed entries on their way to the store. They go in large, lazy batches: nobody waits for them,
 /// since the leader reads through its own copy of the tail.
@@ -131,10 +133,13 @@ impl Replica {
     pub fn handle_durable(&mut self, index: Index) {
         let allowance = self.core.settings.retained_log_bytes;
         let needed = self.leader.as_ref().and_then(|leader| leader.slowest_live_follower(&self.core));
+        let is_restoring =
+            self.leader.as_ref().is_some_and(|leader| leader.is_restoring_a_follower(&self.core));
+        let most = if is_restoring { SNAPSHOT_ALLOWANCES } else { CATCH_UP_ALLOWANCES };
         let log = self.core.raft.mut_store();
         let compacted = log
             .compact(index.min(needed.unwrap_or(index)), allowance)
-            .max(log.compact(index, allowance.saturating_mul(CATCH_UP_ALLOWANCES)));
+            .max(log.compact(index, allowance.saturating_mul(most)));
         self.checkpoints.compact_log_below = self.checkpoints.compact_log_below.max(compacted);
     }
 }

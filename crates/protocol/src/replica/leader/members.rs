@@ -5,7 +5,7 @@
 //! `Resume` with the new voters. So a log that does not end paused has the voters under which its fast
 //! writes completed, and a log that does holds all of those writes itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::ProgressState;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, EntryType};
@@ -30,6 +30,8 @@ pub struct Followers {
     mark_at_us: u64,
     /// The entry with the newest change of members.
     changed_at: Index,
+    /// Those that were sent a snapshot, and have yet to catch up from it.
+    restoring: BTreeSet<ReplicaId>,
     now_us: u64,
 }
 
@@ -42,6 +44,7 @@ impl Followers {
             marks: [core.committed.index; 2],
             mark_at_us: now.mono_us,
             changed_at: changes.last().map_or(0, |entry| entry.index),
+            restoring: BTreeSet::new(),
             now_us: now.mono_us,
         }
     }
@@ -57,8 +60,14 @@ impl Followers {
             self.marks = [self.marks[1], core.committed.index];
         }
         self.heard_us.retain(|&id, _| core.committed.members.contains(id));
+        self.restoring.retain(|&id| core.committed.members.contains(id));
         for id in core.committed.members.all() {
             self.heard_us.entry(id).or_insert(now.mono_us);
+            if self.is_caught_up(core, id) {
+                self.restoring.remove(&id);
+            } else if core.raft.raft.prs().get(id.0).is_some_and(|pr| pr.state == ProgressState::Snapshot) {
+                self.restoring.insert(id);
+            }
             if !self.is_up(core, id) {
                 core.raft.report_unreachable(id.0);
                 continue;
@@ -271,6 +280,10 @@ impl Leader {
         if core.raft.raft.prs().get(to.0).is_some_and(|progress| progress.next_idx > last_index) {
             core.raft.raft.send_timeout_now(to.0);
         }
+    }
+
+    pub fn is_restoring_a_follower(&self, core: &Core) -> bool {
+        self.followers.restoring.iter().any(|&id| self.followers.is_up(core, id))
     }
 
     /// The index up to which the slowest follower that is up has, or is about to have, the log.
