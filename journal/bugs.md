@@ -30,3 +30,4 @@ One line each: what went wrong, what found it, and its regression test.
 - 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each was stopped in time, but they ran back to back, and each new leader replayed them. Found by review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
 - A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`
 - A follower that needed a snapshot under heavy load could need one after another, because the leader dropped the entries logged during each transfer. It now keeps eight times as much log for such a follower. Found on real machines during a bulk preload. `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`
+- While the region in `leader_regions` was down, a badly placed leader never moved. Found by `onetrip-lab experiment leader-backlog`. `distance_still_counts_while_the_pinned_region_is_down`
