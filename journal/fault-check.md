@@ -100,3 +100,28 @@ down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more
 | The model's rule for moving homes | Sound: it asks for the rule of every log that a successor could have, as the server does. |
 | `TransactionOvertakes` left out of `break-real-cluster` | Accepted as a stated blind spot of the check. `./test` requires the simulator to catch it. |
 | No snapshots in the uncontended trades | Sound: they take locks. Deposits keep them, and the final state is still checked. |
+| `a_read_that_may_not_wait_is_either_right_or_a_miss`, run twice | Sound. With the page cache off it is the old test, and must still miss; with it on, every read must again be right or a miss. No test covers the switch from one to the other, which affects only speed. |
+| The test of pacing, rewritten with its rule | Sound: the code that it tested is gone. It shows only the limits of the stretch. |
+| The simulator closes links at some crashes and pauses | Stricter. |
+
+## The last runs, at f833036
+
+Made after the last change to the code, by someone who wrote none of it. Each is `onetrip-lab check`, with 2,000 unrecorded
+writes a second on top, on a machine shared with other checks. Each was run once, and **every promise held in all four**.
+
+| Options | Minutes | Requests | Episodes (kinds, of 21) | Acknowledged in stalls | Settled by ONCE | Sends to a minority |
+|---|---|---|---|---|---|---|
+| `--seed 31 --seconds 1800` | 30.2 | 875,632 | 167 (21, each 7 times or more) | 24,257 | 5,421 | 2,315 |
+| `--seed 32 --seconds 200 --nodes-per-region 2` | 3.5 | 104,301 | 19 (19) | 2,783 | 492 | 250 |
+| `--seed 33 --seconds 150 --topology three-regions` | 2.5 | 97,258 | 17 (16) | 3,491 | 461 | 344 |
+| `--seed 34 --seconds 150`, seven regions 70 to 220 ms apart | 2.9 | 69,401 | 16 (15) | 2,842 | 467 | 81 |
+
+Every test, scenario and property that PROMISES.md names exists, and each promise that it gives to the check has a judge there.
+Reading the judges showed these limits:
+
+- `Progress` counts a request's wait only while every node is back and every shard serves. Nothing here times requests or
+  locks while a minority is still down, or during a recovery. PROMISES.md now says so.
+- `Durable`, and the direct checks for a doubled or a refused write, look only at APPENDs. For other writes the same
+  faults are reported as `Linearizable`.
+- The load is light, so backlogs are small. Large ones are left to the `leader-backlog` and `leader-twice` experiments.
+- The simulator never draws seven regions, which is why seed 34 was added.
