@@ -89,7 +89,6 @@ pub struct ShardsStats {
     pub malformed: u64,
     /// The longest that a client's message waited for a worker during the last tick.
     pub queue_delay_us: u64,
-    pub overloaded: bool,
 }
 
 /// What the workers and their helpers share.
@@ -222,7 +221,6 @@ impl Shards {
             inbox.count_drops(&mut stats);
             let report = report.lock();
             stats.queue_delay_us = stats.queue_delay_us.max(report.queue_delay_us);
-            stats.overloaded |= report.overloaded;
         }
         stats
     }

@@ -21,9 +21,6 @@ use super::inbox::{Arrival, Event, Source, Turn};
 use super::outgoing::Outgoing;
 use super::{Host, ReplicaStatus};
 
-/// The worker reports itself overloaded once clients' messages wait this long.
-const OVERLOAD_DELAY_US: u64 = 20_000;
-
 /// What the node knows, for all shards.
 #[derive(Default)]
 pub struct World {
@@ -37,14 +34,6 @@ pub struct World {
 pub struct Report {
     pub replicas: Vec<ReplicaStatus>,
     pub queue_delay_us: u64,
-    pub overloaded: bool,
-}
-
-/// The least and the most that clients' messages have waited since the last tick.
-#[derive(Default)]
-struct Delays {
-    least_us: Option<u64>,
-    most_us: u64,
 }
 
 pub struct Worker {
@@ -58,8 +47,8 @@ pub struct Worker {
     now: Now,
     next_tick_us: u64,
     saves_in_flight: usize,
-    delays: Delays,
-    overloaded: bool,
+    /// The most that a client's message has waited since the last tick.
+    queue_delay_us: u64,
     stopping: bool,
 }
 
@@ -73,8 +62,7 @@ impl Worker {
             now: host.now(),
             next_tick_us: 0,
             saves_in_flight: 0,
-            delays: Delays::default(),
-            overloaded: false,
+            queue_delay_us: 0,
             stopping: false,
             number,
             host,
@@ -205,8 +193,7 @@ impl Worker {
     fn handle_arrival(&mut self, arrival: &Arrival, began: Instant) {
         if let Source::Client(_) = arrival.source {
             let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
-            self.delays.least_us = Some(self.delays.least_us.map_or(waited_us, |least| least.min(waited_us)));
-            self.delays.most_us = self.delays.most_us.max(waited_us);
+            self.queue_delay_us = self.queue_delay_us.max(waited_us);
         }
         let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
         for (shard, bytes) in arrival.frame.slices() {
@@ -229,8 +216,6 @@ impl Worker {
     fn tick(&mut self) {
         // On a common grid, so that all workers' heartbeats share packets. Missed ticks are skipped.
         self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
-        // The least delay tells a standing queue from one hiccup.
-        self.overloaded = self.delays.least_us.is_some_and(|least_us| least_us > OVERLOAD_DELAY_US);
         let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
         for hosted in self.replicas.iter_mut().flatten() {
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
@@ -239,9 +224,8 @@ impl Worker {
 
     fn publish(&mut self) {
         let replicas = self.replicas.iter().flatten().map(|hosted| hosted.report()).collect();
-        let queue_delay_us = std::mem::take(&mut self.delays).most_us;
-        *self.host.reports[self.number].lock() =
-            Report { replicas, queue_delay_us, overloaded: self.overloaded };
+        let queue_delay_us = std::mem::take(&mut self.queue_delay_us);
+        *self.host.reports[self.number].lock() = Report { replicas, queue_delay_us };
     }
 }
 
