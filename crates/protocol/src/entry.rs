@@ -12,7 +12,8 @@ use onetrip_commands::Effects;
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::ids::{ClientId, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
+use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
+use crate::state::Twin;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
@@ -24,10 +25,19 @@ pub enum Op {
     },
     /// Every write completed in an earlier term is in the log before this.
     Barrier,
-    /// No write after this completes by witnesses or direct acknowledgements, until `Resume`.
+    /// No write after this completes by witnesses, until `Resume`.
     Pause,
-    Resume {
+    Resume,
+    /// Whose answers clients count from here on.
+    NameVoters {
         voters: Vec<ReplicaId>,
+        twin: Option<Twin>,
+    },
+    /// The leader's last entry: `heir` logs the rest of the term.
+    Bequest {
+        heir: ReplicaId,
+        /// The replicas that are being sent the log as it grows, and how much of it each has confirmed.
+        streaming: Vec<(ReplicaId, Index)>,
     },
     NameWitnesses {
         home: Region,

@@ -8,7 +8,8 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::state::Twin;
 
 /// A write. Its bytes never change on a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +62,7 @@ pub struct View {
     pub leader: ReplicaId,
     /// By region.
     pub voters: Vec<ReplicaId>,
+    pub twin: Option<Twin>,
     /// By home region: the majority that witnesses the tags at home there.
     pub witnesses: Vec<Regions>,
 }
@@ -168,7 +170,7 @@ pub enum Verdict {
     Fast(Rule),
     /// Final once a majority matches the entry, or as `LeaderOnly`.
     Ordered,
-    /// Final only when the leader says so: the voters may be changing.
+    /// Final only when the leader says so.
     LeaderOnly,
 }
 
@@ -247,6 +249,11 @@ pub enum PeerBody {
     Orphans {
         ids: Vec<RequestId>,
     },
+    /// A client's request, from the leader that it was sent to, for its heir.
+    Forwarded {
+        client: ClientId,
+        message: ToReplica,
+    },
     /// A replica that hears from no leader asks where it stands, and to be let in if it should be.
     Knock,
     /// From a leader whose node the map no longer gives the shard to, where no newcomer would knock unasked.
@@ -267,7 +274,7 @@ pub enum Lane {
     Control = 1,
     /// Log entries.
     Log = 2,
-    /// Witness records on their way to a leader.
+    /// Witness records and forwarded requests on their way to a leader.
     Recovery = 3,
     Snapshot = 4,
 }
@@ -281,7 +288,9 @@ impl PeerBody {
             {
                 Lane::Log
             }
-            PeerBody::RecordIds { .. } | PeerBody::Records { .. } => Lane::Recovery,
+            PeerBody::RecordIds { .. } | PeerBody::Records { .. } | PeerBody::Forwarded { .. } => {
+                Lane::Recovery
+            }
             _ => Lane::Control,
         }
     }

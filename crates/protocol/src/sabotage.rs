@@ -97,8 +97,16 @@ breaks! {
     ReuseReplicaId,
     /// Peers vouch for an old copy of a disk.
     TrustOldDisk,
-    /// Voters change while the fast path is open.
-    SwapWithoutPause,
+    /// While a voter is replaced, clients do without its twin's answers.
+    OldVoterCountsAlone,
+    /// While a voter is replaced, its twin's answers are enough.
+    TwinCountsAlone,
+    /// A new leader asks a twin for records that clients did not wait for it to have.
+    RecoverFromAnyTwin,
+    /// A leader goes on serving until it hears from its heir.
+    ServeAfterBequest,
+    /// An heir that restarts takes up the term again.
+    InheritAfterRestart,
     /// The client counts answers from replicas that are not the view's voters.
     CountAnyReplica,
     /// A committed transaction unlocks its other shards without writing to them.

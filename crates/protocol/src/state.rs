@@ -24,13 +24,22 @@ pub struct State {
     pub members: Members,
     pub barrier_term: Term,
     pub paused: bool,
-    /// By region: whose answers clients count. Invariant: unless paused, these are Raft's voters.
+    /// By region: whose answers clients count. Invariant: with a twin that counts, these include all Raft's voters.
     pub voters: Vec<ReplicaId>,
+    pub twin: Option<Twin>,
     /// By home region.
     pub witnesses: Vec<Regions>,
     /// Invariant: every forgotten session was born before this, so none can pass for new.
     horizon_ms: u64,
     sessions: BTreeMap<SessionId, Session>,
+}
+
+/// The replica that is about to replace its region's voter. Clients send it all that they send the voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twin {
+    pub id: ReplicaId,
+    /// The voter's answers count only together with the twin's.
+    pub counts: bool,
 }
 
 /// Raft's configuration, sorted so that all replicas store the same bytes.
@@ -92,7 +101,8 @@ impl State {
             }
             Op::Barrier => self.barrier_term = term,
             Op::Pause => self.paused = true,
-            Op::Resume { voters } => (self.paused, self.voters) = (false, voters),
+            Op::Resume => self.paused = false,
+            Op::NameVoters { voters, twin } => (self.voters, self.twin) = (voters, twin),
             Op::NameWitnesses { home, witnesses } => self.witnesses[usize::from(home)] = witnesses,
             Op::CloseSession(id) => {
                 let session = self.sessions.entry(id).or_default();
@@ -104,7 +114,7 @@ impl State {
                     self.horizon_ms = self.horizon_ms.max(id.born_ms.saturating_add(1));
                 }
             }
-            Op::Digest(_) => {}
+            Op::Digest(_) | Op::Bequest { .. } => {}
         }
     }
 

@@ -23,7 +23,7 @@ stats! {
     Scripts Transactions OnceRepeats WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
-    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers
+    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers TermsInherited Forwarded
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull RuleChanging Paused ColdRequests
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
 }
@@ -59,6 +59,7 @@ impl Coverage {
         match kind {
             Kind::ListRecords => self.count(Stat::RecoveryQuestions),
             Kind::Orphans => self.count(Stat::OrphanOffers),
+            Kind::Forwarded => self.count(Stat::Forwarded),
             Kind::HandOver => self.count(Stat::HandOvers),
             _ => {}
         }
@@ -67,6 +68,7 @@ impl Coverage {
     /// Once for each replica, when it stops.
     pub fn add_replica(&mut self, Status { counters, .. }: &Status) {
         self.add(Stat::Elections, counters.elections_won);
+        self.add(Stat::TermsInherited, counters.terms_inherited);
         self.add(Stat::RecoveredWrites, counters.recovered_writes);
         self.add(Stat::RepeatedWrites, counters.repeated_writes);
         self.add(Stat::LeaderConflicts, counters.slow_conflict);

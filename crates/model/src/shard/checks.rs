@@ -46,7 +46,7 @@ impl Shard {
     }
 
     fn swapping(self) -> Shard {
-        self.changing(&[Change::Pause, Change::Swap, Change::Resume])
+        self.changing(&[Change::Twin, Change::Swap, Change::SwapEnd, Change::Alone])
     }
 
     fn reading(self) -> Shard {
@@ -153,13 +153,25 @@ fn reads() -> Vec<Vec<Check>> {
 
 fn membership() -> Vec<Vec<Check>> {
     let breaks = [
-        FastWhilePaused,
-        FastBeforeResumeCommits,
+        OldVoterCountsAlone,
+        TwinCountsAlone,
+        AloneBeforeSwapCommits,
+        RecoverFromAnyTwin,
         AcceptsCountedByRegion,
         ForgetfulWitnessKeepsItsId,
-        ChangeBeforeReplay,
     ];
+    let pausing = |shard: Shard| shard.named().changing(&[Change::Pause, Change::Resume]);
+    let bequeathing = |shard: Shard| {
+        shard.named().changing(&[Change::Twin, Change::Swap, Change::Bequest, Change::SwapEnd, Change::Alone])
+    };
     vec![
+        pausing(shard(3, 2, LONE)).family(
+            "pause",
+            Quick,
+            &[FastWhilePaused, FastBeforeResumeCommits, ChangeBeforeReplay],
+        ),
+        bequeathing(shard(3, 1, RIVALS)).family("swap, bequest", Quick, &[HeirSkipsBarrier]),
+        bequeathing(shard(3, 2, LONE)).family("swap, bequest", Large, &[]),
         shard(3, 2, LONE).named().swapping().family("swap", Quick, &breaks),
         shard(5, 1, RIVALS).swapping().family("swap", Quick, &[]),
         shard(3, 2, LONE).named().swapping().overlapping().family("swap", Large, &[]),

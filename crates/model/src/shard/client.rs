@@ -70,7 +70,13 @@ impl Shard {
             Some(Break::FollowedInLaterTerm) => state.completed(),
             _ => state.completed_by(term),
         };
-        rule.is_met_by(accepts) && state.follows[write] & !settled == 0
+        // A client counts by the newest view that it has heard of, from the one that it was answered in on.
+        let log = &state.leaders[term].log;
+        let answered_at =
+            log.iter().position(|entry| entry.write() == Some(write)).expect("it has a verdict");
+        let is_met =
+            (answered_at..=log.len()).any(|end| rule.is_met_by(self.seats(&log[..end]).regions_of(accepts)));
+        is_met && state.follows[write] & !settled == 0
     }
 
     pub(super) fn complete_read(&self, state: &mut State) {
@@ -79,8 +85,11 @@ impl Shard {
         let term = read.term;
         let leader = &state.leaders[term];
         let seen = &leader.log[..answer.index.into()];
-        let is_confirmed = self.breaks(Break::ReadWithoutProbes)
-            || is_majority(state.replicas_where(|replica| replica.probed), self.voters(seen));
+        let probed = state.replicas_where(|replica| replica.probed);
+        let confirms =
+            |end| is_majority(self.seats(&leader.log[..end]).regions_of(probed), (1 << self.regions) - 1);
+        let is_confirmed =
+            self.breaks(Break::ReadWithoutProbes) || (seen.len()..=leader.log.len()).any(confirms);
         let is_settled =
             self.breaks(Break::ReadBeforeFollowed) || read.follows & !state.completed_by(term) == 0;
         let is_final =

@@ -16,8 +16,12 @@ impl Shard {
             }
         }
         if let Some(change) = self.changes.get(changes_in(&leader.log).count()) {
-            let needs_last_committed = matches!(change, Change::Swap | Change::Resume);
-            if !needs_last_committed || changes_in(leader.tail()).next().is_none() {
+            let awaited = match change {
+                Change::SwapEnd | Change::Bequest => Some(Change::Swap),
+                Change::Alone if !self.breaks(Break::AloneBeforeSwapCommits) => Some(Change::SwapEnd),
+                _ => None,
+            };
+            if !changes_in(leader.tail()).any(|pending| Some(pending) == awaited) {
                 steps.push(Step::LogChange { term });
             }
         }
@@ -40,6 +44,9 @@ impl Shard {
     pub(super) fn log_next_change(&self, log: &mut Log, term: Term) {
         let next = self.changes.get(changes_in(log).count());
         log.extend(next.map(|change| Entry::new(term, Kind::Change(*change))));
+        if next == Some(&Change::Bequest) && !self.breaks(Break::HeirSkipsBarrier) {
+            log.push(Entry::new(term, Kind::Barrier));
+        }
     }
 
     pub(super) fn execute(&self, state: &mut State, term: Term, write: usize) {
@@ -76,7 +83,13 @@ impl Shard {
     /// Only the newest write to each key is looked at. If that is the request's own, the client waits
     /// for it to complete, which settles whatever lies before it.
     fn meets_uncommitted(&self, leader: &Leader, keys: u8, own: Writes) -> bool {
-        members(keys).filter_map(|key| self.last_write(leader.tail(), key)).any(|write| !has(own, write))
+        // An heir cannot tell which keys the entries before its own have touched.
+        let known = leader
+            .tail()
+            .rsplit(|entry| entry.kind == Kind::Change(Change::Bequest))
+            .next()
+            .unwrap_or_default();
+        members(keys).filter_map(|key| self.last_write(known, key)).any(|write| !has(own, write))
     }
 
     fn allows_fast_path(&self, leader: &Leader) -> bool {

@@ -33,17 +33,30 @@ pub enum Change {
         regions: Replicas,
     },
     Pause,
-    /// Raft's change of voters. Joint consensus is part of Raft's contract.
-    Swap,
     Resume,
+    /// The spare replica counts together with replica 0.
+    Twin,
+    /// The two entries of Raft's joint consensus, which is part of its contract.
+    Swap,
+    SwapEnd,
+    /// The spare replica counts alone.
+    Alone,
+    /// The leader's last entry. Its heir logs the rest of the term, starting with a barrier.
+    Bequest,
 }
 
-/// Who must accept: all of `named`, and `at_least` of `voters`.
+/// Which regions must accept: all of `named`, and `at_least` in all.
 #[derive(Clone, Copy, Hash, PartialEq)]
 pub struct Rule {
-    pub voters: Replicas,
     named: Replicas,
     at_least: u8,
+}
+
+/// The replicas whose answers count: all of `first` for region 0, and one for each other region.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub struct Seats {
+    first: Replicas,
+    others: Replicas,
 }
 
 /// A value as its history: bit `earlier * MAX_WRITES + later` for each write that read another's result.
@@ -62,11 +75,21 @@ impl Entry {
 impl Rule {
     /// Met only when both are.
     pub fn and(self, other: Rule) -> Rule {
-        Rule { named: self.named | other.named, at_least: self.at_least.max(other.at_least), ..other }
+        Rule { named: self.named | other.named, at_least: self.at_least.max(other.at_least) }
     }
 
-    pub fn is_met_by(self, replicas: Replicas) -> bool {
-        self.named & !replicas == 0 && (replicas & self.voters).count_ones() >= u32::from(self.at_least)
+    pub fn is_met_by(self, regions: Replicas) -> bool {
+        self.named & !regions == 0 && regions.count_ones() >= u32::from(self.at_least)
+    }
+}
+
+impl Seats {
+    pub fn all(self) -> Replicas {
+        self.first | self.others
+    }
+
+    pub fn regions_of(self, replicas: Replicas) -> Replicas {
+        replicas & self.others | u8::from(self.first & !replicas == 0)
     }
 }
 
@@ -103,14 +126,28 @@ impl Shard {
         Some(pasts.fold(0, |all, past| all | past))
     }
 
-    /// The voters at the end of `log`.
-    pub fn voters(&self, log: &[Entry]) -> Replicas {
-        self.replicas_of(log, (1 << self.regions) - 1)
+    /// Who stands for each region at the end of `log`. Replica 0 does until its twin counts alone.
+    pub fn seats(&self, log: &[Entry]) -> Seats {
+        let has_logged = |change| changes_in(log).any(|logged| logged == change);
+        let (old, twin) = (1, 1 << self.regions);
+        let first = match self.broken {
+            _ if has_logged(Change::Alone) => twin,
+            _ if !has_logged(Change::Twin) => old,
+            Some(Break::OldVoterCountsAlone) => old,
+            Some(Break::TwinCountsAlone) => twin,
+            _ => old | twin,
+        };
+        Seats { first, others: (1 << self.regions) - 2 }
     }
 
-    fn replicas_of(&self, log: &[Entry], regions: Replicas) -> Replicas {
-        let is_swapped = has(regions, 0) && changes_in(log).any(|change| change == Change::Swap);
-        if is_swapped { regions & !1 | 1 << self.regions } else { regions }
+    /// Whom a new leader with `log` may ask. Raft takes up a swap when it learns that it is committed, which
+    /// is at the latest when the swap's end arrives.
+    pub fn electorates(&self, log: &[Entry]) -> impl Iterator<Item = Seats> {
+        let has_logged = |change| changes_in(log).any(|logged| logged == change);
+        let may_ask_twin = has_logged(Change::Swap) || self.breaks(Break::RecoverFromAnyTwin);
+        let others = self.seats(log).others;
+        let firsts = [(!has_logged(Change::SwapEnd)).then_some(1), may_ask_twin.then_some(1 << self.regions)];
+        firsts.into_iter().flatten().map(move |first| Seats { first, others })
     }
 
     fn home(&self, log: &[Entry], tag: usize) -> Option<u8> {
@@ -131,10 +168,10 @@ impl Shard {
     pub fn rule(&self, log: &[Entry], request: Request) -> Rule {
         let failures = self.regions as u8 / 2;
         let beyond_majority = if self.breaks(Break::MajorityIsEnough) { 0 } else { failures.div_ceil(2) };
-        let mut rule = Rule { voters: self.voters(log), named: 0, at_least: 0 };
+        let mut rule = Rule { named: 0, at_least: 0 };
         for key in members(request.keys) {
             match self.home(log, self.tag_of_key[key]) {
-                Some(home) => rule.named |= self.replicas_of(log, self.witnesses_of(log, home)),
+                Some(home) => rule.named |= self.witnesses_of(log, home),
                 None => rule.at_least = failures + 1 + beyond_majority,
             }
         }
@@ -145,7 +182,8 @@ impl Shard {
     pub fn renames_witnesses(&self, log: &[Entry], change: Change, request: Request) -> bool {
         members(request.keys).map(|key| self.tag_of_key[key]).any(|own| match change {
             Change::Witnesses { home, .. } => self.home(log, own) == Some(home),
-            Change::Home { .. } | Change::Pause | Change::Swap | Change::Resume => false,
+            Change::Home { .. } | Change::Pause | Change::Resume => false,
+            Change::Twin | Change::Swap | Change::SwapEnd | Change::Alone | Change::Bequest => false,
         })
     }
 }

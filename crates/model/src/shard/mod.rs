@@ -98,6 +98,11 @@ enum Break {
     ReadBeforeFollowed,
     FastWhilePaused,
     FastBeforeResumeCommits,
+    OldVoterCountsAlone,
+    TwinCountsAlone,
+    AloneBeforeSwapCommits,
+    RecoverFromAnyTwin,
+    HeirSkipsBarrier,
     AcceptsCountedByRegion,
     ForgetfulWitnessKeepsItsId,
 }

@@ -1,6 +1,6 @@
 //! A new leader: the log that it inherits, and what it replays from the witnesses.
 
-use super::log::{Entry, Kind, Log, is_paused, writes_in};
+use super::log::{Entry, Kind, Log, Seats, is_paused, writes_in};
 use super::state::{Leader, State};
 use super::{Break, Replicas, Shard, Step, Term, Writes};
 use crate::{has, majorities, members, set_of};
@@ -32,8 +32,10 @@ impl Shard {
             for entries in (committed.len()..=leader.log.len()).filter(is_own) {
                 let log = &leader.log[..entries];
                 let mut choices_seen = 0;
-                for answered in majorities(self.voters(log)) {
-                    let chosen = self.choose(state, log, answered);
+                let majorities_of =
+                    |seats: Seats| majorities(seats.all()).map(move |answered| (seats, answered));
+                for (seats, answered) in self.electorates(log).flat_map(majorities_of) {
+                    let chosen = self.choose(state, log, seats, answered);
                     // Without overlap, who answered matters only through what is chosen.
                     if !self.overlapping_terms && has(choices_seen, chosen.into()) {
                         continue;
@@ -51,7 +53,7 @@ impl Shard {
     }
 
     /// The writes, not in `log`, whose rules could have been met.
-    fn choose(&self, state: &State, log: &[Entry], answered: Replicas) -> Writes {
+    fn choose(&self, state: &State, log: &[Entry], seats: Seats, answered: Replicas) -> Writes {
         if is_paused(log) {
             return 0;
         }
@@ -69,7 +71,7 @@ impl Shard {
         set_of(members(state.sent & !logged).filter(|write| match self.broken {
             Some(Break::ReplayWhatAnyHolds) => holders[*write] != 0,
             Some(Break::ReplayWhatAllHold) => holders[*write] == answered,
-            _ => self.rule(log, self.writes[*write]).is_met_by(holders[*write] | !answered),
+            _ => self.rule(log, self.writes[*write]).is_met_by(seats.regions_of(holders[*write] | !answered)),
         }))
     }
 

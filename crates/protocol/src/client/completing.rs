@@ -7,17 +7,17 @@
 use std::sync::Arc;
 
 use super::pending::{Id, Kind};
+use super::seats::BySeat;
 use super::sending::LastAnswer;
 use super::{Completion, Failure, Outbox, Path, ShardClient};
-use crate::ids::{Index, MAX_REGIONS, Now, Regions, ReplicaId, Term, majority};
+use crate::ids::{Index, Now, ReplicaId, Term};
 use crate::message::{ClientBody, Place, ToClient, Verdict, View, WriteResult};
 use crate::sabotage::{Break, broken};
 
 /// How far the current term's log is known to have got.
 #[derive(Default)]
 pub struct Progress {
-    /// By region.
-    matched: [Index; MAX_REGIONS],
+    matched: BySeat<Index>,
     /// A majority of the voters have this entry on disk.
     by_majority: Index,
     by_leader: Index,
@@ -64,8 +64,10 @@ impl<T> ShardClient<T> {
                 self.confirm(Id::Read(ticket), from, term, out);
             }
             ClientBody::Matched { term, index } => {
-                if self.counts(from, if broken(Break::DirectAckAnyTerm) { self.term() } else { term }) {
-                    self.note_matched(from, index, out);
+                let term = if broken(Break::DirectAckAnyTerm) { self.term() } else { term };
+                if let Some(seat) = self.seat(from, term) {
+                    self.progress.matched[seat] = index.max(self.progress.matched[seat]);
+                    self.recount_matched(out);
                 }
             }
             ClientBody::Committed { term, index }
@@ -85,35 +87,41 @@ impl<T> ShardClient<T> {
         self.view.as_ref().map_or(0, |view| view.version.term)
     }
 
-    fn counts(&self, from: ReplicaId, term: Term) -> bool {
-        let is_voter = |view: &Arc<View>| view.voters.contains(&from) || broken(Break::CountAnyReplica);
-        term == self.term() && self.view.as_ref().is_some_and(is_voter)
+    /// None if the answer does not count.
+    fn seat(&self, from: ReplicaId, term: Term) -> Option<usize> {
+        self.view.as_ref().filter(|view| view.version.term == term)?.seat_of(from)
     }
 
     fn adopt(&mut self, now: Now, view: Arc<View>, out: &mut Outbox<T>) {
         if self.view.as_ref().is_some_and(|known| known.version >= view.version) {
             return;
         }
-        let new_term = view.version.term != self.term();
-        let new_voters = self.view.as_ref().is_none_or(|known| known.voters != view.voters);
-        self.view = Some(view);
-        if new_term || new_voters {
-            if !broken(Break::DirectAckAnyTerm) {
-                self.progress = Progress::default();
-            }
-            if !broken(Break::MixTerms) {
-                self.pending.values_mut().for_each(|pending| pending.confirmed = Regions::NONE);
-            }
-        }
-        if new_term {
-            self.progress.by_leader = 0;
-            self.awaiting_order.clear();
-            self.admission.restart(self.pending.values().map(|pending| pending.stream()));
-            self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
-            self.send_again(now, out, |_, _| true);
-        } else if new_voters {
+        let Some(old) = self.view.replace(view.clone()).filter(|old| old.version.term == view.version.term)
+        else {
+            return self.begin_term(now, out);
+        };
+        self.progress.matched = view.reseat(&old, self.progress.matched);
+        self.pending
+            .values_mut()
+            .for_each(|pending| pending.confirmed = view.reseat(&old, pending.confirmed));
+        self.recount_matched(out);
+        if view.voters.iter().any(|&voter| old.seat_of(voter).is_none()) {
             self.send_again(now, out, |id, _| matches!(id, Id::Read(_)));
         }
+    }
+
+    fn begin_term(&mut self, now: Now, out: &mut Outbox<T>) {
+        if !broken(Break::DirectAckAnyTerm) {
+            self.progress = Progress::default();
+        }
+        if !broken(Break::MixTerms) {
+            self.pending.values_mut().for_each(|pending| pending.confirmed = Default::default());
+        }
+        self.progress.by_leader = 0;
+        self.awaiting_order.clear();
+        self.admission.restart(self.pending.values().map(|pending| pending.stream()));
+        self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
+        self.send_again(now, out, |_, _| true);
     }
 
     fn take_answer(&mut self, now: Now, id: Id, result: WriteResult, mut place: Place, out: &mut Outbox<T>) {
@@ -121,8 +129,8 @@ impl<T> ShardClient<T> {
         if place.view.term != view.version.term || pending.answer.is_some() {
             return;
         }
-        // We missed a view, so we may be counting the wrong voters. Older views are no such risk: if the
-        // voters have changed since, this entry was committed first.
+        // We missed a view, so we may be counting the wrong voters. Older views are no such risk: if a
+        // voter has ceased to count since, this entry was committed first.
         if place.view > view.version {
             if place.index == 0 {
                 return;
@@ -145,22 +153,18 @@ impl<T> ShardClient<T> {
     }
 
     fn confirm(&mut self, id: Id, from: ReplicaId, term: Term, out: &mut Outbox<T>) {
-        if self.counts(from, term)
+        if let Some(seat) = self.seat(from, term)
             && let Some(pending) = self.pending.get_mut(&id)
         {
-            pending.confirmed = pending.confirmed.with(from.region());
+            pending.confirmed[seat] = true;
             self.try_complete(id, out);
         }
     }
 
-    fn note_matched(&mut self, from: ReplicaId, index: Index, out: &mut Outbox<T>) {
-        let voters = self.view.as_ref().map_or(0, |view| view.voters.len());
-        let Some(matched) = self.progress.matched.get_mut(usize::from(from.region())) else { return };
-        *matched = index.max(*matched);
-        let mut highest_first = self.progress.matched;
-        highest_first.sort_unstable_by(|a, b| b.cmp(a));
-        if highest_first[majority(voters) - 1] > self.progress.by_majority {
-            self.progress.by_majority = highest_first[majority(voters) - 1];
+    /// The count can fall: a follower's word on a later entry may arrive before the view that has a twin count.
+    fn recount_matched(&mut self, out: &mut Outbox<T>) {
+        let reached = self.view.as_ref().map_or(0, |view| view.reached_by_majority(self.progress.matched));
+        if std::mem::replace(&mut self.progress.by_majority, reached) < reached {
             self.complete_ordered(out);
         }
     }
@@ -178,7 +182,8 @@ impl<T> ShardClient<T> {
         let pending = self.pending.get(&id)?;
         let (_, place) = pending.answer.as_ref()?;
         if let Verdict::Fast(rule) = place.verdict
-            && (rule.is_met_by(pending.confirmed) || place.index == 0 && broken(Break::ReadWithoutQuorum))
+            && (rule.is_met_by(self.view.as_ref()?.regions_that(pending.confirmed))
+                || place.index == 0 && broken(Break::ReadWithoutQuorum))
             && (!pending.follows.iter().any(|&seq| self.pending.contains_key(&Id::Write(seq)))
                 || broken(Break::CompleteBeforeFollowed))
         {

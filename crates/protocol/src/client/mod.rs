@@ -11,6 +11,7 @@ mod admission;
 mod completing;
 mod hints;
 mod pending;
+mod seats;
 mod sending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -307,7 +308,7 @@ impl<T> ShardClient<T> {
             follows,
             followers: SmallVec::new(),
             answer: None,
-            confirmed: Regions::NONE,
+            confirmed: Default::default(),
             began_us: now.mono_us,
             sent_us: now.mono_us,
             asked: Regions::NONE,

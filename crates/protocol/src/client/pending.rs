@@ -4,6 +4,7 @@ use bytes::Bytes;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
+use super::seats::BySeat;
 use crate::ids::{Regions, Seq, SessionId};
 use crate::message::{Place, Read, WriteResult};
 
@@ -22,8 +23,8 @@ pub struct Pending<T> {
     pub followers: SmallVec<[Id; 2]>,
     /// The leader's reply. Invariant: it is of the current view's term.
     pub answer: Option<(WriteResult, Place)>,
-    /// The current view's voters that have recorded the write, or confirmed the read, in its term.
-    pub confirmed: Regions,
+    /// Who has recorded the write, or confirmed the read, in the current view's term.
+    pub confirmed: BySeat<bool>,
     /// The witnesses that a write was sent to.
     pub asked: Regions,
     pub began_us: u64,

@@ -37,11 +37,11 @@ impl<T> ShardClient<T> {
                 };
                 pending.asked = witnesses;
                 let write = |record, execute| ToReplica::Write { request: request.clone(), record, execute };
-                let asked = view.voters.iter().filter(|voter| witnesses.contains(voter.region()));
-                let leader_records = asked.clone().any(|&voter| voter == view.leader);
+                let asked = view.seated().filter(|voter| witnesses.contains(voter.region()));
+                let leader_records = asked.clone().any(|voter| voter == view.leader);
                 let execute = Execute { view: view.version, witnesses };
                 out.to_nodes.push((view.leader.node(), write(leader_records, Some(execute))));
-                let others = asked.filter(|&&voter| voter != view.leader);
+                let others = asked.filter(|&voter| voter != view.leader);
                 out.to_nodes.extend(others.map(|voter| (voter.node(), write(true, None))));
             }
             Kind::Read { read, .. } => {
@@ -52,8 +52,7 @@ impl<T> ShardClient<T> {
                     ));
                 }
                 // All are asked, not just the nearest, so that a dead one delays no read.
-                let voters =
-                    view.voters.iter().filter(|&&voter| voter != view.leader || pending.answer.is_some());
+                let voters = view.seated().filter(|&voter| voter != view.leader || pending.answer.is_some());
                 out.to_nodes
                     .extend(voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })));
             }
@@ -70,7 +69,7 @@ impl<T> ShardClient<T> {
         {
             let asked = std::mem::replace(&mut pending.asked, Regions::all(view.voters.len()));
             let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
-            let missing = view.voters.iter().filter(|voter| !asked.contains(voter.region()));
+            let missing = view.seated().filter(|voter| !asked.contains(voter.region()));
             out.to_nodes.extend(missing.map(|voter| (voter.node(), write.clone())));
         }
     }
@@ -93,7 +92,7 @@ impl<T> ShardClient<T> {
         }
         self.ask_for_view_at_us = now.mono_us + self.settings.retry_after_us / 4;
         let mut nodes = self.owners.clone();
-        nodes.extend(self.view.iter().flat_map(|view| &view.voters).map(|voter| voter.node()));
+        nodes.extend(self.view.iter().flat_map(|view| view.seated()).map(|voter| voter.node()));
         nodes.sort_unstable();
         nodes.dedup();
         out.to_nodes.extend(nodes.into_iter().map(|node| (node, ToReplica::AskView)));

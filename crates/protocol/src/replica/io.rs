@@ -193,6 +193,7 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Counters {
     pub elections_won: u64,
+    pub terms_inherited: u64,
     pub recovered_writes: u64,
     pub executed_writes: u64,
     pub repeated_writes: u64,

@@ -12,6 +12,7 @@ mod leader;
 mod log;
 mod saving;
 mod snapshot;
+mod succession;
 mod witness;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use self::io::*;
 use self::leader::Leader;
 use self::log::Log;
 use self::saving::{Reply, Saves};
+use self::succession::Succession;
 use self::witness::Witness;
 use crate::codec;
 use crate::ids::{ClientId, NodeId, Now, ReplicaId, ShardId, Term};
@@ -38,6 +40,7 @@ pub struct Replica {
     /// Invariant: present exactly while Raft says that we lead and that term is on disk; new for each term.
     leader: Option<Leader>,
     election: Election,
+    succession: Succession,
     saves: Saves,
     checkpoints: Checkpoints,
 }
@@ -96,12 +99,14 @@ impl Replica {
         let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
             .map_err(|error| Damaged(error.to_string()))?;
         let witness = Witness::open(saved.records, &committed, settings.witness_bytes, now)?;
+        let core = Core { id, shard, settings, raft, committed, witness, counters: Counters::default() };
         Ok(Replica {
             election: Election::new(seed, now),
-            saves: Saves::new(raft.raft.term),
+            succession: Succession::open(&core),
+            saves: Saves::new(core.term()),
             checkpoints: Checkpoints::default(),
             leader: None,
-            core: Core { id, shard, settings, raft, committed, witness, counters: Counters::default() },
+            core,
         })
     }
 
@@ -128,17 +133,23 @@ impl Replica {
                 if record {
                     self.record(cx, &request, &bytes);
                 }
-                if let (Some(execute), Some(leader)) = (execute, &mut self.leader) {
-                    leader.handle_write(&mut self.core, cx, request, execute);
+                match (execute, &mut self.leader) {
+                    (Some(execute), Some(leader)) => {
+                        leader.handle_write(&mut self.core, cx, request, execute)
+                    }
+                    (Some(_), None) => self.forward_to_heir(
+                        cx,
+                        from,
+                        ToReplica::Write { request: bytes, record: false, execute },
+                    ),
+                    (None, _) => {}
                 }
             }
-            ToReplica::Read { read, view } => {
-                if let Some(leader) = &mut self.leader
-                    && read.session.client == from
-                {
-                    leader.handle_read(core, cx, read, view);
-                }
-            }
+            ToReplica::Read { read, .. } if read.session.client != from => {}
+            ToReplica::Read { read, view } => match &mut self.leader {
+                Some(leader) => leader.handle_read(core, cx, read, view),
+                None => self.forward_to_heir(cx, from, ToReplica::Read { read, view }),
+            },
             ToReplica::Probe { ticket } => {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
             }
@@ -193,6 +204,7 @@ impl Replica {
                 let requests = core.witness.bodies(&ids, core.settings.page_bytes());
                 core.tell_peer(cx, from, PeerBody::Records { term, requests });
             }
+            PeerBody::Forwarded { client, message } => self.handle_client(cx, client, message),
             PeerBody::Invite => core.tell_peer(cx, from, PeerBody::Knock),
             PeerBody::NotMember { index } => {
                 let owner = cx.surroundings.owners.get(usize::from(core.id.region()));
@@ -214,6 +226,7 @@ impl Replica {
     }
 
     fn step_raft(&mut self, cx: &mut Context, message: Message) {
+        self.yield_if_succeeded(cx, &message);
         let raft = &mut self.core.raft;
         let (from, kind) = (ReplicaId(message.from), message.msg_type);
         let is_current = message.term >= raft.raft.term;
@@ -261,13 +274,13 @@ impl Replica {
 
     /// Called after everything that can change Raft's role, so that a deposed leader answers nobody.
     fn follow_raft_role(&mut self, cx: &mut Context) {
+        self.succession.inherit_if_due(&mut self.core);
         let leads = self.core.raft.raft.state == StateRole::Leader;
         let term = self.core.term();
         self.leader.take_if(|leader| !leads || leader.view().version.term != term);
         // A lone voter wins before its term is on disk. Were it to crash then, it would lead that term
         // again with another log, and clients would take the new commits for those they were promised.
         if leads && self.leader.is_none() && self.saves.synced_term() == term {
-            self.core.counters.elections_won += 1;
             self.leader = Some(Leader::elected(&mut self.core, cx, self.election.last_leader()));
         }
         if broken(Break::DropOnNewTerm) {
@@ -279,6 +292,9 @@ impl Replica {
         self.core.raft.mut_store().refill_read_budget();
         self.election.tick(&mut self.core, cx);
         self.follow_raft_role(cx);
+        if self.leader.as_ref().is_some_and(|leader| leader.has_waited_for_heir(cx.now)) {
+            self.yield_to_heir(cx);
+        }
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.core, cx);
         }

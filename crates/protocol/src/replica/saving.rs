@@ -79,6 +79,7 @@ impl Replica {
             }
             save.entries = ready.take_entries();
             self.core.raft.mut_store().append(&save.entries);
+            self.succession.note_saving(&self.core, save.entries.last());
             self.route_messages(cx, &mut ready, &save);
             let committed = ready.take_committed_entries();
             self.core.raft.advance_append_async(ready);

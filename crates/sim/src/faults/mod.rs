@@ -81,6 +81,7 @@ const CUES: &[(Cue, u64)] = &[
     (Cue::FastWrite, 6),
     (Cue::VotersChanging, 4),
     (Cue::SwapEnding, 3),
+    (Cue::Bequest, 3),
     (Cue::SnapshotStaged, 3),
     (Cue::Checkpointed, 1),
     (Cue::Sent(Kind::Voted), 2),

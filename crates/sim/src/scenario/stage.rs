@@ -15,6 +15,9 @@ use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
 
 /// How long `elect` and `until` wait.
 const PATIENCE_US: u64 = 15_000_000;
+const STEP_US: u64 = 1_000;
+/// Less than the quickest sync.
+const SHARP_STEP_US: u64 = 100;
 
 /// The leader starts on n0, and stays wherever the story puts it for as long as any story lasts.
 pub fn read_setup(mut words: Words) -> Setup {
@@ -76,13 +79,14 @@ impl<'a> Stage<'a> {
                 self.run(words.duration_us(time), |_| false)?;
             }
             "until" => {
-                let is_swap = words.line.ends_with("swap-ends");
-                self.world.env.awaited.push(if is_swap {
-                    Cue::SwapEnding
-                } else {
-                    Cue::Sent(words.kinds()[0])
+                self.world.env.awaited.push(match words.line.split_whitespace().nth(1) {
+                    Some("members-change") => Cue::VotersChanging,
+                    Some("swap-ends") => Cue::SwapEnding,
+                    Some("bequest") => Cue::Bequest,
+                    _ => Cue::Sent(words.kinds()[0]),
                 });
-                if !self.run(PATIENCE_US, |world| world.env.awaited.is_empty())? {
+                let step_us = if words.line.ends_with("sharp") { SHARP_STEP_US } else { STEP_US };
+                if !self.run_in_steps(step_us, PATIENCE_US, |world| world.env.awaited.is_empty())? {
                     self.print(format!("waited in vain: {}", words.line));
                 }
             }
@@ -186,9 +190,18 @@ impl<'a> Stage<'a> {
 
     /// True if it stopped early because `is_done`.
     fn run(&mut self, duration_us: u64, is_done: impl Fn(&World) -> bool) -> Result<bool, Violation> {
+        self.run_in_steps(STEP_US, duration_us, is_done)
+    }
+
+    fn run_in_steps(
+        &mut self,
+        step_us: u64,
+        duration_us: u64,
+        is_done: impl Fn(&World) -> bool,
+    ) -> Result<bool, Violation> {
         let until_us = self.world.env.now_us + duration_us;
         while self.world.env.now_us < until_us && !is_done(&self.world) {
-            self.world.run_until(until_us.min(self.world.env.now_us + 1_000));
+            self.world.run_until(until_us.min(self.world.env.now_us + step_us));
             for notice in std::mem::take(&mut self.world.env.notices) {
                 match notice {
                     Notice::Answered(ticket, result) => {

@@ -41,6 +41,8 @@ pub enum Cue {
     VotersChanging,
     /// The entry that ends a swap of voters is being saved.
     SwapEnding,
+    /// The entry that passes a term on is being saved: first by the leader, then by its heir.
+    Bequest,
     SnapshotStaged,
     Checkpointed,
 }

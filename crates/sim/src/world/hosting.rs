@@ -1,5 +1,6 @@
 //! The host's side of the contract in `replica::io`, kept to the letter and no further.
 
+use onetrip_protocol::entry::{self, Op};
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::replica::{Context, Outbox, Replica, Task, Warm};
@@ -232,6 +233,11 @@ impl Machine {
                         self.id,
                     );
                 }
+                let mut ops = save.entries.iter().flat_map(|entry| entry::ops(entry::data_of(entry)));
+                if ops.any(|op| matches!(op, Op::Bequest { .. })) {
+                    env.cue(Cue::Bequest, self.id);
+                }
+                drop(ops);
                 env.coverage.add(Stat::LogsCompacted, save.compact_log_below.is_some().into());
                 self.disk.append(shard, save);
                 self.begin_sync(env);

@@ -83,7 +83,7 @@ macro_rules! kinds {
 
 kinds! {
     NodeHeartbeat Append Appended Heartbeat Vote Voted HandOver
-    ListRecords RecordIds FetchRecords Records Orphans Knock Snapshot
+    ListRecords RecordIds FetchRecords Records Orphans Forwarded Knock Snapshot
     Connect Execute Record Read Probe AskView
     Executed ReadValue Recorded Matched Committed Probed View Full
 }
@@ -120,6 +120,7 @@ impl Message {
                 PeerBody::FetchRecords { .. } => Kind::FetchRecords,
                 PeerBody::Records { .. } => Kind::Records,
                 PeerBody::Orphans { .. } => Kind::Orphans,
+                PeerBody::Forwarded { .. } => Kind::Forwarded,
                 PeerBody::Knock | PeerBody::Invite | PeerBody::NotMember { .. } => Kind::Knock,
             },
             Message::Snapshot(..) | Message::SnapshotReceived { .. } => Kind::Snapshot,

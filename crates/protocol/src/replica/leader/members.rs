@@ -1,9 +1,4 @@
-//! Changes who the members are, who leads, and who witnesses.
-//!
-//! A region's voter is replaced like this: the newcomer knocks and becomes a learner; when it has caught
-//! up, the leader logs `Pause`; once that is committed, it swaps the two by joint consensus; then it logs
-//! `Resume` with the new voters. So a log that does not end paused has the voters under which its fast
-//! writes completed, and a log that does holds all of those writes itself.
+//! Changes who the members are, who leads, and who witnesses. [`super::swap`] replaces a voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +10,6 @@ use crate::entry::Op;
 use crate::ids::{Index, Now, Region, Regions, ReplicaId};
 use crate::message::PeerBody;
 use crate::replica::{Context, Core};
-use crate::sabotage::{Break, broken};
 
 /// A learner that is silent for this many election timeouts is dropped.
 const LEARNER_PATIENCE: u64 = 16;
@@ -29,7 +23,7 @@ pub struct Followers {
     marks: [Index; 2],
     mark_at_us: u64,
     /// The entry with the newest change of members.
-    changed_at: Index,
+    pub changed_at: Index,
     /// Those that were sent a snapshot, and have yet to catch up from it.
     restoring: BTreeSet<ReplicaId>,
     now_us: u64,
@@ -91,7 +85,7 @@ impl Followers {
         id == core.id || self.silence_us(id) < core.settings.election_timeout_us
     }
 
-    fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
+    pub fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
         let keeps_up =
             |pr: &raft::Progress| pr.state == ProgressState::Replicate && pr.matched >= self.marks[0];
         id == core.id || self.is_up(core, id) && core.raft.raft.prs().get(id.0).is_some_and(keeps_up)
@@ -106,7 +100,7 @@ impl Followers {
     }
 }
 
-fn is_owner(cx: &Context, id: ReplicaId) -> bool {
+pub fn is_owner(cx: &Context, id: ReplicaId) -> bool {
     cx.surroundings.owners.get(usize::from(id.region())) == Some(&id.node())
 }
 
@@ -128,12 +122,17 @@ impl Leader {
         }
     }
 
-    fn may_change_members(&self, core: &Core) -> bool {
+    pub(super) fn may_change_members(&self, core: &Core) -> bool {
         !core.raft.raft.has_pending_conf()
     }
 
     /// One change stands alone; two start a swap; none ends it.
-    fn change_members(&mut self, core: &mut Core, cx: &Context, changes: &[(ConfChangeType, ReplicaId)]) {
+    pub(super) fn change_members(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        changes: &[(ConfChangeType, ReplicaId)],
+    ) {
         let single = |&(change_type, id): &(ConfChangeType, ReplicaId)| ConfChangeSingle {
             change_type,
             node_id: id.0,
@@ -151,57 +150,30 @@ impl Leader {
     /// Takes the next step towards the members, leader and witnesses that the shard should have.
     pub(super) fn steer(&mut self, core: &mut Core, cx: &mut Context) {
         if matches!(self.phase, Phase::Serving) {
+            self.resume_if_paused(core, cx);
             let is_steady = self.steer_members(core, cx);
             let keeps_witnesses = self.steer_witnesses(core, cx);
             self.settled = is_steady && self.steer_leader(core, cx) && keeps_witnesses;
         }
     }
 
-    /// True if the members are as they should be.
-    pub(super) fn steer_members(&mut self, core: &mut Core, cx: &mut Context) -> bool {
-        let members = core.committed.members.clone();
-        if core.committed.index < self.followers.changed_at {
-            return false;
-        }
-        if !members.outgoing.is_empty() {
-            let heir = members.voters[usize::from(core.id.region())];
-            if heir == core.id {
-                if self.may_change_members(core) {
-                    self.change_members(core, cx, &[]);
-                }
-            } else if let Some(to) =
-                [heir].into_iter().chain(members.voters).find(|&id| self.may_take_over(core, id))
-            {
-                // We are the one being replaced, and Raft cannot remove its leader.
-                self.hand_over(core, cx, to);
-            }
-            return false;
-        }
-
-        let is_ready = |&id: &ReplicaId| is_owner(cx, id) && self.followers.is_caught_up(core, id);
-        let newcomer = members.learners.iter().copied().find(is_ready).filter(|_| self.is_serving(core));
-        if let Some(newcomer) = newcomer.filter(|_| !self.tail.is_lagging(core, cx.now)) {
-            let needs_pause = !broken(Break::SwapWithoutPause);
-            if needs_pause && !self.tail.state().paused {
-                self.log_pause(core, cx);
-            } else if core.committed.index >= self.paused_at && self.may_change_members(core) {
-                let old = members.voters[usize::from(newcomer.region())];
-                self.change_members(
-                    core,
-                    cx,
-                    &[(ConfChangeType::AddNode, newcomer), (ConfChangeType::RemoveNode, old)],
-                );
-            }
-            return false;
-        }
-        if self.tail.state().paused || self.tail.state().voters != members.voters {
+    fn resume_if_paused(&mut self, core: &mut Core, cx: &Context) {
+        if self.tail.state().paused {
             self.opened_at = self.tail.open_index(core);
-            self.log_view_change(core, cx, Op::Resume { voters: members.voters });
+            self.tail.log(core, Op::Resume);
+            self.tail.close_by(core, cx.now, 0);
+        }
+    }
+
+    /// True if the members are as they should be.
+    fn steer_members(&mut self, core: &mut Core, cx: &mut Context) -> bool {
+        if !self.steer_swap(core, cx) {
+            return false;
         }
         let patience_us = LEARNER_PATIENCE * core.settings.election_timeout_us;
         let is_unwanted =
             |&&id: &&ReplicaId| !is_owner(cx, id) || self.followers.silence_us(id) > patience_us;
-        if let Some(&learner) = members.learners.iter().find(is_unwanted)
+        if let Some(&learner) = core.committed.members.learners.iter().find(is_unwanted)
             && self.may_change_members(core)
         {
             self.change_members(core, cx, &[(ConfChangeType::RemoveNode, learner)]);
@@ -209,14 +181,8 @@ impl Leader {
         true
     }
 
-    fn may_take_over(&self, core: &Core, id: ReplicaId) -> bool {
+    pub(super) fn may_take_over(&self, core: &Core, id: ReplicaId) -> bool {
         self.is_serving(core) && self.followers.is_caught_up(core, id)
-    }
-
-    fn log_pause(&mut self, core: &mut Core, cx: &mut Context) {
-        self.paused_at = self.tail.open_index(core);
-        self.tail.log(core, Op::Pause);
-        self.tail.close_by(core, cx.now, 0);
     }
 
     /// True if no home needs other witnesses.
@@ -268,8 +234,8 @@ impl Leader {
     }
 
     /// The pause spares the successor a round of asking witnesses.
-    fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
-        self.log_pause(core, cx);
+    pub(super) fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
+        self.tail.log(core, Op::Pause);
         self.tail.close(core, cx.now);
         self.sender.flush(core, cx.now, false);
         self.phase = Phase::HandingOver;

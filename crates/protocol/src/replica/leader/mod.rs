@@ -4,6 +4,7 @@
 //! arrival against the [`tail`], and its reply goes out at once, with a verdict that tells the client what
 //! it must hear from the replicas before it may believe that reply.
 
+mod bequest;
 mod cache;
 mod conflicts;
 mod homes;
@@ -13,6 +14,7 @@ pub(super) mod placement;
 mod recovery;
 mod sending;
 mod serve;
+mod swap;
 mod tail;
 mod turns;
 mod upkeep;
@@ -58,10 +60,11 @@ pub struct Leader {
     traffic: Traffic,
     upkeep: Upkeep,
     vacancies: Vacancies,
-    /// The entries with this term's barrier, its latest barrier or `Resume`, and its latest `Pause`.
+    /// The entries with this term's barrier, and its latest barrier or `Resume`.
     barrier_at: Index,
     opened_at: Index,
-    paused_at: Index,
+    /// When clients will have heard of the twin.
+    twin_known_at_us: u64,
     /// By home region: the entry that last renamed its witnesses.
     renamed_at: [Index; MAX_REGIONS],
     misplaced_since_us: Option<u64>,
@@ -77,15 +80,23 @@ enum Phase {
     Serving,
     /// Raft takes no entries until the successor is elected or the attempt times out.
     HandingOver,
+    /// We log nothing more, and step down when the heir is heard from, or at this time.
+    Bequeathed {
+        heir: ReplicaId,
+        until_us: u64,
+    },
 }
 
 impl Leader {
     pub fn elected(core: &mut Core, cx: &mut Context, old_leader: Option<(ReplicaId, u64)>) -> Leader {
         let tail = Tail::inherit(core);
-        let recovery = Recovery::begin(core, cx, tail.state());
+        // An heir's log has its predecessor's barrier, and every write of the term.
+        let is_heir = tail.state().barrier_term == core.term();
+        core.counters.elections_won += u64::from(!is_heir);
+        let recovery = if is_heir { None } else { Recovery::begin(core, cx, tail.state()) };
         let mut leader = Leader {
             phase: Phase::Serving,
-            view: view_of(core, &tail, 0),
+            view: view_of(core, &tail, core.raft.raft.raft_log.last_index()),
             // Clients send again at once, and their requests wait here for recovery to end.
             must_announce: true,
             tail,
@@ -99,7 +110,7 @@ impl Leader {
             vacancies: Vacancies::default(),
             barrier_at: Index::MAX,
             opened_at: Index::MAX,
-            paused_at: 0,
+            twin_known_at_us: 0,
             renamed_at: [0; MAX_REGIONS],
             misplaced_since_us: None,
             settled: false,
@@ -171,7 +182,7 @@ impl Leader {
                 recovery.handle_list(core, cx, state, from, after, (ids, more));
             }
             (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
-                recovery.handle_bodies(core, cx, state, requests);
+                recovery.handle_bodies(core, cx, requests);
             }
             (PeerBody::Records { requests, .. }, Phase::Serving) => self.adopt_orphans(core, cx, requests),
             (PeerBody::Orphans { ids }, _) => self.handle_orphans(core, cx, from, ids),
@@ -184,9 +195,9 @@ impl Leader {
         clients.into_iter().for_each(|client| tell_committed(core, cx, client));
         self.tail.handle_committed(core.committed.index);
         self.homes.handle_committed(core.committed.index);
-        // Writes are slow during a pause, so its steps do not wait for ticks.
-        if self.tail.state().paused && matches!(self.phase, Phase::Serving) {
-            self.steer_members(core, cx);
+        // Needing two replicas of one region is a little slower, so a swap's steps do not wait for ticks.
+        if self.tail.state().twin.is_some_and(|twin| twin.counts) && matches!(self.phase, Phase::Serving) {
+            self.steer_swap(core, cx);
         }
     }
 
@@ -221,7 +232,7 @@ impl Leader {
                 self.phase = Phase::Serving;
                 self.parked.wake(&Blocker::Leader);
             }
-            Phase::HandingOver | Phase::Serving => {}
+            Phase::HandingOver | Phase::Serving | Phase::Bequeathed { .. } => {}
         }
         self.tidy(core, cx);
         self.steer(core, cx);
@@ -275,7 +286,8 @@ impl Leader {
 
 fn view_of(core: &Core, tail: &Tail, index: Index) -> Arc<View> {
     let (voters, witnesses) = (tail.state().voters.clone(), tail.state().witnesses.clone());
-    Arc::new(View { version: ViewVersion { term: core.term(), index }, leader: core.id, voters, witnesses })
+    let version = ViewVersion { term: core.term(), index };
+    Arc::new(View { version, leader: core.id, voters, twin: tail.state().twin, witnesses })
 }
 
 fn tell_committed(core: &Core, cx: &mut Context, client: ClientId) {

@@ -91,6 +91,10 @@ impl Parked {
         self.bytes
     }
 
+    pub fn into_work(self) -> impl Iterator<Item = Work> {
+        self.work.into_values()
+    }
+
     pub fn park(&mut self, work: Work, blocker: Blocker, now: Now) {
         let id = work.id();
         self.bytes += work.bytes();

@@ -25,6 +25,8 @@ const REPLAYS_PER_FLUSH: usize = 256;
 
 pub struct Recovery {
     of_term: Term,
+    /// By region: whom we ask.
+    voters: Vec<ReplicaId>,
     /// Who holds each request that is not in our log. It counts only for those in `answered`.
     holders: BTreeMap<RequestId, Regions>,
     /// The voters whose whole list we have.
@@ -44,6 +46,16 @@ enum Step {
     Replaying,
 }
 
+/// A twin that Raft has made a voter stands in for the old one, which may be gone already.
+fn witnesses_to_ask(core: &Core, state: &State) -> Vec<ReplicaId> {
+    let is_voter = |id| core.committed.members.voters.contains(&id) || broken(Break::RecoverFromAnyTwin);
+    let mut voters = state.voters.clone();
+    if let Some(twin) = state.twin.filter(|twin| is_voter(twin.id)) {
+        voters[usize::from(twin.id.region())] = twin.id;
+    }
+    voters
+}
+
 impl Recovery {
     /// None if the log ends paused: all that completed on the fast path is in it, before the pause.
     pub fn begin(core: &Core, cx: &mut Context, state: &State) -> Option<Recovery> {
@@ -52,6 +64,7 @@ impl Recovery {
         }
         let mut recovery = Recovery {
             of_term: if broken(Break::SkipBarrier) { core.term() - 1 } else { state.barrier_term },
+            voters: witnesses_to_ask(core, state),
             holders: BTreeMap::new(),
             answered: Regions::NONE,
             listed_to: Vec::new(),
@@ -70,14 +83,14 @@ impl Recovery {
     fn restart(&mut self, core: &Core, cx: &mut Context, state: &State) {
         self.holders.clear();
         (self.answered, self.step) = (Regions::NONE, Step::Listing);
-        self.listed_to = vec![None; state.voters.len()];
-        self.ask_for_lists(core, cx, state);
+        self.listed_to = vec![None; self.voters.len()];
+        self.ask_for_lists(core, cx);
         let (ids, _) = core.witness.list(self.of_term, None, usize::MAX);
         self.handle_list(core, cx, state, core.id, None, (ids, false));
     }
 
-    fn ask_for_lists(&mut self, core: &Core, cx: &mut Context, state: &State) {
-        for &voter in state.voters.iter().filter(|&&v| v != core.id && !self.answered.contains(v.region())) {
+    fn ask_for_lists(&mut self, core: &Core, cx: &mut Context) {
+        for &voter in self.voters.iter().filter(|&&v| v != core.id && !self.answered.contains(v.region())) {
             self.ask_for_list(core, cx, voter);
         }
         self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us / 2;
@@ -99,7 +112,7 @@ impl Recovery {
     ) {
         let region = from.region();
         if self.step != Step::Listing
-            || !state.voters.contains(&from)
+            || !self.voters.contains(&from)
             || self.answered.contains(region)
             || self.listed_to[usize::from(region)] != after
         {
@@ -114,28 +127,28 @@ impl Recovery {
             return self.ask_for_list(core, cx, from);
         }
         self.answered = self.answered.with(region);
-        if self.answered.len() >= majority(state.voters.len()) || broken(Break::RecoverFromMinority) {
+        if self.answered.len() >= majority(self.voters.len()) || broken(Break::RecoverFromMinority) {
             let answered = self.answered;
             self.holders.retain(|_, holders| holders.iter().any(|region| answered.contains(region)));
-            self.fetch(core, cx, state);
+            self.fetch(core, cx);
         }
     }
 
     /// Asks for the next round of missing bodies, each from its nearest holder.
-    fn fetch(&mut self, core: &Core, cx: &mut Context, state: &State) {
+    fn fetch(&mut self, core: &Core, cx: &mut Context) {
         let nearest_first = {
             let mut regions: Vec<_> = self.answered.iter().collect();
             regions.sort_by_key(|&region| cx.surroundings.geography.rtt_us(core.id.region(), region));
             regions
         };
-        let mut wanted = vec![Vec::new(); state.voters.len()];
+        let mut wanted = vec![Vec::new(); self.voters.len()];
         let missing = self.holders.iter().filter(|(id, _)| self.body(core, **id).is_none());
         for (&id, holders) in missing.take(IDS_PER_FETCH * FETCHES_PER_ROUND) {
             let holder = nearest_first.iter().find(|&&region| holders.contains(region));
             wanted[usize::from(*holder.expect("only answered holders were kept"))].push(id);
         }
         let mut awaited = 0;
-        for (&voter, ids) in state.voters.iter().zip(&wanted) {
+        for (&voter, ids) in self.voters.iter().zip(&wanted) {
             for ids in ids.chunks(IDS_PER_FETCH) {
                 core.tell_peer(cx, voter, PeerBody::FetchRecords { term: core.term(), ids: ids.to_vec() });
                 awaited += 1;
@@ -158,7 +171,7 @@ impl Recovery {
         own.or_else(|| self.fetched.get(&id).map(|body| &body[..]))
     }
 
-    pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, state: &State, bodies: Vec<Bytes>) {
+    pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, bodies: Vec<Bytes>) {
         // Late bodies are kept too: if answers are slower than the timeout, they are all the progress made.
         let known = self.fetched.len();
         for body in bodies {
@@ -170,7 +183,7 @@ impl Recovery {
         *awaited = awaited.saturating_sub(1);
         *progressed |= self.fetched.len() > known;
         match (*awaited, *progressed) {
-            (0, true) => self.fetch(core, cx, state),
+            (0, true) => self.fetch(core, cx),
             (_, true) => self.wait_for_bodies(core, cx.now),
             _ => {}
         }
@@ -179,9 +192,9 @@ impl Recovery {
     pub fn tick(&mut self, core: &Core, cx: &mut Context, state: &State) {
         match self.step {
             _ if cx.now.mono_us < self.retry_at_us => {}
-            Step::Listing => self.ask_for_lists(core, cx, state),
+            Step::Listing => self.ask_for_lists(core, cx),
             Step::Fetching { .. } if broken(Break::SkipMissingBody) => self.step = Step::Replaying,
-            Step::Fetching { progressed: true, .. } => self.fetch(core, cx, state),
+            Step::Fetching { progressed: true, .. } => self.fetch(core, cx),
             // A holder may have died. Its record may be a completed write, so it cannot be skipped, but
             // then every other majority has a holder too.
             Step::Fetching { .. } => self.restart(core, cx, state),

@@ -50,8 +50,9 @@ impl Leader {
     }
 
     pub(super) fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, licence: Licence) {
+        let is_wilful = broken(Break::ServeAfterBequest) && self.heir().is_some();
         let outcome = match &work {
-            _ if !matches!(self.phase, Phase::Serving) => Err(Blocker::Leader),
+            _ if !matches!(self.phase, Phase::Serving) && !is_wilful => Err(Blocker::Leader),
             _ if work.command().read_only
                 && licence != Licence::RunLong
                 && !self.turns.allows_reads(cx.now) =>
@@ -201,10 +202,10 @@ impl Leader {
 
     fn slow(&self, core: &Core) -> Verdict {
         let direct = matches!(core.settings.write_path, WritePath::Direct | WritePath::Best);
-        if direct && !self.tail.state().paused { Verdict::Ordered } else { Verdict::LeaderOnly }
+        if direct { Verdict::Ordered } else { Verdict::LeaderOnly }
     }
 
-    /// Whether a successor would ask this term's witnesses, and these voters.
+    /// Whether a successor would ask this term's witnesses.
     fn is_open(&self, core: &Core) -> bool {
         !self.tail.state().paused
             && (core.committed.index >= self.opened_at || broken(Break::VerdictBeforeBarrier))
