@@ -36,7 +36,13 @@ fn every_kind_of_message() -> Batch {
     let peer = |body| PeerMessage { from, to: Recipient::Replica(from), body };
     let entry = eraftpb::Entry { index: 4, data: vec![7; 9].into(), ..Default::default() };
     let append = eraftpb::Message { term: 2, entries: vec![entry].into(), ..Default::default() };
-    let view = View { version: Default::default(), leader: from, voters: vec![from], witnesses: Vec::new() };
+    let view = View {
+        version: Default::default(),
+        leader: from,
+        voters: vec![from],
+        twin: None,
+        witnesses: Vec::new(),
+    };
     let command = Command::parse(&["SET", "k", "v"], Moment::default()).unwrap();
     let mut batch = Batch::of(0, &peer(PeerBody::Raft(append)));
     batch.push(1, &peer(PeerBody::Records { term: 1, requests: vec!["record".into()] }));
