@@ -55,6 +55,13 @@ pub struct ViewVersion {
     pub index: Index,
 }
 
+impl ViewVersion {
+    /// Whether it is the view of a leader that has witnesses' records to replay.
+    pub fn is_recovering(self) -> bool {
+        self.index == 0
+    }
+}
+
 /// What a client needs in order to address a shard and to count its answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -223,6 +230,8 @@ impl Recipient {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerBody {
     Raft(#[serde(with = "crate::codec::proto")] eraftpb::Message),
+    /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
+    Sponsor(#[serde(with = "crate::codec::proto")] eraftpb::Message),
     /// The leader of `term` asks for the ids of the records of `of_term`, from beyond `after`.
     ListRecords {
         term: Term,
@@ -288,6 +297,7 @@ impl PeerBody {
             {
                 Lane::Log
             }
+            PeerBody::Sponsor(_) => Lane::Log,
             PeerBody::RecordIds { .. } | PeerBody::Records { .. } | PeerBody::Forwarded { .. } => {
                 Lane::Recovery
             }

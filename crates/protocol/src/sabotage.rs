@@ -67,6 +67,16 @@ breaks! {
     ReplayIgnoresFollows,
     /// A new leader replays each session backwards.
     ReplayOutOfOrder,
+    /// A new leader runs a request before it has replayed the backlog on its keys.
+    ServeBeforeReplay,
+    /// It replays the backlog on one key without what lies before that on other keys.
+    ReplayOneKeyAlone,
+    /// It logs that a session's writes are complete, though some are yet to be replayed.
+    CompletedPassesBacklog,
+    /// It moves a home before its barrier.
+    MoveHomeBeforeBarrier,
+    /// A voter passes on entries that the current term's leader may not have had.
+    SponsorWithOlderLog,
     /// A new leader skips a record whose holder has gone quiet.
     SkipMissingBody,
     /// A witness answers recovery before the new term is on its disk.

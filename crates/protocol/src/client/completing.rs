@@ -142,11 +142,10 @@ impl<T> ShardClient<T> {
         }
         pending.answer = Some((result, place));
         // A new leader may answer from its own witness just as we send again, which would look like no distance.
-        let was_sent_once = pending.sent_us == pending.began_us;
-        self.admission.note_answer(
-            pending.stream(),
-            was_sent_once.then(|| now.mono_us.saturating_sub(pending.sent_us)),
-        );
+        // Nor is a queue behind its recovery a sign of overload: that ends by itself.
+        let is_measure = pending.sent_us == pending.began_us && !place.view.is_recovering();
+        self.admission
+            .note_answer(pending.stream(), is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)));
         self.last_answer =
             LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(pending.sent_us) };
         self.try_complete(id, out);

@@ -151,7 +151,7 @@ impl<T> ShardClient<T> {
             let is_due = now.mono_us >= pending.sent_us + wait_us;
             // While the leader is still answering older requests, this one is in a queue, not lost.
             let is_queued = pending.answer.is_none()
-                && self.last_answer.sent_us < pending.sent_us
+                && self.last_answer.sent_us <= pending.sent_us
                 && now.mono_us < self.last_answer.at_us + wait_us;
             if is_due && !is_queued && !is_with_leader && retries_left > 0 {
                 retries_left -= 1;

@@ -3,11 +3,13 @@
 //! Followers time out in order of how good a leader each would be. So the first election after a
 //! leader's death is usually unopposed, and won by the replica that placement would have chosen anyway.
 
+use std::collections::BTreeMap;
+
 use raft::StateRole;
-use raft::eraftpb::MessageType;
+use raft::eraftpb::{Message, MessageType};
 
 use super::leader::placement;
-use super::{Context, Core};
+use super::{Context, Core, Milestone};
 use crate::ids::{Index, NodeId, Now, Regions, ReplicaId};
 use crate::message::{PeerBody, PeerMessage, Recipient};
 use crate::settings::{ReplicaSettings, TICK_US};
@@ -15,6 +17,7 @@ use crate::settings::{ReplicaSettings, TICK_US};
 const HEARTBEAT_TICKS: usize = 2;
 /// Timeouts double with each election that ends without a leader, in case disks or links are slow.
 const MAX_DOUBLINGS: u32 = 2;
+const REPORTED_CAMPAIGNS: u32 = 3;
 
 fn timeout_ticks(settings: &ReplicaSettings) -> usize {
     ((settings.election_timeout_us / TICK_US) as usize).max(2 * HEARTBEAT_TICKS)
@@ -44,6 +47,10 @@ pub struct Election {
     last_leader: Option<(ReplicaId, u64)>,
     /// The leader's node closed its link, and has sent no heartbeat since.
     hang_up: Option<HangUp>,
+    /// We have sent a candidate what it needs to win, so our own first campaign can wait.
+    defers: bool,
+    /// The witnesses' answers that came before we had won: one from each voter at most.
+    early_lists: BTreeMap<ReplicaId, PeerBody>,
     campaigns: u32,
     lost_elections: u32,
     /// When next to knock or, as a leader, to invite.
@@ -63,6 +70,8 @@ impl Election {
             random: seed,
             last_leader: None,
             hang_up: None,
+            defers: false,
+            early_lists: BTreeMap::new(),
             campaigns: 0,
             lost_elections: 0,
             call_at_us: now.mono_us,
@@ -81,6 +90,20 @@ impl Election {
         }
     }
 
+    pub fn defer(&mut self) {
+        self.defers = true;
+    }
+
+    pub fn keep_early_list(&mut self, core: &Core, from: ReplicaId, list: PeerBody) {
+        if core.raft.raft.state == StateRole::Candidate && core.committed.members.contains(from) {
+            self.early_lists.insert(from, list);
+        }
+    }
+
+    pub fn take_early_lists(&mut self) -> BTreeMap<ReplicaId, PeerBody> {
+        std::mem::take(&mut self.early_lists)
+    }
+
     pub fn heard(&mut self, core: &mut Core, from: ReplicaId, kind: MessageType, now: Now) {
         if core.known_leader() == Some(from) {
             // Its last heartbeats may have been waiting in the host's queue.
@@ -94,7 +117,8 @@ impl Election {
                 core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
             }
             self.last_leader = Some((from, now.mono_us));
-            (self.campaigns, self.lost_elections) = (0, 0);
+            self.early_lists.clear();
+            (self.campaigns, self.lost_elections, self.defers) = (0, 0, false);
             self.call_at_us = now.mono_us + core.settings.election_timeout_us;
         }
     }
@@ -103,7 +127,7 @@ impl Election {
         let role = core.raft.raft.state;
         if role == StateRole::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
-            self.hang_up = None;
+            (self.hang_up, self.defers) = (None, false);
             core.raft.tick();
             let is_owner = cx.surroundings.owners.contains(&core.id.node());
             if !is_owner && self.is_time_to_call(core, cx.now) {
@@ -130,6 +154,10 @@ impl Election {
         let timeout = if overdue { self.timeout_ticks(core, cx, base) } else { base };
         core.raft.raft.set_randomized_election_timeout(timeout);
         if core.raft.tick() {
+            // One that is cut off goes on standing for as long as that lasts.
+            if self.campaigns < REPORTED_CAMPAIGNS {
+                core.report(cx, Milestone::Standing { last_index: core.raft.raft.raft_log.last_index() });
+            }
             self.campaigns = self.campaigns.saturating_add(1);
             self.lost_elections += u32::from(role == StateRole::Candidate);
             self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -158,10 +186,22 @@ impl Election {
         let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
         // Replicas get through a flood of late entries at different speeds.
         let is_flooded = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us + TICK_US);
-        let wait = turn * base / 3 + if is_flooded && turn > 0 { base } else { 0 };
+        let wait = turn * base / 3
+            + if is_flooded && turn > 0 || self.defers && self.campaigns == 0 { base } else { 0 };
         // Two ticks more than the others' leases, so that theirs have run out when we ask.
         (base + 2 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }
+}
+
+/// What to send behind a request for a vote, so that the winner has its lists a round trip sooner. Only if
+/// the log ends in the term of its last committed barrier, which is then the term that recovery asks about.
+pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
+    let of_term = core.committed.barrier_term;
+    // A hand-over leaves nothing to recover.
+    (request.msg_type == MessageType::MsgRequestVote
+        && request.context.is_empty()
+        && request.log_term == of_term)
+        .then_some(PeerBody::ListRecords { term: request.term, of_term, after: None })
 }
 
 /// Sends `body` to every node that has, or should have, a replica of the shard.

@@ -73,6 +73,33 @@ pub enum Task {
     /// The leader knows of entries that this replica confirmed and no longer has. The node's disk is
     /// old: stop, and start again as an empty node.
     DiskIsStale,
+    /// Tell the operator.
+    Report(Term, Milestone),
+}
+
+/// The steps of a change of leader, in their order. The time between two shows what was slow.
+#[derive(Clone, Copy, Debug)]
+pub enum Milestone {
+    HandingOver {
+        to: NodeId,
+    },
+    Standing {
+        last_index: Index,
+    },
+    Elected {
+        last_index: Index,
+    },
+    /// A majority of witnesses hold `records` that the log lacks, and we hold all but `missing`.
+    Listed {
+        records: usize,
+        missing: usize,
+    },
+    Fetched,
+    Replayed {
+        writes: usize,
+    },
+    /// The barrier is committed.
+    Serving,
 }
 
 /// The parts take effect in the order of the fields.

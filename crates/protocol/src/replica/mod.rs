@@ -12,6 +12,7 @@ mod leader;
 mod log;
 mod saving;
 mod snapshot;
+mod sponsoring;
 mod succession;
 mod witness;
 
@@ -68,6 +69,10 @@ impl Core {
 
     fn tell_peer(&self, cx: &mut Context, to: ReplicaId, body: PeerBody) {
         cx.out.to_peers.push(PeerMessage { from: self.id, to: Recipient::Replica(to), body });
+    }
+
+    fn report(&self, cx: &mut Context, milestone: Milestone) {
+        cx.out.tasks.push(Task::Report(self.term(), milestone));
     }
 
     /// False for a joiner until its first snapshot. Until then it serves no client.
@@ -191,7 +196,13 @@ impl Replica {
             return;
         }
         match body {
+            PeerBody::Raft(message) if sponsoring::offer(core, cx, &message) => self.election.defer(),
             PeerBody::Raft(message) => self.step_raft(cx, message),
+            PeerBody::Sponsor(append) => {
+                if let Some(pre_vote) = sponsoring::accept(core, &append) {
+                    self.step_raft(cx, pre_vote);
+                }
+            }
             // Once `term` is on disk we can accept nothing more in `of_term`, so the list is final.
             PeerBody::ListRecords { term, of_term, after } => {
                 if core.has_state() && (term == core.term() || broken(Break::ListBeforeNewTerm)) {
@@ -205,6 +216,9 @@ impl Replica {
                 core.tell_peer(cx, from, PeerBody::Records { term, requests });
             }
             PeerBody::Forwarded { client, message } => self.handle_client(cx, client, message),
+            list @ PeerBody::RecordIds { .. } if self.leader.is_none() => {
+                self.election.keep_early_list(core, from, list);
+            }
             PeerBody::Invite => core.tell_peer(cx, from, PeerBody::Knock),
             PeerBody::NotMember { index } => {
                 let owner = cx.surroundings.owners.get(usize::from(core.id.region()));
@@ -281,7 +295,10 @@ impl Replica {
         // A lone voter wins before its term is on disk. Were it to crash then, it would lead that term
         // again with another log, and clients would take the new commits for those they were promised.
         if leads && self.leader.is_none() && self.saves.synced_term() == term {
-            self.leader = Some(Leader::elected(&mut self.core, cx, self.election.last_leader()));
+            let leader = self.leader.insert(Leader::elected(&mut self.core, cx, self.election.last_leader()));
+            for (from, list) in self.election.take_early_lists() {
+                leader.handle_peer(&mut self.core, cx, from, list);
+            }
         }
         if broken(Break::DropOnNewTerm) {
             self.core.witness.drop_terms_before(term);
@@ -347,7 +364,7 @@ impl Replica {
 
     /// When `flush` has work to do even without further input.
     pub fn flush_due_us(&self) -> Option<u64> {
-        self.leader.as_ref().and_then(Leader::flush_due_us)
+        self.leader.as_ref().and_then(|leader| leader.flush_due_us(&self.core))
     }
 
     pub fn status(&self) -> Status {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Ready, StateRole};
 
-use super::{Context, Core, Replica, Save, Task};
+use super::{Context, Core, Replica, Save, Task, election};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
@@ -147,7 +147,9 @@ impl Replica {
             {
                 send(core, cx, to_peer(message));
             } else {
+                let (to, question) = (ReplicaId(message.to), election::early_question(core, &message));
                 self.saves.unsaved.push(to_peer(message));
+                self.saves.unsaved.extend(question.map(|question| Reply::Peer(to, question)));
             }
         }
         if let Some((term, index)) = matched

@@ -11,6 +11,7 @@ use onetrip_storage::{CellsId, CellsView, Progress, ShardSave, Watcher};
 use super::cut::Silence;
 use super::inbox::{Done, Event, StagedSnapshot, SyncedSave};
 use super::mark::Mark;
+use super::milestones;
 use super::outgoing::Outgoing;
 use super::snapshot::{self, Offer, Transfers};
 use super::warm::WarmJob;
@@ -226,6 +227,7 @@ impl Hosted {
                     self.transfers.clone(),
                 ));
             }
+            Task::Report(term, milestone) => milestones::log(shard, term, milestone),
             Task::Retire => self.retire(),
             Task::DiskIsStale => {
                 self.life = Life::Stale;

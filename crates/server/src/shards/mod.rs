@@ -16,6 +16,7 @@ mod digest;
 mod hosted;
 mod inbox;
 mod mark;
+mod milestones;
 mod outgoing;
 mod pool;
 mod snapshot;

@@ -34,6 +34,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("write_path", "direct") => setup.replica.write_path = WritePath::Direct,
             ("shards", _) => setup.shards = words.number(value) as u16,
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
+            ("in_flight_bytes", _) => setup.replica.in_flight_bytes = words.number(value) as usize,
             ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
             ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
             ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
@@ -177,10 +178,11 @@ impl<'a> Stage<'a> {
         Some(())
     }
 
-    /// Lets nobody else ask for votes until that node leads.
+    /// Lets nobody else ask for votes until that node leads, with the log that the story left it.
     fn elect(&mut self, node: NodeId) -> Result<(), Violation> {
         let from = Hosts::from_iter([Host::Node(node)]).others();
-        let gag = self.world.env.network.add_filter(Filter::losing(&[Kind::Vote], from, Hosts::ALL));
+        let gag =
+            self.world.env.network.add_filter(Filter::losing(&[Kind::Vote, Kind::Sponsor], from, Hosts::ALL));
         if !self.run(PATIENCE_US, |world| world.leader(0).is_some_and(|(leader, _)| leader == node))? {
             self.print(format!("n{node} was not elected"));
         }

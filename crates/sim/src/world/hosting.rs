@@ -276,6 +276,9 @@ impl Machine {
                 env.coverage.add_replica(&retired.expect("it was running").replica.status());
                 self.disk.delete(shard);
             }
+            Task::Report(term, milestone) => {
+                env.note(format_args!("n{} s{shard} in term {term}: {milestone:?}", self.id));
+            }
             Task::DiskIsStale => self.give_up_disk(env, "a leader knows of entries that it confirmed"),
         }
     }

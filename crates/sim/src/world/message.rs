@@ -82,7 +82,7 @@ macro_rules! kinds {
 }
 
 kinds! {
-    NodeHeartbeat Append Appended Heartbeat Vote Voted HandOver
+    NodeHeartbeat Append Appended Heartbeat Vote Voted Sponsor HandOver
     ListRecords RecordIds FetchRecords Records Orphans Forwarded Knock Snapshot
     Connect Execute Record Read Probe AskView
     Executed ReadValue Recorded Matched Committed Probed View Full
@@ -115,6 +115,7 @@ impl Message {
                     MessageType::MsgTimeoutNow => Kind::HandOver,
                     _ => Kind::Heartbeat,
                 },
+                PeerBody::Sponsor(_) => Kind::Sponsor,
                 PeerBody::ListRecords { .. } => Kind::ListRecords,
                 PeerBody::RecordIds { .. } => Kind::RecordIds,
                 PeerBody::FetchRecords { .. } => Kind::FetchRecords,

@@ -9,7 +9,7 @@ use super::{Leader, Phase, placement};
 use crate::entry::Op;
 use crate::ids::{Index, Now, Region, Regions, ReplicaId};
 use crate::message::PeerBody;
-use crate::replica::{Context, Core};
+use crate::replica::{Context, Core, Milestone};
 
 /// A learner that is silent for this many election timeouts is dropped.
 const LEARNER_PATIENCE: u64 = 16;
@@ -235,6 +235,7 @@ impl Leader {
 
     /// The pause spares the successor a round of asking witnesses.
     pub(super) fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
+        core.report(cx, Milestone::HandingOver { to: to.node() });
         self.tail.log(core, Op::Pause);
         self.tail.close(core, cx.now);
         self.sender.flush(core, cx.now, false);

@@ -1,9 +1,11 @@
 //! What a replica does only while it leads. All of it is dropped with the term.
 //!
-//! A new leader first runs [`recovery`] and logs its barrier. Then it [`serve`]s: each request runs on
+//! A new leader first finds what the witnesses hold ([`recovery`]), [`replay`]s that, and logs its barrier.
+//! From the start of that replay it [`serve`]s: each request runs on
 //! arrival against the [`tail`], and its reply goes out at once, with a verdict that tells the client what
 //! it must hear from the replicas before it may believe that reply.
 
+mod backlog;
 mod bequest;
 mod cache;
 mod conflicts;
@@ -12,6 +14,7 @@ mod members;
 mod parked;
 pub(super) mod placement;
 mod recovery;
+mod replay;
 mod sending;
 mod serve;
 mod swap;
@@ -30,12 +33,13 @@ use self::members::Followers;
 use self::parked::{Blocker, Parked};
 use self::placement::Traffic;
 use self::recovery::Recovery;
+use self::replay::Replay;
 use self::sending::Sender;
 use self::tail::Tail;
 use self::turns::{Licence, Turns};
 use self::upkeep::Upkeep;
 use self::vacancies::Vacancies;
-use super::{Context, Core, Status, Task};
+use super::{Context, Core, Milestone, Status, Task};
 use crate::entry::Op;
 use crate::ids::{ClientId, Index, MAX_REGIONS, Now, ReplicaId};
 use crate::message::{ClientBody, PeerBody, View, ViewVersion};
@@ -77,6 +81,7 @@ pub struct Leader {
 
 enum Phase {
     Recovering(Recovery),
+    Replaying(Replay),
     Serving,
     /// Raft takes no entries until the successor is elected or the attempt times out.
     HandingOver,
@@ -89,14 +94,16 @@ enum Phase {
 
 impl Leader {
     pub fn elected(core: &mut Core, cx: &mut Context, old_leader: Option<(ReplicaId, u64)>) -> Leader {
+        core.report(cx, Milestone::Elected { last_index: core.raft.raft.raft_log.last_index() });
         let tail = Tail::inherit(core);
         // An heir's log has its predecessor's barrier, and every write of the term.
         let is_heir = tail.state().barrier_term == core.term();
         core.counters.elections_won += u64::from(!is_heir);
         let recovery = if is_heir { None } else { Recovery::begin(core, cx, tail.state()) };
+        let index = if recovery.is_some() { 0 } else { core.raft.raft.raft_log.last_index() };
         let mut leader = Leader {
             phase: Phase::Serving,
-            view: view_of(core, &tail, core.raft.raft.raft_log.last_index()),
+            view: view_of(core, &tail, index),
             // Clients send again at once, and their requests wait here for recovery to end.
             must_announce: true,
             tail,
@@ -132,11 +139,9 @@ impl Leader {
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
         self.barrier_at = self.tail.open_index(core);
         self.opened_at = self.barrier_at;
-        self.tail.log(core, Op::Barrier);
-        self.tail.close_by(core, cx.now, 0);
+        self.log_view_change(core, cx, Op::Barrier);
         self.phase = Phase::Serving;
         self.steer(core, cx);
-        self.parked.wake(&Blocker::Leader);
     }
 
     /// What reached the old leader after its pause is in our own witness, so need not wait to be sent again.
@@ -193,6 +198,9 @@ impl Leader {
 
     pub fn handle_committed(&mut self, core: &mut Core, cx: &mut Context, clients: Vec<ClientId>) {
         clients.into_iter().for_each(|client| tell_committed(core, cx, client));
+        if self.tail.commits(self.barrier_at, core.committed.index) {
+            core.report(cx, Milestone::Serving);
+        }
         self.tail.handle_committed(core.committed.index);
         self.homes.handle_committed(core.committed.index);
         // Needing two replicas of one region is a little slower, so a swap's steps do not wait for ticks.
@@ -228,11 +236,8 @@ impl Leader {
         self.homes.prune(cx.now);
         match &mut self.phase {
             Phase::Recovering(recovery) => recovery.tick(core, cx, self.tail.state()),
-            Phase::HandingOver if core.raft.raft.lead_transferee.is_none() => {
-                self.phase = Phase::Serving;
-                self.parked.wake(&Blocker::Leader);
-            }
-            Phase::HandingOver | Phase::Serving | Phase::Bequeathed { .. } => {}
+            Phase::HandingOver if core.raft.raft.lead_transferee.is_none() => self.phase = Phase::Serving,
+            Phase::HandingOver | Phase::Replaying(_) | Phase::Serving | Phase::Bequeathed { .. } => {}
         }
         self.tidy(core, cx);
         self.steer(core, cx);
@@ -240,10 +245,14 @@ impl Leader {
 
     /// Does one slice of the work that is waiting.
     pub fn work(&mut self, core: &mut Core, cx: &mut Context) {
-        if self.is_replaying() {
-            self.replay(core, cx);
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.is_done()
+        {
+            core.report(cx, Milestone::Fetched);
+            self.phase = Phase::Replaying(Replay::new(recovery.take_backlog(core)));
         }
         self.run_woken(core, cx, Licence::Plain);
+        self.work_off_queues(core, cx);
         self.give_turns(core, cx);
         self.sweep_if_due(core, cx);
     }
@@ -258,12 +267,8 @@ impl Leader {
         }
     }
 
-    fn is_replaying(&self) -> bool {
-        matches!(&self.phase, Phase::Recovering(recovery) if recovery.is_replaying())
-    }
-
-    pub fn flush_due_us(&self) -> Option<u64> {
-        if self.is_replaying() || self.parked.has_woken() {
+    pub fn flush_due_us(&self, core: &Core) -> Option<u64> {
+        if self.has_queued_work(core) || self.parked.has_woken() {
             return Some(0);
         }
         self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).chain(self.turns.due_us).min()

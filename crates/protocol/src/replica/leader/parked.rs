@@ -1,6 +1,7 @@
 //! Requests that the leader cannot run yet. Dropping one costs only time, since its client retries.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use onetrip_commands::{Command, Key};
 
@@ -61,7 +62,7 @@ impl Work {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Blocker {
-    /// Recovery, or a hand-over that may yet fail.
+    /// Recovery, a hand-over that may yet fail, or the requests that one of those has kept waiting.
     Leader,
     /// A write that it follows is not logged.
     Write(RequestId),
@@ -130,6 +131,10 @@ impl Parked {
         self.waiting.last_key_value().is_some_and(|(blocker, _)| *blocker >= Blocker::Reads)
     }
 
+    pub fn oldest(&self, blocker: &Blocker) -> Option<&Work> {
+        Some(&self.work[self.waiting.get(blocker)?.1.front()?])
+    }
+
     pub fn take_oldest(&mut self, blocker: &Blocker) -> Option<Work> {
         let (_, ids) = self.waiting.get_mut(blocker)?;
         let id = ids.pop_front().expect("no list is empty");
@@ -151,7 +156,7 @@ impl Parked {
             |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
         let stuck = self
             .waiting
-            .range(..Blocker::Reads)
+            .range((Bound::Excluded(Blocker::Leader), Bound::Excluded(Blocker::Reads)))
             .filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }

@@ -34,11 +34,15 @@ impl Leader {
         if view != self.view.version {
             core.tell_client(cx, work.session().client, ClientBody::View(self.view.clone()));
         }
-        if !self.parked.holds(&work) {
-            self.attempt(core, cx, work, Licence::Plain);
-            // What waited for a lock goes before the next request, which may be for that same lock.
-            self.run_woken(core, cx, Licence::Plain);
+        if self.parked.holds(&work) {
+            return;
         }
+        if !matches!(self.phase, Phase::Serving) || self.parked.waits_for(&Blocker::Leader) {
+            return self.park(core, cx, work, Blocker::Leader);
+        }
+        self.attempt(core, cx, work, Licence::Plain);
+        // What waited for a lock goes before the next request, which may be for that same lock.
+        self.run_woken(core, cx, Licence::Plain);
     }
 
     /// Work whose cells were just warmed may read the disk, so that a small cache cannot starve it.
@@ -50,9 +54,8 @@ impl Leader {
     }
 
     pub(super) fn attempt(&mut self, core: &mut Core, cx: &mut Context, work: Work, licence: Licence) {
-        let is_wilful = broken(Break::ServeAfterBequest) && self.heir().is_some();
         let outcome = match &work {
-            _ if !matches!(self.phase, Phase::Serving) && !is_wilful => Err(Blocker::Leader),
+            _ if !self.may_run_requests() => Err(Blocker::Leader),
             _ if work.command().read_only
                 && licence != Licence::RunLong
                 && !self.turns.allows_reads(cx.now) =>
@@ -62,7 +65,12 @@ impl Leader {
             Work::Write { request, witnesses } => self.write(core, cx, &work, request, *witnesses, licence),
             Work::Read(read) => self.read(core, cx, &work, read, licence),
         };
-        let Err(blocker) = outcome else { return };
+        if let Err(blocker) = outcome {
+            self.park(core, cx, work, blocker);
+        }
+    }
+
+    fn park(&mut self, core: &mut Core, cx: &mut Context, work: Work, blocker: Blocker) {
         if self.parked.bytes() > core.settings.tail_bytes / 2 {
             return match blocker {
                 // Everything else may be waiting for this one.
@@ -141,7 +149,9 @@ impl Leader {
         if effects.iter().any(|(_, value)| value.is_none()) {
             self.vacancies.suspect(keys, cx.now.mono_us + core.settings.hold_timeout_us);
         }
-        if !changes_nothing && !advice.hot && core.settings.write_path == WritePath::Best {
+        // A successor judges the backlog by the homes at the end of its log.
+        let may_move = matches!(self.phase, Phase::Serving) || broken(Break::MoveHomeBeforeBarrier);
+        if may_move && !changes_nothing && !advice.hot && core.settings.write_path == WritePath::Best {
             // Until a move commits, writes need both homes' witnesses, and a lagging log would make that long.
             let drawn =
                 self.homes.drawn_by(&tags, request.region, self.tail.is_lagging(core, cx.now), cx.now);
@@ -168,7 +178,7 @@ impl Leader {
     }
 
     pub(super) fn log_write(&mut self, core: &Core, request: &Request, reply: Bytes, effects: Effects) {
-        self.tail.log(core, Op::Write { id: request.id, completed_below: request.completed_below, reply });
+        self.tail.log(core, Op::Write { id: request.id, completed_below: self.logged_below(request), reply });
         self.tail.log_effects(core, effects);
         self.parked.wake(&Blocker::Write(request.id));
     }

@@ -114,6 +114,11 @@ impl Tail {
         }
     }
 
+    /// Whether our own `entry` is among those that a commit up to `index` is about to release.
+    pub fn commits(&self, entry: Index, index: Index) -> bool {
+        self.uncommitted.front().is_some_and(|oldest| (oldest.index..=index).contains(&entry))
+    }
+
     pub fn handle_committed(&mut self, index: Index) {
         while self.uncommitted.pop_front_if(|entry| entry.index <= index).is_some() {}
     }

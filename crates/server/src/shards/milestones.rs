@@ -1,0 +1,19 @@
+//! The log lines of a change of leader. `docs/operating.md` says how to read them.
+
+use onetrip_protocol::ids::{ShardId, Term};
+use onetrip_protocol::replica::Milestone;
+use tracing::info;
+
+pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
+    match milestone {
+        Milestone::HandingOver { to } => info!(shard, term, to, "handing over"),
+        Milestone::Standing { last_index } => info!(shard, term, last_index, "standing for election"),
+        Milestone::Elected { last_index } => info!(shard, term, last_index, "elected"),
+        Milestone::Listed { records, missing } => {
+            info!(shard, term, records, missing, "listed the witnesses")
+        }
+        Milestone::Fetched => info!(shard, term, "replaying"),
+        Milestone::Replayed { writes } => info!(shard, term, writes, "replayed"),
+        Milestone::Serving => info!(shard, term, "serving"),
+    }
+}
