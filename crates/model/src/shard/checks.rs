@@ -16,6 +16,7 @@ fn shard(regions: usize, leader_changes: usize, writes: &[(u8, u8)]) -> Shard {
         leader_changes,
         last_leader_serves: false,
         overlapping_terms: false,
+        serves_early: false,
         writes: writes.iter().map(|&(session, keys)| Request { session, keys }).collect(),
         read: None,
         tag_of_key: [0, 0],
@@ -33,6 +34,10 @@ impl Shard {
 
     fn serving_to_the_end(self) -> Shard {
         Shard { last_leader_serves: true, ..self.overlapping() }
+    }
+
+    fn serving_early(self) -> Shard {
+        Shard { serves_early: true, ..self }
     }
 
     /// Two homes whose witnesses share one region. The first tag is at the first.
@@ -71,10 +76,11 @@ const BRIDGED: &[(u8, u8)] = &[(0, X), (1, X | Y), (2, Y)];
 const PIPELINE: &[(u8, u8)] = &[(0, X), (0, X)];
 const PIPELINE_AND_RIVAL: &[(u8, u8)] = &[(0, X), (0, X), (1, X)];
 const CHAIN: &[(u8, u8)] = &[(0, X), (0, X | Y), (0, Y)];
+const CHAIN_AND_RIVAL: &[(u8, u8)] = &[(0, Y), (0, X | Y), (1, X)];
 const LONE: &[(u8, u8)] = &[(0, X)];
 
 pub fn checks() -> Vec<Check> {
-    let topics = [superquorum(), following(), named_witnesses(), reads(), membership()];
+    let topics = [superquorum(), following(), serving_early(), named_witnesses(), reads(), membership()];
     topics.into_iter().flatten().flatten().collect()
 }
 
@@ -113,6 +119,17 @@ fn following() -> Vec<Vec<Check>> {
         shard(3, 2, PIPELINE_AND_RIVAL).named().family(topic, Large, &[]),
         shard(5, 2, PIPELINE).family(topic, Large, &[]),
         shard(3, 2, CHAIN).family("following across keys", Large, &[]),
+    ]
+}
+
+fn serving_early() -> Vec<Vec<Check>> {
+    let topic = "serving during replay";
+    vec![
+        shard(3, 2, RIVALS).serving_early().family(topic, Quick, &[ServeBeforeReplay]),
+        shard(3, 1, CHAIN_AND_RIVAL).serving_early().family(topic, Quick, &[ReplayOneKeyAlone]),
+        shard(3, 2, CHAIN_AND_RIVAL).serving_early().family(topic, Large, &[]),
+        shard(3, 2, BRIDGED).named().serving_early().family(topic, Large, &[]),
+        shard(5, 2, RIVALS).serving_early().family(topic, Large, &[]),
     ]
 }
 

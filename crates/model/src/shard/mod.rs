@@ -59,6 +59,8 @@ struct Shard {
     /// Otherwise it only recovers, which is enough to show whether anything was lost.
     last_leader_serves: bool,
     overlapping_terms: bool,
+    /// A new leader may run one other write before its replay has ended.
+    serves_early: bool,
     writes: Vec<Request>,
     read: Option<Request>,
     tag_of_key: [usize; 2],
@@ -91,6 +93,8 @@ enum Break {
     FollowedInLaterTerm,
     ReplayOutOfSequence,
     ReplayWithoutFollowed,
+    ServeBeforeReplay,
+    ReplayOneKeyAlone,
     FastDuringRuleChange,
     ChangeBeforeReplay,
     ReadWithoutProbes,

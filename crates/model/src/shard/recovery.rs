@@ -15,6 +15,8 @@ pub struct Election {
     chosen: Writes,
     /// Sessions may be replayed in any order.
     last_session_first: bool,
+    /// A write that was not chosen, and is served in the middle of the replay.
+    early: Option<usize>,
 }
 
 impl Shard {
@@ -41,11 +43,20 @@ impl Shard {
                         continue;
                     }
                     choices_seen |= 1 << chosen;
-                    let election =
-                        Election { inherits_from, entries, answered, chosen, last_session_first: false };
-                    steps.push(Step::Elect(election));
-                    if chosen.count_ones() > 1 {
-                        steps.push(Step::Elect(Election { last_session_first: true, ..election }));
+                    let unchosen = if self.serves_early { state.sent & !chosen & !writes_in(log) } else { 0 };
+                    for early in members(unchosen).map(Some).chain([None]) {
+                        let election = Election {
+                            inherits_from,
+                            entries,
+                            answered,
+                            chosen,
+                            last_session_first: false,
+                            early,
+                        };
+                        steps.push(Step::Elect(election));
+                        if chosen.count_ones() > 1 {
+                            steps.push(Step::Elect(Election { last_session_first: true, ..election }));
+                        }
                     }
                 }
             }
@@ -104,6 +115,16 @@ impl Shard {
         if election.last_session_first {
             order.sort_by_key(|write| std::cmp::Reverse(self.writes[*write].session));
         }
-        order
+        let Some(early) = election.early else { return order };
+        // Last first, since a write is needed if it shares a key with one that is needed after it.
+        let (mut keys, mut needed) = (self.writes[early].keys, Writes::default());
+        for &write in order.iter().rev() {
+            if self.writes[write].keys & keys != 0 && !self.breaks(Break::ServeBeforeReplay) {
+                needed |= 1 << write;
+                keys |= if self.breaks(Break::ReplayOneKeyAlone) { 0 } else { self.writes[write].keys };
+            }
+        }
+        let (before, after): (Vec<_>, Vec<_>) = order.into_iter().partition(|&write| has(needed, write));
+        [before, vec![early], after].concat()
     }
 }
