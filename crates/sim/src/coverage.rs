@@ -24,7 +24,7 @@ stats! {
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
     Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers TermsInherited Forwarded
-    LeaderConflicts WitnessConflicts WitnessFull LeaderFull RuleChanging Paused ColdRequests
+    LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers RuleChanging Paused ColdRequests
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
 }
 
@@ -75,6 +75,7 @@ impl Coverage {
         self.add(Stat::WitnessConflicts, counters.witness_conflicts);
         self.add(Stat::WitnessFull, counters.witness_full);
         self.add(Stat::LeaderFull, counters.refused_full);
+        self.add(Stat::HeldForFollowers, counters.held_for_followers);
         self.add(Stat::RuleChanging, counters.slow_rule_changing);
         self.add(Stat::Paused, counters.slow_paused);
         self.add(Stat::ColdRequests, counters.cold_requests);

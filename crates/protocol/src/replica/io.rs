@@ -227,6 +227,8 @@ pub struct Counters {
     pub reads: u64,
     pub cold_requests: u64,
     pub refused_full: u64,
+    /// Writes of a bulk load that waited for a slow follower.
+    pub held_for_followers: u64,
     /// Why the leader denied a fast verdict.
     pub slow_conflict: u64,
     pub slow_rule_changing: u64,

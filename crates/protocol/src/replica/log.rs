@@ -111,6 +111,16 @@ impl Log {
         self.tail_bytes
     }
 
+    /// Roughly how much of the log lies between `index` and the store.
+    pub fn stored_bytes_after(&self, index: Index) -> u64 {
+        self.retained
+            .iter()
+            .rev()
+            .take_while(|stretch| stretch.last.0 > index)
+            .map(|stretch| stretch.bytes)
+            .sum()
+    }
+
     pub fn tail(&self) -> impl Iterator<Item = &Entry> {
         self.tail.iter()
     }

@@ -82,12 +82,10 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
                 }
                 Job::Freeze(then) => then(Frozen::new(store.clone(), cells)),
                 Job::Discard => {
-                    let (from, until) = (cells.prefix(), cells.next().prefix());
-                    batch.delete_range(from, until);
+                    batch.delete_range(cells.prefix(), cells.next().prefix());
                     store.write(&batch)?;
                     store.flusher.note(batch.size_in_bytes(), None);
-                    // Only a hint to give the space back soon.
-                    let _ = store.db.suggest_compact_range(Some(from), Some(until));
+                    store.reclaimer.note(store, cells, cells.next());
                 }
             }
         }
@@ -197,16 +195,20 @@ pub struct Threads {
 
 impl Threads {
     pub fn start(store: Arc<Store>) -> Threads {
-        let spawn = |name: &str, queue: Option<usize>| {
-            let store = store.clone();
-            let run = move || match queue {
-                Some(at) => apply_jobs(&store, &store.queues[at]),
-                None => store.flusher.run(&store),
-            };
-            thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread")
+        type Run = Box<dyn FnOnce(&Arc<Store>) -> Result<(), StorageError> + Send>;
+        let spawn = |name: &str, run: Run| {
+            let (store, thread) = (store.clone(), thread::Builder::new().name(name.into()));
+            thread.spawn(move || run(&store)).expect("the system can start a thread")
         };
-        let appliers = (0..store.queues.len()).map(|at| spawn("store-apply", Some(at)));
-        let handles = appliers.chain([spawn("store-flush", None)]).collect();
+        let applier =
+            |at: usize| spawn("store-apply", Box::new(move |store| apply_jobs(store, &store.queues[at])));
+        let flusher = spawn("store-flush", Box::new(|store| store.flusher.run(store)));
+        let reclaim = |store: &Arc<Store>| {
+            store.reclaimer.run(store);
+            Ok(())
+        };
+        let reclaimer = spawn("store-reclaim", Box::new(reclaim));
+        let handles = (0..store.queues.len()).map(applier).chain([flusher, reclaimer]).collect();
         Threads { store, handles }
     }
 }
@@ -219,6 +221,7 @@ impl Drop for Threads {
         }
         self.store.flusher.unflushed.lock().closed = true;
         self.store.flusher.due.notify_one();
+        self.store.reclaimer.close(&self.store);
         for handle in self.handles.drain(..) {
             let _ = handle.join();
         }

@@ -56,13 +56,7 @@ impl Frozen {
 
     /// Good enough for a progress bar.
     pub fn approximate_bytes(&self) -> u64 {
-        let (from, until) = (self.cells.prefix(), self.cells.next().prefix());
-        let mut options = rust_rocksdb::SizeApproximationOptions::default();
-        options.set_include_memtables(true);
-        options.set_include_files(true);
-        options.set_include_blob_files(true);
-        let range = [rust_rocksdb::Range::new(&from, &until)];
-        self.store.db.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
+        self.store.approximate_bytes(self.cells, self.cells.next())
     }
 }
 

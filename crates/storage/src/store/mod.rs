@@ -7,14 +7,17 @@
 //! - [`view`]: reads for a replica, which need not wait for the disk.
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`copy`]: reading a whole set of cells as of one moment, and filling a new one.
+//! - [`reclaim`]: getting back the space of a set that was discarded.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
 mod copy;
 mod page_cache;
+mod reclaim;
 mod tuning;
 mod view;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -27,6 +30,7 @@ pub(crate) use self::apply::Threads;
 use self::apply::{Flusher, Job, Queue};
 pub use self::apply::{Progress, Watcher};
 pub use self::copy::{Frozen, Staged};
+use self::reclaim::Reclaimer;
 pub use self::view::CellsView;
 use crate::error::Alarm;
 use crate::{DiskSettings, DiskStats, StorageError};
@@ -67,6 +71,7 @@ pub(crate) struct Store {
     /// One for each applying thread.
     queues: Vec<Queue>,
     flusher: Flusher,
+    reclaimer: Reclaimer,
     unused: AtomicU64,
     bytes_written: Arc<AtomicU64>,
     alarm: Arc<Alarm>,
@@ -91,6 +96,7 @@ impl Store {
             write_options: tuning::write_options(),
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),
+            reclaimer: Reclaimer::new(settings),
             unused: AtomicU64::new(0),
             bytes_written,
             alarm,
@@ -111,6 +117,14 @@ impl Store {
             cursor.seek(cells.next().prefix());
         }
         self.unused.store(unused.0, Ordering::Relaxed);
+        // The last process may have stopped between discarding some cells and reclaiming them.
+        let mut from = CellsId::default();
+        for until in in_use.iter().copied().chain([unused]).collect::<BTreeSet<_>>() {
+            if from < until {
+                self.reclaimer.note(self, from, until);
+            }
+            from = until.next();
+        }
         Ok(cursor.status()?)
     }
 
@@ -131,11 +145,26 @@ impl Store {
     }
 
     pub fn report(&self, stats: &mut DiskStats) {
-        let number = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        let number = |name| self.property(name);
         stats.store_bytes = number("rocksdb.total-sst-files-size") + number("rocksdb.total-blob-file-size");
         stats.memtable_bytes = number("rocksdb.size-all-mem-tables");
         stats.cache_bytes = self.cache.get_usage() as u64;
         stats.store_bytes_written = self.bytes_written.load(Ordering::Relaxed);
+    }
+
+    fn property(&self, name: &str) -> u64 {
+        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+
+    /// Counts what is deleted but still there.
+    fn approximate_bytes(&self, from: CellsId, until: CellsId) -> u64 {
+        let (from, until) = (from.prefix(), until.prefix());
+        let mut options = rust_rocksdb::SizeApproximationOptions::default();
+        options.set_include_memtables(true);
+        options.set_include_files(true);
+        options.set_include_blob_files(true);
+        let range = [rust_rocksdb::Range::new(&from, &until)];
+        self.db.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
     }
 
     /// Jobs for the same cells go to the same thread, which keeps them in order.

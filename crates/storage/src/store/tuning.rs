@@ -84,7 +84,8 @@ fn set_blobs(options: &mut Options, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(512);
     options.set_enable_blob_gc(true);
-    options.set_blob_gc_force_threshold(0.5);
+    // Below a half, which is what a node is left with when its region doubles.
+    options.set_blob_gc_force_threshold(0.35);
     options.set_blob_cache(cache);
 }
 

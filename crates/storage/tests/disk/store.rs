@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_commands::Cells;
 use onetrip_protocol::replica::{Checkpoint, Store};
@@ -119,6 +119,58 @@ fn an_abandoned_snapshot_is_deleted() {
     let disk = open(dir.path());
     let cells = stage(&disk, 100).id();
     assert_eq!(count(&disk, cells), 0);
+}
+
+/// Four sets of cells that share their files, as those of a node's replicas do.
+fn stage_four(disk: &Disk) -> [Staged; 4] {
+    let sets = [(); 4].map(|()| disk.stage());
+    for number in 0..15_000 {
+        let (name, value) = cell(number * 7919 % 15_000);
+        sets.iter().for_each(|set| set.write([(&name[..], &value[..])]).unwrap());
+    }
+    disk.flush().unwrap();
+    sets
+}
+
+fn wait_until_store_is_below(disk: &Disk, bytes: u64) {
+    let began = Instant::now();
+    while disk.stats().store_bytes >= bytes {
+        assert!(began.elapsed().as_secs() < 30, "{} bytes are left, not {bytes}", disk.stats().store_bytes);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn the_space_of_discarded_cells_comes_back_with_no_further_writes() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let [first, second, third, last] = stage_four(&disk);
+    let full = disk.stats().store_bytes;
+
+    let frozen = freeze(&disk, first.id());
+    drop((first, third));
+    assert_eq!(count(&disk, second.id()), 15_000);
+    assert_eq!(frozen.get(&cell(299).0).unwrap(), Some(cell(299).1));
+    drop(frozen);
+    wait_until_store_is_below(&disk, full * 65 / 100);
+    assert_eq!(count(&disk, second.id()), 15_000);
+
+    drop((second, last));
+    wait_until_store_is_below(&disk, full / 10);
+}
+
+#[test]
+fn space_that_a_crash_kept_from_coming_back_does_so_after_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let sets = stage_four(&disk);
+    let (full, ids, frozen) =
+        (disk.stats().store_bytes, sets.each_ref().map(Staged::id), freeze(&disk, sets[0].id()));
+    drop(sets);
+    assert_eq!(ids.map(|cells| count(&disk, cells)), [0; 4]);
+    found(&disk, 0);
+    drop((frozen, disk));
+    wait_until_store_is_below(&open(dir.path()), full / 10);
 }
 
 #[test]

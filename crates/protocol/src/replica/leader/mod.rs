@@ -7,6 +7,7 @@
 
 mod backlog;
 mod bequest;
+mod bulk;
 mod cache;
 mod conflicts;
 mod homes;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 
 use onetrip_commands::Key;
 
+use self::bulk::Bulk;
 use self::conflicts::Conflicts;
 use self::homes::Homes;
 use self::members::Followers;
@@ -61,6 +63,7 @@ pub struct Leader {
     parked: Parked,
     followers: Followers,
     sender: Sender,
+    bulk: Bulk,
     traffic: Traffic,
     upkeep: Upkeep,
     vacancies: Vacancies,
@@ -112,6 +115,7 @@ impl Leader {
             parked: Parked::default(),
             followers: Followers::new(core, cx.now, old_leader),
             sender: Sender::default(),
+            bulk: Bulk::default(),
             traffic: Traffic::default(),
             upkeep: Upkeep::new(core, cx.now),
             vacancies: Vacancies::default(),
@@ -231,6 +235,10 @@ impl Leader {
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
         self.hot_key.take_if(|(_, found_us)| cx.now.mono_us > *found_us + HOT_KEY_SHOWN_US);
         self.followers.tick(core, cx.now);
+        self.bulk.tick(core, cx.now, self.sender.slowest_working_follower(core, cx.now));
+        if !self.bulk.is_holding() {
+            self.parked.wake(&Blocker::Follower);
+        }
         self.traffic.tick();
         self.conflicts.prune(core.committed.index);
         self.homes.prune(cx.now);

@@ -67,6 +67,8 @@ pub enum Blocker {
     /// A write that it follows is not logged.
     Write(RequestId),
     Lock(Key),
+    /// It is part of a [bulk load](super::bulk), and a follower must catch up.
+    Follower,
     Disk(u64),
     /// From here on: its [turn](super::turns), which is sure to come.
     Reads,

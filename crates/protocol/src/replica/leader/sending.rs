@@ -27,6 +27,7 @@ struct Window {
     bytes: usize,
     sent_at_us: u64,
     sent_commit: Index,
+    confirmed_at_us: Option<u64>,
 }
 
 impl Sender {
@@ -40,6 +41,13 @@ impl Sender {
         for id in streaming {
             self.windows.entry(id).or_default().send(core, id, now, is_idle);
         }
+    }
+
+    /// How much of the log the slowest follower has, of those that have confirmed some of it lately.
+    pub fn slowest_working_follower(&self, core: &Core, now: Now) -> Option<Index> {
+        let is_recent = |at_us| now.mono_us < at_us + 2 * core.settings.election_timeout_us;
+        let working = self.windows.iter().filter(|(_, window)| window.confirmed_at_us.is_some_and(is_recent));
+        working.filter_map(|(&id, _)| Some(core.raft.raft.prs().get(id)?.matched)).min()
     }
 }
 
@@ -56,6 +64,7 @@ impl Window {
             self.bytes -= bytes;
         }
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last, _)| *last <= matched) {
+            self.confirmed_at_us = Some(now.mono_us);
             self.bytes -= bytes;
         }
 

@@ -128,6 +128,15 @@ impl Leader {
         let keys = &request.command.keys;
         let tags = Tags::read(keys, &self.tail.over(cx.store));
         self.check_warm(cx)?;
+        // Only this path gives tags a home.
+        let makes_tag = core.settings.write_path == WritePath::Best
+            && !effects.is_empty()
+            && tags.homes().all(|home| home.is_none());
+        if makes_tag && self.bulk.is_holding() {
+            core.counters.held_for_followers += 1;
+            return Err(Blocker::Follower);
+        }
+        self.bulk.note_write(makes_tag);
 
         let (index, committed) = (self.tail.open_index(core), core.committed.index);
         let homes = self.homes.possible(&tags);
