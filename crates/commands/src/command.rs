@@ -93,6 +93,14 @@ impl Command {
         Ok(Command { keys: vec![script_key(sha1_hex(source).as_bytes())], read_only: false, program })
     }
 
+    /// As [`Command::store_script`], for EVAL: it expires, unless it is stored for good too.
+    pub fn keep_script(source: &[u8], now_ms: u64) -> Result<Command, Reply> {
+        let mut program = vec![kind::KEEP];
+        program.put_number(now_ms);
+        program.extend_from_slice(source);
+        Ok(Command { program: program.into(), ..Command::store_script(source)? })
+    }
+
     /// Answers a stored script's source, or nil.
     pub fn fetch_script(sha: &[u8]) -> Command {
         Command::fetch(script_key(sha))
@@ -115,7 +123,7 @@ impl Command {
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         match self.program.split_first() {
-            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH | kind::STEP), body)) => {
+            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH | kind::KEEP | kind::STEP), body)) => {
                 Reader(body).number().unwrap_or(0)
             }
             _ => 0,

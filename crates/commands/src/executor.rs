@@ -180,12 +180,13 @@ impl Executor {
             }
             (kind::WATCH, [slot]) => watch(slot, writer, Reader(body).number()?.max(now_ms)).encode(),
             (kind::FETCH, [slot]) => Reply::from(slot.string().ok()?).encode(),
-            (kind::STORE, [slot]) => {
-                let stored = self
-                    .lua
-                    .check(body, &meter)
-                    .and_then(|()| slot.set_string(command.program.slice(1..), &meter));
-                stored.map_or_else(|error| error, |()| Reply::bulk(sha1_hex(body))).encode()
+            (kind::STORE, [slot]) => self.store_script(slot, body, None, &meter).encode(),
+            (kind::KEEP, [slot]) => {
+                let mut body = Reader(body);
+                let until_ms = body.number()?.saturating_add(limits::EVAL_SCRIPT_MS);
+                let is_for_good = slot.exists() && slot.expire_at_ms().is_none();
+                let until_ms = slot.expire_at_ms().max(Some(until_ms)).filter(|_| !is_for_good);
+                self.store_script(slot, body.0, until_ms, &meter).encode()
             }
             (kind::RESTORE, [_]) => return crate::restore::run(slots.pop()?, Reader(body)),
             (kind::SWAP, [slot]) => swap(slot, Reader(body))?.encode(),
@@ -194,6 +195,19 @@ impl Executor {
         let mut effects = Effects::new();
         slots.into_iter().for_each(|slot| slot.flush(&mut effects));
         Some(Outcome::Done { reply, effects })
+    }
+
+    fn store_script(
+        &mut self,
+        slot: &mut Slot,
+        source: &[u8],
+        until_ms: Option<u64>,
+        meter: &Meter,
+    ) -> Reply {
+        let checked = self.lua.check(source, meter);
+        let stored = checked.and_then(|()| slot.set_string(Bytes::copy_from_slice(source), meter));
+        let stored = stored.and_then(|()| slot.set_expiry(until_ms, meter));
+        stored.map_or_else(|error| error, |()| Reply::bulk(sha1_hex(source)))
     }
 }
 

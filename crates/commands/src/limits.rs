@@ -45,6 +45,11 @@ pub const TRANSACTION_BYTES: usize = 4 << 20;
 /// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had changed.
 pub const WATCH_ABSENT_MS: u64 = 600_000;
 
+/// How long the record of an abort is kept if its coordinator never comes back for it.
+pub const ABORT_RECORD_MS: u64 = 3_600_000;
+/// A script that only EVAL has made known is kept for this long. Gateways renew it halfway.
+pub const EVAL_SCRIPT_MS: u64 = 2 * 86_400_000;
+
 pub(crate) fn exceeded(what: &str, limit: usize) -> Reply {
     Reply::error(format!("ERR {what} is over the limit of {limit}; nothing was changed"))
 }

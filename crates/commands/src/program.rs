@@ -22,6 +22,8 @@ pub mod kind {
     pub const SWAP: u8 = 5;
     /// A [`crate::Scan`].
     pub const SCAN: u8 = 6;
+    /// The time, and a script that the command's one key is to hold for a while.
+    pub const KEEP: u8 = 7;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// A [`crate::transaction::Step`].

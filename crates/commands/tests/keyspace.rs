@@ -4,6 +4,7 @@ mod common;
 
 use bytes::Bytes;
 use common::{Shard, assert_error, op, ops};
+use onetrip_commands::transaction::{AttemptId, Step, StepReply};
 use onetrip_commands::{Command, Once, Outcome, Reply, Scan, ScanPage, Version, Watch, limits, sha1_hex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -176,6 +177,50 @@ fn scripts_and_system_keys_are_stored() {
     assert_eq!(shard.submit(&Command::system_swap("map", None, b"1")), Reply::OK);
     assert_eq!(shard.submit(&Command::system_swap("map", None, b"2")), Reply::bulk("1"));
     assert_eq!(shard.submit(&Command::system_get("map")), Reply::bulk("1"));
+}
+
+#[test]
+fn a_script_that_was_only_evaluated_goes_in_time() {
+    let mut shard = Shard::default();
+    let keep = |shard: &mut Shard, source: &str| {
+        shard.submit(&Command::keep_script(source.as_bytes(), shard.now_ms).unwrap())
+    };
+    let load =
+        |shard: &mut Shard, source: &str| shard.submit(&Command::store_script(source.as_bytes()).unwrap());
+    let sources = ["return 'loaded first'", "return 'loaded later'", "return 'renewed'", "return 'unused'"];
+    load(&mut shard, sources[0]);
+    sources.iter().for_each(|source| drop(keep(&mut shard, source)));
+    load(&mut shard, sources[1]);
+    shard.now_ms += limits::EVAL_SCRIPT_MS / 2;
+    keep(&mut shard, sources[2]);
+    shard.now_ms += limits::EVAL_SCRIPT_MS / 2 + 1;
+    assert_eq!(shard.sweep(), 1);
+    let is_known = |source: &str| {
+        shard.submit(&Command::fetch_script(sha1_hex(source.as_bytes()).as_bytes())) != Reply::Nil
+    };
+    assert_eq!(sources.map(is_known), [true, true, true, false]);
+}
+
+#[test]
+fn expired_aborts_leave_one_cell_that_forbids_their_commits() {
+    let mut shard = Shard::default();
+    let id = |born_ms| AttemptId::new(b"tag", born_ms, 1, 1);
+    for born_ms in 100..200 {
+        shard.submit(&Step::Resolve.on(vec![id(born_ms).key().clone()], 0));
+    }
+    shard.now_ms = 200 + limits::ABORT_RECORD_MS;
+    assert_eq!((shard.sweep(), shard.cells.len()), (100, 1));
+
+    let decision = |born_ms| {
+        let step = Step::Decide { id: id(born_ms), after: vec![], requests: vec![], carried: vec![] };
+        step.on(vec![id(born_ms).key().clone()], 0)
+    };
+    let is_brief =
+        shard.executor.execute_briefly(&decision(199), Default::default(), 0, &shard.cells).is_ok();
+    assert!(!is_brief, "the refusal must not take the fast path");
+    let mut decide = |born_ms| StepReply::decode(&shard.submit(&decision(born_ms)).encode()).unwrap();
+    assert_eq!(decide(199), StepReply::TooOld { horizon_ms: 199 });
+    assert!(matches!(decide(200), StepReply::Committed { .. }));
 }
 
 #[test]

@@ -34,32 +34,43 @@ pub struct Scripts(RwLock<Cache>);
 
 #[derive(Default)]
 struct Cache {
-    sources: HashMap<Sha, Bytes>,
+    scripts: HashMap<Sha, Script>,
     bytes: usize,
+}
+
+struct Script {
+    source: Bytes,
+    /// Until then we know that the original is there, with time to spare.
+    fresh_until_ms: u64,
 }
 
 impl Scripts {
     pub fn get(&self, sha: Sha) -> Option<Bytes> {
-        self.0.read().sources.get(&sha).cloned()
+        self.0.read().scripts.get(&sha).map(|script| script.source.clone())
     }
 
-    /// True if it is new here.
-    pub fn insert(&self, sha: Sha, source: &[u8]) -> bool {
-        if self.0.read().sources.contains_key(&sha) {
-            return false;
-        }
+    pub fn is_fresh(&self, sha: Sha, now_ms: u64) -> bool {
+        self.0.read().scripts.get(&sha).is_some_and(|script| now_ms < script.fresh_until_ms)
+    }
+
+    pub fn insert(&self, sha: Sha, source: &[u8], fresh_until_ms: u64) {
         let mut cache = self.0.write();
         // Only a program that makes up scripts as it goes gets here, and no order of eviction helps it.
         if cache.bytes > MAX_CACHED_BYTES {
             *cache = Cache::default();
         }
-        cache.bytes += source.len() + ENTRY_OVERHEAD_BYTES;
-        cache.sources.insert(sha, Bytes::copy_from_slice(source)).is_none()
+        if cache
+            .scripts
+            .insert(sha, Script { source: Bytes::copy_from_slice(source), fresh_until_ms })
+            .is_none()
+        {
+            cache.bytes += source.len() + ENTRY_OVERHEAD_BYTES;
+        }
     }
 
     pub fn remove(&self, sha: Sha) {
         let mut cache = self.0.write();
-        if let Some(source) = cache.sources.remove(&sha) {
+        if let Some(Script { source, .. }) = cache.scripts.remove(&sha) {
             cache.bytes -= source.len() + ENTRY_OVERHEAD_BYTES;
         }
     }

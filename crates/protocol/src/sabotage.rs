@@ -127,6 +127,8 @@ breaks! {
     UnlockWithoutAborting,
     /// A patrol unlocks a committed transaction as if it had aborted.
     PatrolIgnoresCommit,
+    /// An abort's record expires, and nothing takes its place.
+    NoAbortHorizon,
     /// A pipelined transaction commits even if the one before it did not.
     DecideOutOfTurn,
     /// A transaction starts before its stream's earlier commands on its keys are complete.

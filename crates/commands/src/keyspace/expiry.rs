@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use super::{Header, Value, layout};
-use crate::{Cells, Effects, Key, Sweep, limits};
+use crate::{Cells, Effects, Key, Sweep, limits, transaction};
 
 /// A lock holds off expiry, so a locked key is looked at again after this.
 const LOCKED_RETRY_MS: u64 = 1_000;
@@ -18,6 +18,7 @@ pub fn expire(key: &Key, cells: &dyn Cells) -> Effects {
 }
 
 fn remove(key: &Key, header: &Header, cells: &dyn Cells, effects: &mut Effects) {
+    transaction::horizon::note_expiry(key, cells, effects);
     let cell = layout::header_cell(key);
     if matches!(header.value, Value::Hash(_)) {
         layout::scan_fields(cells, &cell, &mut |field, _| {

@@ -6,6 +6,7 @@ use crate::{Cell, Key};
 pub const TAGS: u8 = 0x10;
 pub const EXPIRY_INDEX: u8 = 0x20;
 pub const LEDGER: u8 = 0x21;
+pub const HORIZON: u8 = 0x22;
 
 pub fn push_tag(cell: &mut Cell, tag: &[u8]) {
     cell.push(TAGS);

@@ -7,18 +7,21 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::carried::StandIn;
-use super::{AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, encode, is_record, lock, require};
+use super::{
+    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, encode, horizon, is_record, lock, require,
+};
 use crate::keyspace::{Slot, Value};
-use crate::lua::Interpreter;
+use crate::lua::{Allowance, Interpreter};
 use crate::meter::Meter;
 use crate::ops::Scope;
 use crate::program::Program;
-use crate::{Command, Key, executor, limits, request};
+use crate::{Command, Key, Postponed, executor, limits, request};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Neither kind ever expires: a `Decide` can be replayed, and a shard can be down, for any length of time.
+/// A commit never expires, since a shard that has its locks can be down for any length of time. An abort
+/// does, by way of the [`horizon`].
 #[derive(Serialize, Deserialize)]
 enum Record {
     Aborted,
@@ -39,6 +42,9 @@ impl<'a> Run<'a> {
 
     fn write_record(&mut self, mut slot: Slot, record: Option<&Record>) {
         slot.header.value = record.map_or(Value::Absent, |record| Value::String(encode(record)));
+        let born_ms = AttemptId(slot.key.clone()).born_ms();
+        slot.header.expire_at_ms =
+            matches!(record, Some(Record::Aborted)).then_some(born_ms + limits::ABORT_RECORD_MS);
         slot.flush(&mut self.effects);
     }
 
@@ -51,6 +57,14 @@ impl<'a> Run<'a> {
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
         let (record_slot, None) = self.record(&id.0)? else { return Ok(StepReply::Aborted) };
+        if let Some(horizon_ms) = horizon::forbidding(id, self.cells) {
+            // The horizon is none of our keys, so a replay might not find it there. Like a long script, this
+            // answer must wait for the log.
+            if !matches!(lua.allowance, Allowance::Long(_)) {
+                lua.allowance = Allowance::Exceeded(Postponed::Long);
+            }
+            return Ok(StepReply::TooOld { horizon_ms });
+        }
         for earlier in after {
             if !matches!(self.record(&earlier.0)?.1, Some(Record::Committed { in_full: true, .. })) {
                 return Ok(StepReply::OutOfTurn);

@@ -12,6 +12,7 @@
 
 mod carried;
 mod decide;
+pub(crate) mod horizon;
 mod ledger;
 mod lock;
 
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::{Carried, Change, Wanted};
+pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
 use crate::key::Space;
 use crate::lua::Interpreter;
@@ -43,6 +45,10 @@ impl AttemptId {
 
     pub fn is_older_than(&self, other: &AttemptId) -> bool {
         self.name() < other.name()
+    }
+
+    fn born_ms(&self) -> u64 {
+        self.name().iter().take(6).fold(0, |ms, &byte| ms << 8 | u64::from(byte))
     }
 
     fn name(&self) -> &[u8] {
@@ -100,6 +106,10 @@ pub enum StepReply {
         write_back: Vec<Change>,
     },
     Aborted,
+    /// The shard decides only attempts that were born later than this.
+    TooOld {
+        horizon_ms: u64,
+    },
     Done,
     Unfinished(Vec<Unfinished>),
 }

@@ -3,6 +3,7 @@
 //! A request always carries its script's source, so EVALSHA is turned into EVAL here.
 
 use bytes::Bytes;
+use onetrip_client::moment;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_transport::Access;
 
@@ -20,7 +21,7 @@ impl Session {
                 self.require(Access::ReadWrite, "script load")?;
                 let (command, sha) = (Command::store_script(source)?, Sha::of(source));
                 // At once, so that an EVALSHA right behind it need not wait.
-                self.shared.scripts.insert(sha, source);
+                self.shared.scripts.insert(sha, source, u64::MAX);
                 self.submit(command, Purpose::Stored { sha, answers: true });
                 Ok(())
             }
@@ -39,15 +40,16 @@ impl Session {
         }
     }
 
-    /// As in Redis, a script that has been run by EVAL can from then on be run by EVALSHA.
+    /// As in Redis, a script that has been run by EVAL can be run by EVALSHA for a good while.
     pub(super) fn keep_script(&mut self, source: &[u8]) {
         if self.access < Some(Access::ReadWrite) || source.len() > limits::SCRIPT_BYTES {
             return;
         }
-        let sha = Sha::of(source);
-        if self.shared.scripts.insert(sha, source)
-            && let Ok(command) = Command::store_script(source)
+        let (sha, now_ms) = (Sha::of(source), moment().now_ms);
+        if !self.shared.scripts.is_fresh(sha, now_ms)
+            && let Ok(command) = Command::keep_script(source, now_ms)
         {
+            self.shared.scripts.insert(sha, source, now_ms + limits::EVAL_SCRIPT_MS / 2);
             self.submit(command, Purpose::Stored { sha, answers: false });
         }
     }
@@ -71,7 +73,7 @@ impl Session {
             // Whatever became of the read, the script has not been sent.
             let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");
             let source = source_of(reply_of(outcome)).map_err(unread)?;
-            source.iter().for_each(|source| _ = session.shared.scripts.insert(sha, source));
+            source.iter().for_each(|source| session.shared.scripts.insert(sha, source, 0));
             session.run_script(op, once, source)
         })
     }

@@ -103,6 +103,8 @@ struct State {
     /// By shard.
     locks: [Option<u8>; 3],
     attempts: [Attempt; COORDINATORS * TRIES],
+    /// By shard: the attempts below this are refused.
+    horizons: [u8; 3],
     truth: Values,
     /// Coordinators whose transaction has taken effect.
     applied: u8,
@@ -129,6 +131,8 @@ enum Step {
         outcome: Outcome,
     },
     Forget(AttemptId),
+    /// At any time, an abort's record may give way to a horizon that forbids all attempts as old or older.
+    Expire(AttemptId),
 }
 
 impl Transactions {

@@ -60,6 +60,8 @@ impl Transactions {
         };
         if may_forget {
             steps.push(Step::Forget(id));
+        } else if attempt.record == Some(Outcome::Aborted) {
+            steps.push(Step::Expire(id));
         }
     }
 
@@ -76,6 +78,11 @@ impl Transactions {
             Step::AbortUnlessDecided(id) => drop(state.abort_unless_decided(id)),
             Step::Release { attempt, shard, outcome } => self.release(state, attempt, shard, outcome),
             Step::Forget(id) => state.attempts[id].record = None,
+            Step::Expire(id) => {
+                state.attempts[id].record = None;
+                let horizon = &mut state.horizons[self.of(id).deciding_shard];
+                *horizon = (id as u8 + 1).max(*horizon);
+            }
         }
     }
 
@@ -97,7 +104,7 @@ impl Transactions {
         let attempt = &mut state.attempts[id];
         let ignores_abort = self.breaks(Break::DecideIgnoresAbort)
             || !transaction.writes && self.breaks(Break::ReadOnlyIgnoresAbort);
-        let is_aborted = attempt.record.is_some() && !ignores_abort;
+        let is_aborted = (attempt.record.is_some() || id < state.horizons[here].into()) && !ignores_abort;
         // A coordinator that waits and decides again is the same as a decision that arrives later.
         let is_busy = state.locks[here].is_some() && !self.breaks(Break::DecideIgnoresLocks);
         if is_aborted || is_busy {

@@ -75,6 +75,8 @@ pub struct Coordinator<T> {
     stirred: BTreeSet<JobId>,
     attempts: BTreeMap<Serial, Attempt>,
     next_serial: Serial,
+    /// No attempt is born earlier, whatever our clock says: some shard would refuse it.
+    earliest_birth_ms: u64,
     heat: Heat,
     cleanup: Cleanup,
 }
@@ -101,6 +103,7 @@ impl<T> Coordinator<T> {
             stirred: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_serial: 0,
+            earliest_birth_ms: 0,
             heat: Heat::default(),
             cleanup: Cleanup::new(shards),
         }

@@ -73,7 +73,8 @@ impl<T> Coordinator<T> {
             return;
         }
         self.next_serial += 1;
-        let attempt_id = AttemptId::new(hottest.tag(), job.born.wall_ms, self.client, batch.serial);
+        let born_ms = job.born.wall_ms.max(self.earliest_birth_ms);
+        let attempt_id = AttemptId::new(hottest.tag(), born_ms, self.client, batch.serial);
         let mut attempt = Attempt::new(attempt_id, batch.home, self.heat.level(hottest), cx.now);
         self.gather(cx, batch, &mut attempt);
         self.begin(cx, batch.serial, attempt);

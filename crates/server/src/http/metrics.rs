@@ -125,7 +125,9 @@ impl Reading {
         by_shard("reads", "Reads answered as leader.", |c| c.reads)?;
         by_shard("cold_requests", "Requests that waited for a disk read.", |c| c.cold_requests)?;
         by_shard("refused_requests", "Requests that a full leader turned away.", |c| c.refused_full)?;
-        by_shard("held_writes", "Times that a write of a bulk load waited for a slow follower.", |c| c.held_for_followers)?;
+        by_shard("held_writes", "Times that a write of a bulk load waited for a slow follower.", |c| {
+            c.held_for_followers
+        })?;
         by_shard("witness_accepts", "Records accepted.", |c| c.witness_accepts)?;
         by_shard("snapshots_installed", "Times that the replica was filled from a snapshot.", |c| {
             c.snapshots_installed

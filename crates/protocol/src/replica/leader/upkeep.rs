@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use onetrip_commands::Cell;
+use onetrip_commands::transaction::HORIZON_CELL;
 
 use super::Leader;
 use super::parked::{Blocker, Work};
@@ -13,6 +14,7 @@ use crate::entry::Op;
 use crate::ids::{Index, Now, Regions, ReplicaId, RequestId};
 use crate::message::{PeerBody, Request};
 use crate::replica::{Context, Core, Task, Warm, WarmWork};
+use crate::sabotage::{Break, broken};
 
 const SWEEP_LIMIT: usize = 64;
 const SWEEP_IDLE_US: u64 = 250_000;
@@ -84,7 +86,7 @@ impl Leader {
                 (Cell::new(), now.mono_us + SWEEP_RESTART_US);
         }
         cx.store.allow_disk_reads(may_read_disk);
-        let sweep =
+        let mut sweep =
             cx.executor.sweep(now.wall_ms, &self.upkeep.sweep_from, SWEEP_LIMIT, &self.tail.over(cx.store));
         if let Err(Blocker::Disk(token)) = self.check_warm(cx) {
             let work = WarmWork::Sweep {
@@ -96,6 +98,9 @@ impl Leader {
             self.upkeep.sweep_warming = Some(token);
             self.upkeep.sweep_at_us = now.mono_us + core.settings.hold_timeout_us;
             return;
+        }
+        if broken(Break::NoAbortHorizon) {
+            sweep.effects.retain(|(cell, _)| cell != HORIZON_CELL);
         }
         self.upkeep.sweep_from = sweep.resume_from;
         if sweep.more {

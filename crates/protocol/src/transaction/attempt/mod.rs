@@ -244,6 +244,10 @@ impl<T> Coordinator<T> {
                 self.proceed_if_locked(cx, serial)
             }
             Ok((StepReply::TooLarge, _)) => self.split_or_refuse(cx, serial),
+            Ok((StepReply::TooOld { horizon_ms }, _)) => {
+                self.earliest_birth_ms = self.earliest_birth_ms.max(horizon_ms + 1);
+                self.withdraw(cx, serial);
+            }
             Ok((reply, _)) => {
                 if reply == StepReply::Aborted {
                     // Our one decision has been answered, so the record that forbade it has done its work.
