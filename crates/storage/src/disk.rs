@@ -9,12 +9,13 @@ use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::{Checkpoint, LogReader, Saved, Store as _};
 use onetrip_protocol::state::STATE_CELL;
 
+use crate::chore::Chore;
 use crate::error::Alarm;
 use crate::log::{Change, Log};
 use crate::store::Store;
 use crate::{
     CellsId, CellsView, DiskSettings, DiskStats, Frozen, OnFailure, ShardSave, Staged, StorageError, Watcher,
-    folder,
+    folder, shredder,
 };
 
 pub struct Disk {
@@ -22,6 +23,7 @@ pub struct Disk {
     store: Arc<Store>,
     alarm: Arc<Alarm>,
     _store_threads: crate::store::Threads,
+    _shredders: [Chore; 2],
 }
 
 pub struct NewReplica {
@@ -68,7 +70,8 @@ impl Disk {
         if !made {
             folder::mark_made(dir)?;
         }
-        Ok(Arc::new(Disk { log, store, alarm, _store_threads }))
+        let _shredders = ["log", "store"].map(|part| shredder::start(dir.join(part)));
+        Ok(Arc::new(Disk { log, store, alarm, _store_threads, _shredders }))
     }
 
     /// Rises with every synced batch, and is saved in it. Zero for a folder that holds nothing.

@@ -11,11 +11,13 @@
 //! replaying entries. Cells that the log does not name are garbage, which is what makes creating,
 //! replacing and removing a replica atomic: each is one record in the log.
 
+mod chore;
 mod disk;
 mod error;
 mod folder;
 mod log;
 mod settings;
+mod shredder;
 mod stats;
 mod store;
 

@@ -2,7 +2,7 @@
 //!
 //! On opening, raft-engine cuts a file off at the first batch that it can't read, taking it for a
 //! write that a crash tore. If that batch had been synced, the node would carry on having forgotten a
-//! vote or a witness record. [`Files`] forbids the cut in all but the newest file, and [`StampFloor`]
+//! vote or a witness record. [`Files`] forbids the cut in all but the newest file, and [`super::stamp`]
 //! notices it there.
 
 use std::fs::{self, File, OpenOptions};
@@ -11,20 +11,25 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::direct::{Appender, DirectFile};
+use super::spare::Spare;
 use crate::error::Alarm;
 use crate::{StorageError, folder};
 
 pub struct Files {
     /// The newest file of each of raft-engine's two queues, as found on opening.
     newest: Vec<PathBuf>,
+    spare: Arc<Spare>,
+    has_begun: AtomicBool,
     alarm: Arc<Alarm>,
 }
 
 impl Files {
-    pub fn scan(dir: &Path, alarm: Arc<Alarm>) -> io::Result<Files> {
+    pub fn scan(dir: &Path, spare: Arc<Spare>, alarm: Arc<Alarm>) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
         let paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         let newest_of =
@@ -36,7 +41,7 @@ impl Files {
             File::open(path)?.sync_data()?;
         }
         folder::sync_dir(dir)?;
-        Ok(Files { newest, alarm })
+        Ok(Files { has_begun: AtomicBool::new(!newest.is_empty()), newest, spare, alarm })
     }
 
     pub fn found_none(&self) -> bool {
@@ -47,6 +52,8 @@ impl Files {
         let may_be_torn = self.newest.iter().any(|newest| newest == path);
         Ok(LogFile {
             file: options.open(path)?,
+            direct: is_appended_to(path).then(|| DirectFile::open(path)).flatten(),
+            has_writer: AtomicBool::new(false),
             path: path.to_owned(),
             may_be_torn,
             alarm: self.alarm.clone(),
@@ -54,12 +61,21 @@ impl Files {
     }
 }
 
+/// The other kind holds what a purge has copied, which nobody waits for.
+fn is_appended_to(path: &Path) -> bool {
+    path.extension().is_some_and(|queue| queue == "raftlog")
+}
+
 impl FileSystem for Files {
     type Handle = LogFile;
     type Reader = Cursor;
-    type Writer = Cursor;
+    type Writer = Pen;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        // The first file is no sign of a busy log.
+        if is_appended_to(path.as_ref()) && self.has_begun.swap(true, Ordering::Relaxed) {
+            self.spare.take(path.as_ref());
+        }
         self.handle(path.as_ref(), File::options().read(true).write(true).create(true).truncate(false))
     }
 
@@ -79,16 +95,33 @@ impl FileSystem for Files {
         Ok(Cursor { handle, offset: 0 })
     }
 
-    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { handle, offset: 0 })
+    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Pen> {
+        handle.has_writer.store(true, Ordering::Release);
+        // Each direct write would otherwise have to drop the cached pages of a reused file.
+        // SAFETY: the descriptor is open for as long as `handle` lives. It is only advice.
+        unsafe { libc::posix_fadvise(handle.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        let length = handle.file_size()? as u64;
+        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length, appender: Appender::default() })
     }
 }
 
 pub struct LogFile {
     file: File,
+    direct: Option<DirectFile>,
+    /// While it has, reads too pass the page cache by, which could keep a block from before a write.
+    has_writer: AtomicBool,
     path: PathBuf,
     may_be_torn: bool,
     alarm: Arc<Alarm>,
+}
+
+impl LogFile {
+    fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        match self.direct.as_ref().filter(|_| self.has_writer.load(Ordering::Acquire)) {
+            Some(direct) => direct.read_at(into, offset),
+            None => self.file.read_at(into, offset),
+        }
+    }
 }
 
 impl Handle for LogFile {
@@ -123,7 +156,7 @@ impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            match self.handle.file.read_at(&mut buffer[filled..], self.offset + filled as u64) {
+            match self.handle.read_at(&mut buffer[filled..], self.offset + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -133,18 +166,6 @@ impl Read for Cursor {
         }
         self.offset += filled as u64;
         Ok(filled)
-    }
-}
-
-impl Write for Cursor {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = self.handle.file.write_at(bytes, self.offset)?;
-        self.offset += count as u64;
-        Ok(count)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -159,53 +180,59 @@ impl Seek for Cursor {
     }
 }
 
-impl WriteExt for Cursor {
+pub struct Pen {
+    cursor: Cursor,
+    /// The file is at least this long.
+    length: u64,
+    appender: Appender,
+}
+
+impl Write for Pen {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Cursor { handle, offset } = &mut self.cursor;
+        let end = *offset + bytes.len() as u64;
+        // Padding must not make the file longer: raft-engine would not know to cut it off.
+        match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
+            Some(direct) => self.appender.append(direct, bytes, *offset)?,
+            None => handle.file.write_all_at(bytes, *offset)?,
+        }
+        *offset = end;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Pen {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.appender = Appender::default();
+        self.cursor.seek(to)
+    }
+}
+
+impl Drop for Pen {
+    fn drop(&mut self) {
+        self.cursor.handle.has_writer.store(false, Ordering::Release);
+    }
+}
+
+impl WriteExt for Pen {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.offset = offset as u64;
-        self.handle.file.set_len(self.offset)
+        self.length = self.seek(SeekFrom::Start(offset as u64))?;
+        self.cursor.handle.file.set_len(self.length)
     }
 
     /// Grows the file in steps, so that most fsyncs have no new length to save.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         // SAFETY: the descriptor is open for as long as `handle` lives.
-        match unsafe { libc::posix_fallocate(self.handle.file.as_raw_fd(), offset as i64, size as i64) } {
-            0 => Ok(()),
-            code => Err(io::Error::from_raw_os_error(code)),
+        match unsafe {
+            libc::posix_fallocate(self.cursor.handle.file.as_raw_fd(), offset as i64, size as i64)
+        } {
+            0 => self.length = (offset + size) as u64,
+            code => return Err(io::Error::from_raw_os_error(code)),
         }
+        Ok(())
     }
-}
-
-/// A stamp that the log is known to have reached. It is written after each fsync and is never synced
-/// itself, so it costs almost nothing and can lag, but is never ahead of an intact log.
-pub struct StampFloor(File);
-
-impl StampFloor {
-    pub fn open(dir: &Path, recovered: u64) -> Result<StampFloor, StorageError> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(dir.join("STAMP"));
-        let file = file.map_err(|error| StorageError::io("opening the log's stamp file", &error))?;
-        let mut bytes = [0; 12];
-        // A floor that is itself damaged proves nothing against the log.
-        if file.read_exact_at(&mut bytes, 0).is_ok() {
-            let floor = u64::from_le_bytes(*bytes.first_chunk().expect("it is longer"));
-            if bytes == encode_floor(floor) && recovered < floor {
-                return Err(StorageError::Corrupt(format!(
-                    "the write-ahead log had synced {floor} batches, but only {recovered} are readable"
-                )));
-            }
-        }
-        Ok(StampFloor(file))
-    }
-
-    pub fn raise(&self, stamp: u64) -> Result<(), StorageError> {
-        let written = self.0.write_all_at(&encode_floor(stamp), 0);
-        written.map_err(|error| StorageError::io("writing the log's stamp file", &error))
-    }
-}
-
-fn encode_floor(stamp: u64) -> [u8; 12] {
-    let mut bytes = [0; 12];
-    bytes[..8].copy_from_slice(&stamp.to_le_bytes());
-    bytes[8..].copy_from_slice(&crc32fast::hash(&stamp.to_le_bytes()).to_le_bytes());
-    bytes
 }

@@ -2,10 +2,14 @@
 //!
 //! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is gone.
 //! - [`writer`]: turns changes into synced batches.
-//! - [`files`]: raft-engine's way to the disk.
+//! - [`files`]: raft-engine's way to the disk, through [`direct`], with a [`spare`] file ready.
+//! - [`stamp`]: how far the log is known to have got.
 
 mod catalog;
+mod direct;
 mod files;
+mod spare;
+mod stamp;
 mod writer;
 
 use std::path::Path;
@@ -22,8 +26,11 @@ use raft::eraftpb::Entry;
 use raft_engine::{Config, MessageExt, ReadableSize};
 
 use self::catalog::{Catalog, ReplicaRecord};
-use self::files::{Files, StampFloor};
+use self::files::Files;
+use self::spare::Spare;
+use self::stamp::StampFloor;
 use self::writer::Writer;
+use crate::chore::{Chore, Rest};
 use crate::error::Alarm;
 use crate::stats::SyncCounters;
 use crate::{CellsId, DiskSettings, DiskStats, StorageError};
@@ -90,8 +97,8 @@ struct Shared {
 pub(crate) struct Log {
     shared: Arc<Shared>,
     unused_cells: CellsId,
-    stop_purging: Option<mpsc::SyncSender<()>>,
-    threads: Vec<JoinHandle<()>>,
+    writer: Option<JoinHandle<()>>,
+    _chores: [Chore; 2],
 }
 
 impl Log {
@@ -101,15 +108,17 @@ impl Log {
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
     ) -> Result<Log, StorageError> {
-        let files =
-            Files::scan(dir, alarm.clone()).map_err(|error| StorageError::io("opening the log", &error))?;
+        let file_bytes = settings.log_bytes / 32;
+        let (spare, making_spares) = Spare::start(dir, file_bytes, settings.store_bytes_per_s);
+        let files = Files::scan(dir, spare, alarm.clone())
+            .map_err(|error| StorageError::io("opening the log", &error))?;
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(settings.log_bytes / 32),
+            target_file_size: ReadableSize(file_bytes),
             purge_threshold: ReadableSize(settings.log_bytes),
             recovery_threads: 2,
             ..Config::default()
@@ -131,13 +140,11 @@ impl Log {
             alarm,
         });
         let writer = Writer::new(shared.clone(), catalog, floor);
-        let (stop_purging, stopped) = mpsc::sync_channel(0);
         let (purged, sync_gap) = (shared.clone(), settings.sync_gap);
-        let threads = vec![
-            spawn("log-write", move || writer.run(sync_gap)),
-            spawn("log-purge", move || purge(&purged, &stopped)),
-        ];
-        Ok(Log { shared, unused_cells, stop_purging: Some(stop_purging), threads })
+        let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run(sync_gap));
+        let writer = Some(writer.expect("the system can start a thread"));
+        let purging = Chore::start("log-purge", move |rest| purge(&purged, rest));
+        Ok(Log { shared, unused_cells, writer, _chores: [purging, making_spares] })
     }
 
     pub fn stamp(&self) -> u64 {
@@ -205,27 +212,18 @@ impl Drop for Log {
     fn drop(&mut self) {
         self.shared.queue.lock().closed = true;
         self.shared.has_work.notify_one();
-        self.stop_purging = None;
-        for thread in self.threads.drain(..) {
-            // A thread that panicked has said so already.
-            let _ = thread.join();
-        }
+        // A thread that panicked has said so already.
+        let _ = self.writer.take().map(JoinHandle::join);
     }
-}
-
-fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread")
 }
 
 /// Frees old files, first copying out the little that is still live in them. That can take long, so
 /// it has a thread of its own.
-fn purge(shared: &Shared, stopped: &mpsc::Receiver<()>) {
-    while stopped.recv_timeout(PURGE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+fn purge(shared: &Shared, rest: &Rest) -> Option<()> {
+    loop {
+        rest.take(PURGE_EVERY)?;
         let _purging = shared.purging.lock();
-        if let Err(error) = shared.engine.purge_expired_files() {
-            shared.alarm.raise(error);
-            return;
-        }
+        shared.engine.purge_expired_files().map_err(|error| shared.alarm.raise(error)).ok()?;
     }
 }
 

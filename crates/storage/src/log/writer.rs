@@ -10,13 +10,13 @@ use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch};
 
 use super::catalog::{Catalog, ReplicaRecord, Span};
-use super::files::StampFloor;
+use super::stamp::StampFloor;
 use super::{Change, Queue, RaftEntry, ShardSave, Shared, Synced};
 use crate::StorageError;
 
 /// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large commit
 /// is written as several batches of about this size, and only the last is synced.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 128 << 10;
 
 pub struct Writer {
     shared: Arc<Shared>,

@@ -70,7 +70,7 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
-    // A burst that fills the disk holds up the log's fsyncs for up to 100 ms each.
+    // A burst that fills the disk slows the log's fsyncs.
     options.set_ratelimiter(settings.store_bytes_per_s as i64, 5_000, 10);
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
