@@ -4,10 +4,15 @@
 //! processor time and short ones save latency. Which matters more depends on the load, so all slots
 //! stretch together as it rises. `journal/cpu.md` has the measurements.
 
+mod crew;
+mod foreman;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+pub use self::crew::{Crew, Desk, Visit};
 
 /// Slots keep their configured length until the node stores this many cells a second,
 const LIGHT: f32 = 85_000.0;

@@ -1,8 +1,6 @@
 //! The threads that do network IO.
 //!
-//! A wake-up or a system call costs as much as several requests do, so a busy thread works in slots:
-//! when it runs out of work it sleeps to the end of the slot, and then finds a batch waiting on every
-//! socket. An idle thread waits for its sockets in the usual way and answers at once.
+//! Each connection belongs to one of several runtimes, which are the desks of a [`Crew`].
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -10,11 +8,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use onetrip_pacing::{Crew, Desk, Visit};
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
-use tokio::task::JoinHandle;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::{JoinHandle, yield_now};
 
 #[derive(Clone)]
 pub struct IoPool(Arc<Pool>);
@@ -27,8 +26,9 @@ struct Pool {
 impl IoPool {
     /// Starts `threads` threads for the life of the process, with slots of `pace`. Zero turns pacing off.
     pub fn start(threads: usize, pace: Duration) -> io::Result<IoPool> {
-        let threads = (0..threads.max(1)).map(|number| IoThread::start(number, pace));
-        Ok(IoPool::of(threads.collect::<io::Result<_>>()?))
+        let desks: Vec<_> = (0..threads.max(1)).map(|_| IoDesk::new()).collect::<io::Result<_>>()?;
+        let pool = IoPool::of(desks.iter().map(IoDesk::handle).collect());
+        Crew::start("io", desks, pace).map(|_| pool)
     }
 
     /// Uses the caller's tokio runtime instead of threads of our own.
@@ -51,6 +51,7 @@ impl IoPool {
     }
 }
 
+/// One runtime of the pool. Only one thread runs it at a time, though not always the same.
 #[derive(Clone)]
 pub struct IoThread {
     runtime: Handle,
@@ -58,7 +59,7 @@ pub struct IoThread {
 }
 
 /// Tasks that other threads want woken. Tokio makes a system call for each task woken from outside;
-/// this makes one for all that gather before the thread next runs.
+/// this makes one for all that gather, and none while the runtime is visited on rounds.
 #[derive(Default)]
 struct Bell {
     tasks: Vec<Waker>,
@@ -66,32 +67,22 @@ struct Bell {
 }
 
 thread_local! {
-    /// The bell of the IO thread that this is, if any. Only ever compared.
+    /// The bell of the runtime that this thread is running, if any. Only ever compared.
     static OWN_BELL: Cell<*const Mutex<Bell>> = const { Cell::new(std::ptr::null()) };
+    /// Whether a task has run since this was cleared, and who is waiting for that.
+    static HAS_WORKED: Cell<bool> = const { Cell::new(false) };
+    static AWAITING_WORK: Cell<Option<Waker>> = const { Cell::new(None) };
 }
 
 impl IoThread {
-    fn start(number: usize, pace: Duration) -> io::Result<IoThread> {
-        let mut builder = Builder::new_current_thread();
-        // Tokio looks at its sockets after this many tasks, which is a system call.
-        builder.enable_all().event_interval(1024);
-        if !pace.is_zero() {
-            builder.on_thread_park(move || pacing::before_wait(pace)).on_thread_unpark(pacing::after_wait);
-        }
-        let runtime = builder.build()?;
-        let bell = Arc::new(Mutex::new(Bell::default()));
-        let thread = IoThread { runtime: runtime.handle().clone(), bell: Some(bell.clone()) };
-        std::thread::Builder::new().name(format!("io-{number}")).spawn(move || {
-            onetrip_pacing::prefer_short_turns();
-            OWN_BELL.set(Arc::as_ptr(&bell));
-            runtime.spawn(answer_bell(bell));
-            runtime.block_on(std::future::pending::<()>());
-        })?;
-        Ok(thread)
-    }
-
     pub fn spawn<F: Future<Output: Send> + Send + 'static>(&self, task: F) -> JoinHandle<F::Output> {
-        self.runtime.spawn(task)
+        let mut task = Box::pin(task);
+        self.runtime.spawn(poll_fn(move |cx| {
+            if !HAS_WORKED.replace(true) {
+                AWAITING_WORK.take().into_iter().for_each(Waker::wake);
+            }
+            task.as_mut().poll(cx)
+        }))
     }
 
     /// Wakes a task that runs on this thread, cheaply from any thread.
@@ -110,41 +101,70 @@ impl IoThread {
     }
 }
 
-async fn answer_bell(bell: Arc<Mutex<Bell>>) {
-    let mut tasks = Vec::new();
-    poll_fn(|cx| {
-        {
-            let mut bell = bell.lock();
-            std::mem::swap(&mut bell.tasks, &mut tasks);
-            bell.ringer = Some(cx.waker().clone());
-        }
-        tasks.drain(..).for_each(Waker::wake);
-        Poll::Pending
-    })
-    .await
+struct IoDesk {
+    runtime: Runtime,
+    bell: Arc<Mutex<Bell>>,
 }
 
-mod pacing {
-    use super::{Cell, Duration, Instant};
-
-    thread_local! {
-        static SLOT_BEGAN: Cell<Instant> = Cell::new(Instant::now());
-        static WAIT_BEGAN: Cell<Instant> = Cell::new(Instant::now());
-        static LAST_WAIT: Cell<Duration> = const { Cell::new(Duration::MAX) };
+impl IoDesk {
+    fn new() -> io::Result<IoDesk> {
+        // Tokio looks at its sockets after this many tasks, which is a system call.
+        let runtime = Builder::new_current_thread().enable_all().event_interval(1024).build()?;
+        Ok(IoDesk { runtime, bell: Arc::default() })
     }
 
-    pub fn before_wait(pace: Duration) {
-        let pace = onetrip_pacing::slot(pace);
-        // If the last wait was long, sleeping would gather nothing and only add a wake-up.
-        if LAST_WAIT.get() < pace / 2 {
-            std::thread::sleep(pace.saturating_sub(SLOT_BEGAN.get().elapsed()));
+    fn handle(&self) -> IoThread {
+        IoThread { runtime: self.runtime.handle().clone(), bell: Some(self.bell.clone()) }
+    }
+
+    fn run(&self, main: impl Future<Output = ()>) {
+        HAS_WORKED.set(false);
+        OWN_BELL.set(Arc::as_ptr(&self.bell));
+        self.runtime.block_on(main);
+        OWN_BELL.set(std::ptr::null());
+    }
+
+    fn answer_bell(&self, ringer: Option<Waker>, tasks: &mut Vec<Waker>) {
+        {
+            let mut bell = self.bell.lock();
+            std::mem::swap(&mut bell.tasks, tasks);
+            bell.ringer = ringer;
         }
-        WAIT_BEGAN.set(Instant::now());
+        tasks.drain(..).for_each(Waker::wake);
+    }
+}
+
+impl Desk for IoDesk {
+    /// Swapped with a bell's list, so that neither is allocated again.
+    type Tools = Vec<Waker>;
+
+    fn tools() -> Vec<Waker> {
+        Vec::new()
     }
 
-    pub fn after_wait() {
-        let now = Instant::now();
-        LAST_WAIT.set(now - WAIT_BEGAN.get());
-        SLOT_BEGAN.set(now);
+    fn wait(&mut self, tasks: &mut Vec<Waker>) {
+        self.run(poll_fn(|cx| {
+            if HAS_WORKED.get() {
+                return Poll::Ready(());
+            }
+            AWAITING_WORK.set(Some(cx.waker().clone()));
+            self.answer_bell(Some(cx.waker().clone()), tasks);
+            Poll::Pending
+        }));
+    }
+
+    fn visit(&mut self, tasks: &mut Vec<Waker>) -> Visit {
+        self.run(async {
+            // Each yield runs the tasks that are ready and then looks at the sockets, without waiting.
+            // The bell comes in between, so that a link is written once for all that the visit queues.
+            yield_now().await;
+            self.answer_bell(None, tasks);
+            yield_now().await;
+        });
+        if HAS_WORKED.get() { Visit::Worked } else { Visit::Idle }
+    }
+
+    fn has_been_handed_work(&self) -> bool {
+        !self.bell.lock().tasks.is_empty()
     }
 }

@@ -73,7 +73,6 @@ pub enum Event {
         id: ReplicaId,
         what: Done,
     },
-    Stop,
 }
 
 pub struct SyncedSave {

@@ -8,7 +8,7 @@
 //!                             └──────────────────── events ─────────────────────┘
 //! ```
 //!
-//! A shard belongs to worker `shard % workers`, and only that thread ever touches its replica.
+//! A shard belongs to worker `shard % workers`, and only the thread that is running that worker touches its replica.
 
 pub mod chunks;
 mod cut;
@@ -27,9 +27,10 @@ mod worker;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use onetrip_pacing::Crew;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ReplicaId, ShardId};
 use onetrip_protocol::message::Lane;
@@ -128,7 +129,7 @@ impl Host {
 /// The node's handle on its replicas. No call blocks unless it says so.
 pub struct Shards {
     host: Arc<Host>,
-    workers: Mutex<Vec<JoinHandle<()>>>,
+    crew: Mutex<Option<Crew>>,
     /// Held from seeing that a shard has no replica until its new one runs.
     creating: Mutex<()>,
 }
@@ -156,11 +157,9 @@ impl Shards {
             snapshots: Snapshots::new(settings.snapshot_bytes_per_s),
             settings,
         });
-        let workers = (0..count).map(|number| {
-            let host = host.clone();
-            pool::spawn(format!("shard-{number}"), move || Worker::new(host, number).run())
-        });
-        Arc::new(Shards { workers: Mutex::new(workers.collect()), host, creating: Mutex::default() })
+        let workers = (0..count).map(|number| Worker::new(host.clone(), number)).collect();
+        let crew = Crew::start("shard", workers, host.settings.slot).expect("the system can start threads");
+        Arc::new(Shards { crew: Mutex::new(Some(crew)), host, creating: Mutex::default() })
     }
 
     /// Starts every replica on the disk. Call it once, before making any. Blocks.
@@ -228,10 +227,7 @@ impl Shards {
 
     /// Stops the workers and flushes the store, so that the next start replays little. Blocks.
     pub fn stop(&self) {
-        self.tell_all(|| Event::Stop);
-        for worker in self.workers.lock().drain(..) {
-            worker.join().expect("a panic ends the process");
-        }
+        self.crew.lock().take().into_iter().for_each(Crew::stop);
         // A failure has been reported through the disk's alarm, and the log has everything anyway.
         let _ = self.host.disk.flush();
     }

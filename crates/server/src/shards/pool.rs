@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -41,7 +41,9 @@ impl<S: Default + 'static> Pool<S> {
             state.threads += 1;
             drop(state);
             let shared = self.shared.clone();
-            spawn(self.name.into(), move || serve(&shared.0, &shared.1));
+            // Scripts recurse on the thread's own stack.
+            let builder = thread::Builder::new().name(self.name.into()).stack_size(8 << 20);
+            builder.spawn(move || serve(&shared.0, &shared.1)).expect("the system can start a thread");
         }
     }
 }
@@ -58,9 +60,4 @@ fn serve<S: Default>(state: &Mutex<State<S>>, filled: &Condvar) {
         drop(state);
         job(&mut own);
     }
-}
-
-pub fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    // Scripts recurse on the thread's own stack.
-    thread::Builder::new().name(name).stack_size(8 << 20).spawn(run).expect("the system can start a thread")
 }

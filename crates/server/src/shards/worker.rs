@@ -1,14 +1,15 @@
-//! One thread and the replicas that it owns.
+//! A share of the replicas, run by one thread at a time.
 //!
 //! It works in turns: take what is waiting, step the replicas, flush those that were touched, then hand
-//! over one batch for each destination and one for the log. While it is busy, a turn starts only once
-//! a slot, so that wake-ups, system calls and fsyncs are shared by many requests.
+//! over one batch for each destination and one for the log. The workers are the desks of a crew, so
+//! under load a turn starts only once a slot, and many requests share its wake-up and its fsync.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
+use onetrip_pacing::{Desk, Visit};
 use onetrip_protocol::codec;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::{NodeId, Now, ReplicaId, ShardId};
@@ -41,7 +42,7 @@ pub struct Worker {
     number: usize,
     /// By shard. Other workers' shards stay empty.
     replicas: Vec<Option<Box<Hosted>>>,
-    executor: Executor,
+    turn: Turn,
     outgoing: Outgoing,
     world: Arc<World>,
     now: Now,
@@ -49,42 +50,21 @@ pub struct Worker {
     saves_in_flight: usize,
     /// The most that a client's message has waited since the last tick.
     queue_delay_us: u64,
-    stopping: bool,
 }
 
 impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
         Worker {
             replicas: (0..host.settings.shards).map(|_| None).collect(),
-            executor: Executor::paced(),
+            turn: Turn::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             world: Arc::default(),
             now: host.now(),
             next_tick_us: 0,
             saves_in_flight: 0,
             queue_delay_us: 0,
-            stopping: false,
             number,
             host,
-        }
-    }
-
-    pub fn run(mut self) {
-        onetrip_pacing::prefer_short_turns();
-        let inbox = self.host.inboxes[self.number].clone();
-        let mut turn = Turn::default();
-        while !self.stopping {
-            let asked = Instant::now();
-            let elapsed_us = (asked - self.host.started).as_micros() as u64;
-            let behind =
-                inbox.take(Duration::from_micros(self.due_us().saturating_sub(elapsed_us)), &mut turn);
-            let began = Instant::now();
-            self.take_turn(&mut turn, began);
-            let slot = onetrip_pacing::slot(self.host.settings.slot);
-            // After a long wait, sleeping would gather nothing and only add a wake-up.
-            if !behind && began - asked < slot / 2 {
-                std::thread::sleep(slot.saturating_sub(began.elapsed()));
-            }
         }
     }
 
@@ -96,21 +76,39 @@ impl Worker {
             .fold(self.next_tick_us, u64::min)
     }
 
-    fn take_turn(&mut self, turn: &mut Turn, began: Instant) {
+    /// Waits up to `patience` if there is no input.
+    fn serve(&mut self, patience: Duration, executor: &mut Executor) -> Visit {
+        let mut turn = std::mem::take(&mut self.turn);
+        let behind = self.host.inboxes[self.number].take(patience, &mut turn);
         self.now = self.host.now();
+        let has_work =
+            !turn.events.is_empty() || !turn.arrivals.is_empty() || self.due_us() <= self.now.mono_us;
+        if has_work {
+            self.take_turn(&mut turn, executor);
+        }
+        self.turn = turn;
+        match (behind, has_work) {
+            (true, _) => Visit::Behind,
+            (false, true) => Visit::Worked,
+            (false, false) => Visit::Idle,
+        }
+    }
+
+    fn take_turn(&mut self, turn: &mut Turn, executor: &mut Executor) {
+        let began = Instant::now();
         let has_synced = turn.events.iter().any(|event| matches!(event, Event::Synced(_)));
         for event in turn.events.drain(..) {
-            self.handle_event(event);
+            self.handle_event(event, executor);
         }
         for arrival in turn.arrivals.drain(..) {
-            self.handle_arrival(&arrival, began);
+            self.handle_arrival(&arrival, began, executor);
         }
         // After the input, so that a worker that was held up hears its leaders before it doubts them.
         let ticking = self.now.mono_us >= self.next_tick_us;
         if ticking {
-            self.tick();
+            self.tick(executor);
         }
-        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        let mut step = Step { host: &self.host, now: self.now, executor };
         for place in &mut self.replicas {
             if let Some(hosted) = place.as_mut().filter(|hosted| hosted.needs_flush(step.now)) {
                 hosted.flush(&mut step, &mut self.outgoing);
@@ -130,8 +128,8 @@ impl Worker {
         }
     }
 
-    fn handle_event(&mut self, event: Event) {
-        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+    fn handle_event(&mut self, event: Event, executor: &mut Executor) {
+        let mut step = Step { host: &self.host, now: self.now, executor };
         match event {
             Event::Open { shard, replica, cells } => {
                 let mut hosted = Hosted::new(&self.host, shard, *replica, cells);
@@ -186,16 +184,15 @@ impl Worker {
                     hosted.handle_done(&mut step, what, &mut self.outgoing);
                 }
             }
-            Event::Stop => self.stopping = true,
         }
     }
 
-    fn handle_arrival(&mut self, arrival: &Arrival, began: Instant) {
+    fn handle_arrival(&mut self, arrival: &Arrival, began: Instant, executor: &mut Executor) {
         if let Source::Client(_) = arrival.source {
             let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
             self.queue_delay_us = self.queue_delay_us.max(waited_us);
         }
-        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        let mut step = Step { host: &self.host, now: self.now, executor };
         for (shard, bytes) in arrival.frame.slices() {
             let Some(hosted) = of_shard(&mut self.replicas, shard) else { continue };
             let handled = match arrival.source {
@@ -213,10 +210,10 @@ impl Worker {
         }
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, executor: &mut Executor) {
         // On a common grid, so that all workers' heartbeats share packets. Missed ticks are skipped.
         self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
-        let mut step = Step { host: &self.host, now: self.now, executor: &mut self.executor };
+        let mut step = Step { host: &self.host, now: self.now, executor };
         for hosted in self.replicas.iter_mut().flatten() {
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
@@ -226,6 +223,22 @@ impl Worker {
         let replicas = self.replicas.iter().flatten().map(|hosted| hosted.report()).collect();
         let queue_delay_us = std::mem::take(&mut self.queue_delay_us);
         *self.host.reports[self.number].lock() = Report { replicas, queue_delay_us };
+    }
+}
+
+impl Desk for Worker {
+    type Tools = Executor;
+
+    fn tools() -> Executor {
+        Executor::paced()
+    }
+
+    fn wait(&mut self, executor: &mut Executor) {
+        self.serve(Duration::from_micros(self.due_us().saturating_sub(self.host.now().mono_us)), executor);
+    }
+
+    fn visit(&mut self, executor: &mut Executor) -> Visit {
+        self.serve(Duration::ZERO, executor)
     }
 }
 
