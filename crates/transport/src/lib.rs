@@ -35,6 +35,6 @@ pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,
 };
-pub use socket::{Socket, accept_next, host_warnings, prepare_listener};
+pub use socket::{Socket, accept_next, host_warnings, prepare_listener, tune};
 pub use stream::Stream;
 pub use traffic::TrafficReport;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -76,7 +77,7 @@ pub async fn accept_next(listener: &TcpListener) -> (std::net::TcpStream, Socket
 ///
 /// Buffer sizes are left alone: setting one is capped by `wmem_max`, usually far below what the kernel
 /// would grow it to by itself, and stops that growth.
-pub(crate) fn tune(tcp: &TcpStream) {
+pub fn tune(tcp: &impl AsFd) {
     let socket = SockRef::from(tcp);
     let _ = socket.set_tcp_nodelay(true);
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));

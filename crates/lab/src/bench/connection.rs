@@ -51,7 +51,7 @@ impl<R> Connection<R> {
     pub fn open(&mut self, registry: &Registry) -> io::Result<()> {
         if self.stream.is_none() {
             let mut stream = TcpStream::connect(self.address)?;
-            stream.set_nodelay(true)?;
+            onetrip_transport::tune(&stream);
             registry.register(&mut stream, self.token, Interest::READABLE | Interest::WRITABLE)?;
             let (stream, auth) = login::open(self.address, stream)?;
             let mut first = Vec::new();

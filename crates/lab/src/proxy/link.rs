@@ -32,7 +32,7 @@ pub(super) struct Link {
 }
 
 fn register(stream: &mut TcpStream, token: usize, registry: &Registry) -> std::io::Result<()> {
-    socket::prepare(stream)?;
+    socket::prepare(stream);
     registry.register(stream, Token(token), Interest::READABLE | Interest::WRITABLE)
 }
 

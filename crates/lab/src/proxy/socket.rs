@@ -15,8 +15,9 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Sends without delay, and has the kernel note when each packet arrived.
-pub(super) fn prepare(stream: &TcpStream) -> io::Result<()> {
+/// Tunes it as a node would, since a real link adds no congestion control of its own, and has
+/// the kernel note when each packet arrived.
+pub(super) fn prepare(stream: &TcpStream) {
     let on: libc::c_int = 1;
     // SAFETY: `on` outlives the call. If this fails, `receive` reports every age as zero.
     unsafe {
@@ -29,7 +30,7 @@ pub(super) fn prepare(stream: &TcpStream) -> io::Result<()> {
             length,
         );
     }
-    stream.set_nodelay(true)
+    onetrip_transport::tune(stream);
 }
 
 /// Reads, and tells how long the *newest* of the bytes had waited in the kernel.

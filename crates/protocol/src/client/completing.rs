@@ -30,7 +30,7 @@ impl<T> ShardClient<T> {
             ClientBody::View(view) => self.adopt(now, view, out),
             ClientBody::Executed { id, result, place, advice } => {
                 let Some(Kind::Write { session, keys, .. }) =
-                    self.pending.get(&Id::Write(id.seq)).map(|p| &p.kind)
+                    self.pending.get(Id::Write(id.seq)).map(|p| &p.kind)
                 else {
                     return;
                 };
@@ -45,7 +45,7 @@ impl<T> ShardClient<T> {
             }
             ClientBody::ReadValue { ticket, reply, place, logged_up_to } => {
                 let Some(Kind::Read { read, shadow, .. }) =
-                    self.pending.get(&Id::Read(ticket)).map(|p| &p.kind)
+                    self.pending.get(Id::Read(ticket)).map(|p| &p.kind)
                 else {
                     return;
                 };
@@ -119,13 +119,13 @@ impl<T> ShardClient<T> {
         }
         self.progress.by_leader = 0;
         self.awaiting_order.clear();
-        self.admission.restart(self.pending.values().map(|pending| pending.stream()));
+        self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream()));
         self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
         self.send_again(now, out, |_, _| true);
     }
 
     fn take_answer(&mut self, now: Now, id: Id, result: WriteResult, mut place: Place, out: &mut Outbox<T>) {
-        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(&id)) else { return };
+        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else { return };
         if place.view.term != view.version.term || pending.answer.is_some() {
             return;
         }
@@ -153,7 +153,7 @@ impl<T> ShardClient<T> {
 
     fn confirm(&mut self, id: Id, from: ReplicaId, term: Term, out: &mut Outbox<T>) {
         if let Some(seat) = self.seat(from, term)
-            && let Some(pending) = self.pending.get_mut(&id)
+            && let Some(pending) = self.pending.get_mut(id)
         {
             pending.confirmed[seat] = true;
             self.try_complete(id, out);
@@ -178,12 +178,12 @@ impl<T> ShardClient<T> {
 
     /// By which path the request is complete, if by any.
     fn path(&self, id: Id) -> Option<Path> {
-        let pending = self.pending.get(&id)?;
+        let pending = self.pending.get(id)?;
         let (_, place) = pending.answer.as_ref()?;
         if let Verdict::Fast(rule) = place.verdict
             && (rule.is_met_by(self.view.as_ref()?.regions_that(pending.confirmed))
                 || place.index == 0 && broken(Break::ReadWithoutQuorum))
-            && (!pending.follows.iter().any(|&seq| self.pending.contains_key(&Id::Write(seq)))
+            && (!pending.follows.iter().any(|&seq| self.pending.get(Id::Write(seq)).is_some())
                 || broken(Break::CompleteBeforeFollowed))
         {
             return Some(Path::Fast);

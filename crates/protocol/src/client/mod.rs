@@ -11,10 +11,11 @@ mod admission;
 mod completing;
 mod hints;
 mod pending;
+mod requests;
 mod seats;
 mod sending;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ use self::admission::Admission;
 use self::completing::Progress;
 use self::hints::Hints;
 use self::pending::{Id, Kind, Pending};
+use self::requests::Requests;
 use self::sending::LastAnswer;
 use crate::codec;
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
@@ -101,7 +103,7 @@ pub struct ShardClient<T> {
     /// Numbers run on across sessions, so one alone names a pending write.
     next_seq: Seq,
     next_ticket: u64,
-    pending: BTreeMap<Id, Box<Pending<T>>>,
+    pending: Requests<T>,
     pending_bytes: usize,
     /// The current session's newest incomplete write on each key.
     newest_writes: HashMap<Key, Seq>,
@@ -146,7 +148,7 @@ impl<T> ShardClient<T> {
             },
             next_seq: 1,
             next_ticket: 1 + role as u64 * Role::FIRST_STEP_TICKET,
-            pending: BTreeMap::new(),
+            pending: Requests::default(),
             pending_bytes: 0,
             newest_writes: HashMap::default(),
             open_reads: HashMap::default(),
@@ -167,7 +169,7 @@ impl<T> ShardClient<T> {
     }
 
     pub fn pending_reads(&self) -> usize {
-        self.pending.range(Id::Read(0)..).count()
+        self.pending.read_count()
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -178,7 +180,7 @@ impl<T> ShardClient<T> {
     pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
         // The key's incomplete writes form a chain. All those before a complete one have run for good.
         let on_key =
-            |seq: &Seq| match self.pending.get(&Id::Write(*seq)).map(|write| (&write.kind, &write.follows)) {
+            |seq: &Seq| match self.pending.get(Id::Write(*seq)).map(|write| (&write.kind, &write.follows)) {
                 Some((Kind::Write { keys, stream, .. }, follows)) if keys.binary_search(key).is_ok() => {
                     Some((*stream, follows))
                 }
@@ -225,7 +227,7 @@ impl<T> ShardClient<T> {
     /// A read leaves no trace, so if it had to be sent again it could see what was pipelined behind it. We
     /// log a copy of it for those commands to follow. Usually the plain read still answers first.
     fn shadow(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
-        let pending = self.pending.get_mut(&Id::Read(ticket)).expect("an open read is pending");
+        let pending = self.pending.get_mut(Id::Read(ticket)).expect("an open read is pending");
         let Kind::Read { read, stream, shadow } = &mut pending.kind else {
             unreachable!("tickets name reads")
         };
@@ -297,7 +299,7 @@ impl<T> ShardClient<T> {
     ) {
         for &seq in &follows {
             self.pending
-                .get_mut(&Id::Write(seq))
+                .get_mut(Id::Write(seq))
                 .expect("only incomplete writes are followed")
                 .followers
                 .push(id);
@@ -317,7 +319,7 @@ impl<T> ShardClient<T> {
         };
         self.pending_bytes += pending.bytes;
         self.admission.note_begun(pending.stream());
-        self.pending.insert(id, Box::new(pending));
+        self.pending.insert(id, pending);
         self.send(now, id, out);
     }
 
@@ -330,8 +332,8 @@ impl<T> ShardClient<T> {
     }
 
     fn oldest_write(&self) -> Option<Seq> {
-        match self.pending.first_key_value() {
-            Some((&Id::Write(seq), _)) => Some(seq),
+        match self.pending.writes().next() {
+            Some((Id::Write(seq), _)) => Some(seq),
             _ => None,
         }
     }
@@ -360,7 +362,7 @@ impl<T> ShardClient<T> {
     }
 
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
-        let pending = self.pending.remove(&id)?;
+        let pending = self.pending.remove(id)?;
         self.pending_bytes -= pending.bytes;
         match &pending.answer {
             Some((_, place)) => _ = self.awaiting_order.remove(&(place.index, id)),

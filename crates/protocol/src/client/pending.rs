@@ -8,7 +8,6 @@ use super::seats::BySeat;
 use crate::ids::{Regions, Seq, SessionId};
 use crate::message::{Place, Read, WriteResult};
 
-/// Writes sort first, in the order in which they must take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Id {
     Write(Seq),

@@ -21,7 +21,7 @@ impl<T> ShardClient<T> {
     /// Sends whatever the request still needs. With no view it waits for one.
     pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
-        let pending = self.pending.get_mut(&id).expect("only pending requests are sent");
+        let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         pending.sent_us = now.mono_us;
         match &pending.kind {
             // The leader has it. Asking for the view also tells us how far the log has committed.
@@ -62,7 +62,7 @@ impl<T> ShardClient<T> {
     /// Our hint was wrong, so the write's rule names witnesses that we did not ask. The ordered path will
     /// usually finish first, but not if the log is stalled.
     pub(super) fn ask_missing_witnesses(&mut self, id: Id, out: &mut Outbox<T>) {
-        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(&id)) else { return };
+        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else { return };
         if let (Kind::Write { request, .. }, Some((_, Place { verdict: Verdict::Fast(rule), .. }))) =
             (&pending.kind, &pending.answer)
             && !rule.is_met_by(pending.asked)
@@ -80,7 +80,7 @@ impl<T> ShardClient<T> {
         out: &mut Outbox<T>,
         wanted: impl Fn(Id, &Pending<T>) -> bool,
     ) {
-        let ids = self.pending.iter().filter(|&(&id, pending)| wanted(id, pending)).map(|(&id, _)| id);
+        let ids = self.pending.iter().filter(|&(id, pending)| wanted(id, pending)).map(|(id, _)| id);
         for id in ids.collect::<Vec<_>>() {
             self.send(now, id, out);
         }
@@ -117,9 +117,9 @@ impl<T> ShardClient<T> {
         // Writes and reads are each in order of age, so only the old ones are looked at.
         let patience_us = self.settings.retry_after_us.min(self.settings.give_up_after_us);
         let is_old = |pending: &Pending<T>| now.mono_us >= pending.began_us + patience_us;
-        let old_writes = self.pending.range(..Id::Read(0)).take_while(|(_, pending)| is_old(pending));
-        let old_reads = self.pending.range(Id::Read(0)..).take_while(|(_, pending)| is_old(pending));
-        let old: Vec<_> = old_writes.chain(old_reads).map(|(&id, _)| id).collect();
+        let old_writes = self.pending.writes().take_while(|(_, pending)| is_old(pending));
+        let old_reads = self.pending.reads().take_while(|(_, pending)| is_old(pending));
+        let old: Vec<_> = old_writes.chain(old_reads).map(|(id, _)| id).collect();
         if !old.is_empty() {
             self.ask_for_view(now, out);
         }
@@ -128,7 +128,7 @@ impl<T> ShardClient<T> {
         let is_draining = self.admission.found_full(now)
             && now.mono_us < self.last_answer.at_us + self.settings.retry_after_us;
         for id in old {
-            let pending = self.pending.get_mut(&id).expect("just listed");
+            let pending = self.pending.get_mut(id).expect("just listed");
             if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
                 if matches!(id, Id::Read(_)) {
                     let token = self.remove(id).and_then(|read| read.token);

@@ -94,7 +94,8 @@ impl Tail {
 
     /// Sets a time by which the open entry must be closed, and closes it now if it is full.
     pub fn close_by(&mut self, core: &mut Core, now: Now, delay_us: u64) {
-        let at_us = now.mono_us + delay_us;
+        // On a common grid, so that all shards' entries share packets and fsyncs.
+        let at_us = now.mono_us.checked_next_multiple_of(delay_us).unwrap_or(now.mono_us);
         self.close_at_us = Some(self.close_at_us.map_or(at_us, |earlier| earlier.min(at_us)));
         if self.open.bytes() >= core.settings.batch_bytes {
             self.close(core, now);
