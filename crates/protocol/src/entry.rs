@@ -25,9 +25,6 @@ pub enum Op {
     },
     /// Every write completed in an earlier term is in the log before this.
     Barrier,
-    /// No write after this completes by witnesses, until `Resume`.
-    Pause,
-    Resume,
     /// Whose answers clients count from here on.
     NameVoters {
         voters: Vec<ReplicaId>,

@@ -291,12 +291,7 @@ pub enum Lane {
 impl PeerBody {
     pub fn lane(&self) -> Lane {
         match self {
-            // The order to take over must not overtake the entries before it.
-            PeerBody::Raft(message)
-                if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgTimeoutNow) =>
-            {
-                Lane::Log
-            }
+            PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
             PeerBody::Sponsor(_) => Lane::Log,
             PeerBody::RecordIds { .. } | PeerBody::Records { .. } | PeerBody::Forwarded { .. } => {
                 Lane::Recovery

@@ -23,7 +23,6 @@ pub struct State {
     pub term: Term,
     pub members: Members,
     pub barrier_term: Term,
-    pub paused: bool,
     /// By region: whose answers clients count. Invariant: with a twin that counts, these include all Raft's voters.
     pub voters: Vec<ReplicaId>,
     pub twin: Option<Twin>,
@@ -79,7 +78,6 @@ impl State {
             index: 1,
             term: 1,
             members: Members { voters: voters.clone(), ..Members::default() },
-            paused: true,
             voters,
             witnesses: vec![Regions::all(majority(regions)); regions],
             ..State::default()
@@ -100,8 +98,6 @@ impl State {
                 }
             }
             Op::Barrier => self.barrier_term = term,
-            Op::Pause => self.paused = true,
-            Op::Resume => self.paused = false,
             Op::NameVoters { voters, twin } => (self.voters, self.twin) = (voters, twin),
             Op::NameWitnesses { home, witnesses } => self.witnesses[usize::from(home)] = witnesses,
             Op::CloseSession(id) => {

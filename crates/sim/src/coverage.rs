@@ -23,8 +23,8 @@ stats! {
     Scripts Transactions OnceRepeats WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
-    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers HandOvers TermsInherited Forwarded
-    LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers RuleChanging Paused ColdRequests
+    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers Sponsorships TermsInherited Forwarded
+    LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers RuleChanging BeforeBarrier ColdRequests
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
 }
 
@@ -60,7 +60,7 @@ impl Coverage {
             Kind::ListRecords => self.count(Stat::RecoveryQuestions),
             Kind::Orphans => self.count(Stat::OrphanOffers),
             Kind::Forwarded => self.count(Stat::Forwarded),
-            Kind::HandOver => self.count(Stat::HandOvers),
+            Kind::Sponsor => self.count(Stat::Sponsorships),
             _ => {}
         }
     }
@@ -77,7 +77,7 @@ impl Coverage {
         self.add(Stat::LeaderFull, counters.refused_full);
         self.add(Stat::HeldForFollowers, counters.held_for_followers);
         self.add(Stat::RuleChanging, counters.slow_rule_changing);
-        self.add(Stat::Paused, counters.slow_paused);
+        self.add(Stat::BeforeBarrier, counters.slow_new_leader);
         self.add(Stat::ColdRequests, counters.cold_requests);
         self.add(Stat::SnapshotsInstalled, counters.snapshots_installed);
     }

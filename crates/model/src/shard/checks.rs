@@ -177,16 +177,13 @@ fn membership() -> Vec<Vec<Check>> {
         AcceptsCountedByRegion,
         ForgetfulWitnessKeepsItsId,
     ];
-    let pausing = |shard: Shard| shard.named().changing(&[Change::Pause, Change::Resume]);
+    let handing_over = |shard: Shard| shard.named().changing(&[Change::Bequest, Change::Bequest]);
     let bequeathing = |shard: Shard| {
         shard.named().changing(&[Change::Twin, Change::Swap, Change::Bequest, Change::SwapEnd, Change::Alone])
     };
     vec![
-        pausing(shard(3, 2, LONE)).family(
-            "pause",
-            Quick,
-            &[FastWhilePaused, FastBeforeResumeCommits, ChangeBeforeReplay],
-        ),
+        handing_over(shard(3, 1, RIVALS)).family("hand-overs", Quick, &[HeirSkipsBarrier]),
+        handing_over(shard(3, 2, RIVALS)).family("hand-overs", Large, &[]),
         bequeathing(shard(3, 1, RIVALS)).family("swap, bequest", Quick, &[HeirSkipsBarrier]),
         bequeathing(shard(3, 2, LONE)).family("swap, bequest", Large, &[]),
         shard(3, 2, LONE).named().swapping().family("swap", Quick, &breaks),

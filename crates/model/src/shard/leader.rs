@@ -1,6 +1,6 @@
 //! A leader that has recovered.
 
-use super::log::{Change, Entry, Kind, Log, Rule, changes_in, is_paused, writes_in};
+use super::log::{Change, Entry, Kind, Log, Rule, changes_in, writes_in};
 use super::state::{Leader, Read, ReadAnswer, State};
 use super::{Break, Shard, Step, Term, Writes};
 use crate::{has, members};
@@ -93,9 +93,7 @@ impl Shard {
     }
 
     fn allows_fast_path(&self, leader: &Leader) -> bool {
-        let is_pending = |kind| leader.tail().iter().any(|entry| entry.kind == kind);
-        (!is_pending(Kind::Barrier) || self.breaks(Break::FastBeforeBarrierCommits))
-            && (!is_paused(&leader.log) || self.breaks(Break::FastWhilePaused))
-            && (!is_pending(Kind::Change(Change::Resume)) || self.breaks(Break::FastBeforeResumeCommits))
+        !leader.tail().iter().any(|entry| entry.kind == Kind::Barrier)
+            || self.breaks(Break::FastBeforeBarrierCommits)
     }
 }

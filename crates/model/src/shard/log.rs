@@ -32,8 +32,6 @@ pub enum Change {
         home: u8,
         regions: Replicas,
     },
-    Pause,
-    Resume,
     /// The spare replica counts together with replica 0.
     Twin,
     /// The two entries of Raft's joint consensus, which is part of its contract.
@@ -99,10 +97,6 @@ pub fn writes_in(log: &[Entry]) -> Writes {
 
 pub fn changes_in(log: &[Entry]) -> impl DoubleEndedIterator<Item = Change> {
     log.iter().filter_map(|entry| if let Kind::Change(change) = entry.kind { Some(change) } else { None })
-}
-
-pub fn is_paused(log: &[Entry]) -> bool {
-    changes_in(log).rfind(|change| matches!(change, Change::Pause | Change::Resume)) == Some(Change::Pause)
 }
 
 impl Shard {
@@ -182,7 +176,7 @@ impl Shard {
     pub fn renames_witnesses(&self, log: &[Entry], change: Change, request: Request) -> bool {
         members(request.keys).map(|key| self.tag_of_key[key]).any(|own| match change {
             Change::Witnesses { home, .. } => self.home(log, own) == Some(home),
-            Change::Home { .. } | Change::Pause | Change::Resume => false,
+            Change::Home { .. } => false,
             Change::Twin | Change::Swap | Change::SwapEnd | Change::Alone | Change::Bequest => false,
         })
     }

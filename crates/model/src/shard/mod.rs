@@ -100,8 +100,6 @@ enum Break {
     ReadWithoutProbes,
     ReadSeesUncommitted,
     ReadBeforeFollowed,
-    FastWhilePaused,
-    FastBeforeResumeCommits,
     OldVoterCountsAlone,
     TwinCountsAlone,
     AloneBeforeSwapCommits,

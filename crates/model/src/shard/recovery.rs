@@ -1,6 +1,6 @@
 //! A new leader: the log that it inherits, and what it replays from the witnesses.
 
-use super::log::{Entry, Kind, Log, Seats, is_paused, writes_in};
+use super::log::{Entry, Kind, Log, Seats, writes_in};
 use super::state::{Leader, State};
 use super::{Break, Replicas, Shard, Step, Term, Writes};
 use crate::{has, majorities, members, set_of};
@@ -65,9 +65,6 @@ impl Shard {
 
     /// The writes, not in `log`, whose rules could have been met.
     fn choose(&self, state: &State, log: &[Entry], seats: Seats, answered: Replicas) -> Writes {
-        if is_paused(log) {
-            return 0;
-        }
         let new_term = state.leaders.len();
         let barrier = self.last_barrier(log);
         let terms =

@@ -101,7 +101,7 @@ impl Replica {
                 Op::Barrier => core.witness.drop_terms_before(entry.term),
                 Op::CloseSession(_) | Op::ForgetSession(_) => refuses_more = true,
                 Op::Digest(id) => digest = Some(id),
-                Op::Pause | Op::Resume | Op::Bequest { .. } => {}
+                Op::Bequest { .. } => {}
                 Op::NameVoters { .. } | Op::NameWitnesses { .. } => {}
             }
             core.committed.apply(entry.term, entry.index, op);

@@ -197,10 +197,7 @@ impl Election {
 /// the log ends in the term of its last committed barrier, which is then the term that recovery asks about.
 pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
     let of_term = core.committed.barrier_term;
-    // A hand-over leaves nothing to recover.
-    (request.msg_type == MessageType::MsgRequestVote
-        && request.context.is_empty()
-        && request.log_term == of_term)
+    (request.msg_type == MessageType::MsgRequestVote && request.log_term == of_term)
         .then_some(PeerBody::ListRecords { term: request.term, of_term, after: None })
 }
 

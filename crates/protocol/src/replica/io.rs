@@ -232,7 +232,7 @@ pub struct Counters {
     /// Why the leader denied a fast verdict.
     pub slow_conflict: u64,
     pub slow_rule_changing: u64,
-    pub slow_paused: u64,
+    pub slow_new_leader: u64,
     pub hot_writes: u64,
     pub witness_accepts: u64,
     pub witness_conflicts: u64,

@@ -215,6 +215,8 @@ impl Replica {
                 let requests = core.witness.bodies(&ids, core.settings.page_bytes());
                 core.tell_peer(cx, from, PeerBody::Records { term, requests });
             }
+            // Never passed on again, or two replicas that each took the other for the heir would do so for ever.
+            PeerBody::Forwarded { .. } if self.leader.is_none() => {}
             PeerBody::Forwarded { client, message } => self.handle_client(cx, client, message),
             list @ PeerBody::RecordIds { .. } if self.leader.is_none() => {
                 self.election.keep_early_list(core, from, list);
@@ -256,25 +258,16 @@ impl Replica {
             {
                 return;
             }
-            // These never come from a peer: snapshots are streamed, and proposals are not forwarded.
-            MessageType::MsgSnapshot | MessageType::MsgPropose | MessageType::MsgTransferLeader => return,
+            // These never come from a peer: snapshots are streamed, proposals are not forwarded, and a
+            // hand-over needs no election.
+            MessageType::MsgSnapshot
+            | MessageType::MsgPropose
+            | MessageType::MsgTransferLeader
+            | MessageType::MsgTimeoutNow => return,
             _ => {}
         }
-        let last_index = raft.raft.raft_log.last_index();
-        let is_successor_ready = |raft: &RawNode<Log>| {
-            raft.raft
-                .lead_transferee
-                .and_then(|id| raft.raft.prs().get(id))
-                .is_some_and(|pr| pr.matched == last_index)
-        };
-        let was_ready = is_successor_ready(raft);
         // The only errors are for messages from non-members and of local kinds, which are to be ignored.
         let _ = raft.step(message);
-        // It has just been told to stand. Were the hand-over to time out now, our next entries would cost it
-        // the election, and the shard would be without a leader for nothing.
-        if !was_ready && is_successor_ready(raft) {
-            raft.raft.election_elapsed = 0;
-        }
         // raft 0.7 lets a stale rejection move `next_idx` back onto entries that are known to match.
         if let Some(progress) = raft.raft.mut_prs().get_mut(from.0) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);

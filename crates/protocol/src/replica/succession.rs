@@ -1,4 +1,4 @@
-//! A leader that is being replaced passes its term to its twin next door, with no election.
+//! A leader that is stopping, misplaced or being replaced passes its term to an heir, with no election.
 //!
 //! An election would leave the shard without a leader for a wide-area round trip, and void every witness's
 //! accept that is under way. But votes are needed only to find a replica with the whole log, and to make
@@ -44,9 +44,9 @@ impl Succession {
 
     /// `last` is the last of some entries that were not in our log before.
     pub fn note_saving(&mut self, core: &Core, last: Option<&Entry>) {
-        // Only a newcomer can be an heir, so the others need not look.
-        let Some(last) = last.filter(|_| !core.committed.voters.contains(&core.id)) else { return };
-        self.inheritance = entry::ops(entry::data_of(last)).find_map(|op| match op {
+        let Some(last) = last else { return };
+        // A bequest has an entry to itself.
+        self.inheritance = entry::ops(entry::data_of(last)).next().and_then(|op| match op {
             Op::Bequest { heir, streaming } if heir == core.id => {
                 Some(Inheritance { term: last.term, index: last.index, streaming })
             }
@@ -62,6 +62,7 @@ impl Succession {
             (raft.term, log.persisted, log.last_index()) == (it.term, it.index, it.index) && raft.promotable()
         };
         let Some(Inheritance { index, streaming, .. }) = self.inheritance.take_if(is_due) else { return };
+        self.heir = None;
         raft.state = StateRole::Candidate;
         raft.become_leader();
         // Probing would hold up the log for a round trip.

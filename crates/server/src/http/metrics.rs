@@ -140,7 +140,7 @@ impl Reading {
             for (reason, count) in [
                 ("leader_conflict", counters.slow_conflict),
                 ("witnesses_changing", counters.slow_rule_changing),
-                ("paused", counters.slow_paused),
+                ("new_leader", counters.slow_new_leader),
                 ("witness_conflict", counters.witness_conflicts),
                 ("witness_full", counters.witness_full),
             ] {

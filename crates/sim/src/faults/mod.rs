@@ -85,7 +85,7 @@ const CUES: &[(Cue, u64)] = &[
     (Cue::SnapshotStaged, 3),
     (Cue::Checkpointed, 1),
     (Cue::Sent(Kind::Voted), 2),
-    (Cue::Sent(Kind::HandOver), 2),
+    (Cue::Sent(Kind::Sponsor), 2),
     (Cue::Sent(Kind::ListRecords), 3),
     (Cue::Sent(Kind::RecordIds), 2),
     (Cue::Sent(Kind::FetchRecords), 3),

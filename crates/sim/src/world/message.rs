@@ -82,7 +82,7 @@ macro_rules! kinds {
 }
 
 kinds! {
-    NodeHeartbeat Append Appended Heartbeat Vote Voted Sponsor HandOver
+    NodeHeartbeat Append Appended Heartbeat Vote Voted Sponsor
     ListRecords RecordIds FetchRecords Records Orphans Forwarded Knock Snapshot
     Connect Execute Record Read Probe AskView
     Executed ReadValue Recorded Matched Committed Probed View Full
@@ -112,7 +112,6 @@ impl Message {
                     MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                         Kind::Voted
                     }
-                    MessageType::MsgTimeoutNow => Kind::HandOver,
                     _ => Kind::Heartbeat,
                 },
                 PeerBody::Sponsor(_) => Kind::Sponsor,

@@ -8,11 +8,12 @@ use crate::codec;
 use crate::entry::Op;
 use crate::ids::{ClientId, Now, ReplicaId};
 use crate::message::{Execute, ToReplica};
-use crate::replica::{Context, Core};
+use crate::replica::{Context, Core, Milestone};
 
 impl Leader {
     /// Logs our last entry of this term. Raft goes on sending the log, and requests are parked.
     pub(super) fn bequeath(&mut self, core: &mut Core, cx: &mut Context, heir: ReplicaId) {
+        core.report(cx, Milestone::HandingOver { to: heir.node() });
         self.tail.close(core, cx.now);
         self.sender.flush(core, cx.now, false);
         let (raft, index) = (&core.raft.raft, self.tail.open_index(core));

@@ -9,7 +9,7 @@ use super::{Leader, Phase, placement};
 use crate::entry::Op;
 use crate::ids::{Index, Now, Region, Regions, ReplicaId};
 use crate::message::PeerBody;
-use crate::replica::{Context, Core, Milestone};
+use crate::replica::{Context, Core};
 
 /// A learner that is silent for this many election timeouts is dropped.
 const LEARNER_PATIENCE: u64 = 16;
@@ -150,18 +150,9 @@ impl Leader {
     /// Takes the next step towards the members, leader and witnesses that the shard should have.
     pub(super) fn steer(&mut self, core: &mut Core, cx: &mut Context) {
         if matches!(self.phase, Phase::Serving) {
-            self.resume_if_paused(core, cx);
             let is_steady = self.steer_members(core, cx);
             let keeps_witnesses = self.steer_witnesses(core, cx);
             self.settled = is_steady && self.steer_leader(core, cx) && keeps_witnesses;
-        }
-    }
-
-    fn resume_if_paused(&mut self, core: &mut Core, cx: &Context) {
-        if self.tail.state().paused {
-            self.opened_at = self.tail.open_index(core);
-            self.tail.log(core, Op::Resume);
-            self.tail.close_by(core, cx.now, 0);
         }
     }
 
@@ -228,25 +219,9 @@ impl Leader {
             && !self.tail.is_lagging(core, cx.now)
         {
             self.misplaced_since_us = None;
-            self.hand_over(core, cx, successor);
+            self.bequeath(core, cx, successor);
         }
         false
-    }
-
-    /// The pause spares the successor a round of asking witnesses.
-    pub(super) fn hand_over(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
-        core.report(cx, Milestone::HandingOver { to: to.node() });
-        self.tail.log(core, Op::Pause);
-        self.tail.close(core, cx.now);
-        self.sender.flush(core, cx.now, false);
-        self.phase = Phase::HandingOver;
-        core.raft.transfer_leader(to.0);
-        // Raft would wait a round trip for the successor to confirm the last entry. The order to stand
-        // travels behind that entry on the same lane, so it can go at once.
-        let last_index = core.raft.raft.raft_log.last_index();
-        if core.raft.raft.prs().get(to.0).is_some_and(|progress| progress.next_idx > last_index) {
-            core.raft.raft.send_timeout_now(to.0);
-        }
     }
 
     pub fn is_restoring_a_follower(&self, core: &Core) -> bool {

@@ -49,9 +49,6 @@ use crate::message::{ClientBody, PeerBody, View, ViewVersion};
 /// Operators see a hot key for this long after it has cooled.
 const HOT_KEY_SHOWN_US: u64 = 10_000_000;
 
-/// How many of its own records a new leader looks through for writes that nobody ran.
-const LATECOMERS: usize = 4096;
-
 pub struct Leader {
     phase: Phase,
     view: Arc<View>,
@@ -67,9 +64,8 @@ pub struct Leader {
     traffic: Traffic,
     upkeep: Upkeep,
     vacancies: Vacancies,
-    /// The entries with this term's barrier, and its latest barrier or `Resume`.
+    /// The entry with our barrier.
     barrier_at: Index,
-    opened_at: Index,
     /// When clients will have heard of the twin.
     twin_known_at_us: u64,
     /// By home region: the entry that last renamed its witnesses.
@@ -86,8 +82,6 @@ enum Phase {
     Recovering(Recovery),
     Replaying(Replay),
     Serving,
-    /// Raft takes no entries until the successor is elected or the attempt times out.
-    HandingOver,
     /// We log nothing more, and step down when the heir is heard from, or at this time.
     Bequeathed {
         heir: ReplicaId,
@@ -120,7 +114,6 @@ impl Leader {
             upkeep: Upkeep::new(core, cx.now),
             vacancies: Vacancies::default(),
             barrier_at: Index::MAX,
-            opened_at: Index::MAX,
             twin_known_at_us: 0,
             renamed_at: [0; MAX_REGIONS],
             misplaced_since_us: None,
@@ -132,28 +125,16 @@ impl Leader {
         };
         match recovery {
             Some(recovery) => leader.phase = Phase::Recovering(recovery),
-            None => {
-                leader.log_barrier(core, cx);
-                leader.adopt_latecomers(core, cx);
-            }
+            None => leader.log_barrier(core, cx),
         }
         leader
     }
 
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
         self.barrier_at = self.tail.open_index(core);
-        self.opened_at = self.barrier_at;
         self.log_view_change(core, cx, Op::Barrier);
         self.phase = Phase::Serving;
         self.steer(core, cx);
-    }
-
-    /// What reached the old leader after its pause is in our own witness, so need not wait to be sent again.
-    fn adopt_latecomers(&mut self, core: &mut Core, cx: &mut Context) {
-        let (ids, _) = core.witness.list(core.term() - 1, None, LATECOMERS);
-        let ids = ids.into_iter().filter(|&id| self.tail.state().is_new(id)).collect::<Vec<_>>();
-        let bodies = core.witness.bodies(&ids, core.settings.tail_bytes / 4);
-        self.adopt_orphans(core, cx, bodies);
     }
 
     /// Logs a change that clients must know of.
@@ -242,10 +223,8 @@ impl Leader {
         self.traffic.tick();
         self.conflicts.prune(core.committed.index);
         self.homes.prune(cx.now);
-        match &mut self.phase {
-            Phase::Recovering(recovery) => recovery.tick(core, cx, self.tail.state()),
-            Phase::HandingOver if core.raft.raft.lead_transferee.is_none() => self.phase = Phase::Serving,
-            Phase::HandingOver | Phase::Replaying(_) | Phase::Serving | Phase::Bequeathed { .. } => {}
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.tick(core, cx, self.tail.state());
         }
         self.tidy(core, cx);
         self.steer(core, cx);
@@ -285,10 +264,7 @@ impl Leader {
     pub fn describe(&self, core: &Core, status: &mut Status) {
         status.is_leader = true;
         status.serving = self.is_serving(core);
-        status.settled = status.serving
-            && self.settled
-            && status.learners.is_empty()
-            && core.committed.index >= self.opened_at;
+        status.settled = status.serving && self.settled && status.learners.is_empty();
         status.unordered_writes = self.tail.unordered_writes();
         status.hot_key = self
             .hot_key

@@ -62,7 +62,7 @@ impl Work {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Blocker {
-    /// Recovery, a hand-over that may yet fail, or the requests that one of those has kept waiting.
+    /// Recovery, a hand-over, or the requests that one of those has kept waiting.
     Leader,
     /// A write that it follows is not logged.
     Write(RequestId),

@@ -53,9 +53,9 @@ fn witnesses_to_ask(core: &Core, state: &State) -> Vec<ReplicaId> {
 }
 
 impl Recovery {
-    /// None if the log ends paused: all that completed on the fast path is in it, before the pause.
+    /// None if the log has no barrier at all, for then no verdict has ever been fast.
     pub fn begin(core: &Core, cx: &mut Context, state: &State) -> Option<Recovery> {
-        if state.paused || broken(Break::SkipRecovery) {
+        if state.barrier_term == 0 || broken(Break::SkipRecovery) {
             return None;
         }
         let of_term = if broken(Break::SkipBarrier) { core.term() - 1 } else { state.barrier_term };

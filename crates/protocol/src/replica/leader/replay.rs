@@ -57,7 +57,7 @@ impl Leader {
             Phase::Replaying(replay) => replay.backlog.is_indexed(),
             Phase::Serving => true,
             Phase::Bequeathed { .. } => broken(Break::ServeAfterBequest),
-            Phase::Recovering(_) | Phase::HandingOver => false,
+            Phase::Recovering(_) => false,
         }
     }
 

@@ -226,8 +226,7 @@ impl Leader {
 
     /// Whether a successor would ask this term's witnesses.
     fn is_open(&self, core: &Core) -> bool {
-        !self.tail.state().paused
-            && (core.committed.index >= self.opened_at || broken(Break::VerdictBeforeBarrier))
+        core.committed.index >= self.barrier_at || broken(Break::VerdictBeforeBarrier)
     }
 
     fn write_verdict(&self, core: &mut Core, request: &Request, homes: HomeSet) -> Verdict {
@@ -235,7 +234,7 @@ impl Leader {
         // Old witnesses are usually renamed because one is dead, so asking both sets would gain nothing.
         let is_renamed = |home| self.renamed_at[usize::from(home)] > committed;
         if !self.is_open(core) {
-            core.counters.slow_paused += 1;
+            core.counters.slow_new_leader += 1;
         } else if self.conflicts.any(&request.command.keys, id.session, id.seq, committed)
             && !broken(Break::VerdictIgnoresConflicts)
         {

@@ -72,10 +72,10 @@ impl Leader {
                 self.change_members(core, cx, &[]);
             }
         // We are the one being replaced, and Raft cannot remove its leader.
-        } else if self.may_take_over(core, heir) && !self.tail.is_lagging(core, cx.now) {
-            self.bequeath(core, cx, heir);
-        } else if let Some(&to) = voters.iter().find(|&&id| self.may_take_over(core, id)) {
-            self.hand_over(core, cx, to);
+        } else if let Some(&to) = [&heir].into_iter().chain(voters).find(|&&id| self.may_take_over(core, id))
+            && !self.tail.is_lagging(core, cx.now)
+        {
+            self.bequeath(core, cx, to);
         }
     }
 }

@@ -110,7 +110,7 @@ impl Tail {
         self.close_at_us = None;
         if self.open.bytes() > 0 {
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
-            core.raft.propose(Vec::new(), self.open.finish()).expect("nothing is logged during a hand-over");
+            core.raft.propose(Vec::new(), self.open.finish()).expect("a leader can propose");
             self.uncommitted.push_back(Proposed { index, at_us: now.mono_us, writes });
         }
     }

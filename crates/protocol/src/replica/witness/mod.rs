@@ -8,12 +8,14 @@
 //! a client's word. Memory is bounded by refusing.
 
 mod pool;
+mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
 use self::pool::{Pool, Record};
+use self::shelf::Shelf;
 use super::Damaged;
 use crate::codec;
 use crate::ids::{Now, RequestId, Term};
@@ -33,7 +35,7 @@ pub enum Refusal {
 pub struct Witness {
     pools: BTreeMap<Term, Pool>,
     records: usize,
-    bytes: usize,
+    shelf: Shelf,
     max_bytes: usize,
     /// The saved batches from `first_batch` on, and last the one that is being filled.
     batches: VecDeque<Batch>,
@@ -64,7 +66,7 @@ impl Witness {
         let mut witness = Witness {
             pools: BTreeMap::new(),
             records: 0,
-            bytes: 0,
+            shelf: Shelf::new(max_bytes),
             max_bytes,
             batches: VecDeque::from([Batch::default()]),
             first_batch,
@@ -101,7 +103,7 @@ impl Witness {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.shelf.bytes() + self.records * RECORD_OVERHEAD
     }
 
     /// The caller may say "accepted" only once the next save is synced.
@@ -110,11 +112,11 @@ impl Witness {
             if pool.get(request.id).is_some() {
                 return Ok(());
             }
-            if pool.conflicts_with(request) && !broken(Break::WitnessIgnoresConflicts) {
+            if pool.conflicts_with(&self.shelf, request) && !broken(Break::WitnessIgnoresConflicts) {
                 return Err(Refusal::Conflict);
             }
         }
-        if self.bytes + body.len() + RECORD_OVERHEAD > self.max_bytes {
+        if self.bytes() + body.len() + RECORD_OVERHEAD > self.max_bytes {
             if !broken(Break::EvictWhenFull) {
                 return Err(Refusal::Full);
             }
@@ -136,11 +138,10 @@ impl Witness {
     }
 
     fn insert(&mut self, term: Term, request: &Request, body: &[u8]) {
-        let record = Record { body: body.into(), batch: self.open_batch() };
-        self.pools.entry(term).or_default().insert(request, record);
+        let record = Record { body: self.shelf.put(body), batch: self.open_batch() as u32 };
+        self.pools.entry(term).or_default().insert(&self.shelf, request, record);
         self.batches.back_mut().expect("one is always open").live += 1;
         self.records += 1;
-        self.bytes += body.len() + RECORD_OVERHEAD;
     }
 
     pub fn take_unsaved(&mut self, now: Now) -> Option<(u64, Bytes)> {
@@ -166,10 +167,12 @@ impl Witness {
     }
 
     fn drop_from(&mut self, terms: impl std::ops::RangeBounds<Term>, id: RequestId) {
-        for record in self.pools.range_mut(terms).filter_map(|(_, pool)| pool.remove(id)) {
-            self.batches[(record.batch - self.first_batch) as usize].live -= 1;
-            self.records -= 1;
-            self.bytes -= record.body.len() + RECORD_OVERHEAD;
+        for pool in self.pools.range_mut(terms).map(|(_, pool)| pool) {
+            if let Some(record) = pool.remove(&self.shelf, id) {
+                self.batches[record.batch.wrapping_sub(self.first_batch as u32) as usize].live -= 1;
+                self.records -= 1;
+                self.shelf.free(record.body);
+            }
         }
     }
 
@@ -201,7 +204,7 @@ impl Witness {
     }
 
     pub fn body_of_term(&self, term: Term, id: RequestId) -> Option<&[u8]> {
-        self.pools.get(&term)?.get(id).map(|record| &record.body[..])
+        self.pools.get(&term)?.get(id).map(|record| self.shelf.get(record.body))
     }
 
     /// Those of `ids` that we hold, until `max_bytes` is reached.
@@ -227,7 +230,8 @@ impl Witness {
         let (batches, live) =
             old.fold((0, 0), |(batches, live), batch| (batches + 1, live + batch.live as usize));
         let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(None));
-        let orphans = records.filter(|(_, record)| record.batch < self.first_batch + batches);
+        let orphans =
+            records.filter(|(_, record)| record.batch.wrapping_sub(self.first_batch as u32) < batches);
         orphans.map(|(id, _)| id).take(live.min(ORPHANS_PER_OFFER)).collect()
     }
 }

@@ -10,20 +10,25 @@ use hashbrown::HashTable;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
+use super::shelf::{Shelf, Spot};
 use crate::codec;
 use crate::ids::{RequestId, Seq, SessionId};
 use crate::message::Request;
 
+#[derive(Clone, Copy)]
 pub struct Record {
     /// An encoded [`Request`].
-    pub body: Box<[u8]>,
-    /// The batch that it was saved in.
-    pub batch: u64,
+    pub body: Spot,
+    /// The low bits of the number of the batch that it was saved in.
+    pub batch: u32,
 }
 
 impl Record {
-    fn keys(&self) -> Vec<Key> {
-        codec::decode::<Request>(&self.body).expect("it was decoded before it was recorded").command.keys
+    fn keys(&self, shelf: &Shelf) -> Vec<Key> {
+        codec::decode::<Request>(shelf.get(self.body))
+            .expect("it was decoded before it was recorded")
+            .command
+            .keys
     }
 }
 
@@ -64,18 +69,20 @@ impl Pool {
     }
 
     /// Whether another session has a record on one of the request's keys.
-    pub fn conflicts_with(&self, request: &Request) -> bool {
+    pub fn conflicts_with(&self, shelf: &Shelf, request: &Request) -> bool {
         let (own, mut checker) = (self.numbers.get(&request.id.session), Checker::default());
         request.command.keys.iter().any(|key| {
             let hash = self.hash(key);
             let is_rival = |claim: &Claim| {
-                claim.hash == hash && Some(&claim.session) != own && checker.is_on(&self.sessions, claim, key)
+                claim.hash == hash
+                    && Some(&claim.session) != own
+                    && checker.is_on(shelf, &self.sessions, claim, key)
             };
             self.claims.find(spread(hash), is_rival).is_some()
         })
     }
 
-    pub fn insert(&mut self, request: &Request, record: Record) {
+    pub fn insert(&mut self, shelf: &Shelf, request: &Request, record: Record) {
         let seq = request.id.seq;
         let session = *self.numbers.entry(request.id.session).or_insert_with(|| {
             while self.sessions.contains_key(&self.last_number) {
@@ -94,7 +101,7 @@ impl Pool {
             let is_ours = |old: &Claim| {
                 (old.hash, old.session) == (hash, session)
                     && !(old.is_pinned || has_twins)
-                    && checker.is_on(&self.sessions, old, key)
+                    && checker.is_on(shelf, &self.sessions, old, key)
             };
             match self.claims.find_mut(spread(hash), is_ours) {
                 Some(old) => old.seq = old.seq.max(seq),
@@ -103,7 +110,7 @@ impl Pool {
         }
     }
 
-    pub fn remove(&mut self, id: RequestId) -> Option<Record> {
+    pub fn remove(&mut self, shelf: &Shelf, id: RequestId) -> Option<Record> {
         let session = *self.numbers.get(&id.session)?;
         let records = self.sessions.get_mut(&session).expect("a numbered session has records");
         let record = records.remove(&id.seq)?;
@@ -111,7 +118,7 @@ impl Pool {
             self.sessions.remove(&session);
             self.numbers.remove(&id.session);
         }
-        for key in record.keys() {
+        for key in record.keys(shelf) {
             let hash = self.hash(&key);
             let is_this = |claim: &Claim| (claim.hash, claim.session, claim.seq) == (hash, session, id.seq);
             if let Ok(claim) = self.claims.find_entry(spread(hash), is_this) {
@@ -147,9 +154,15 @@ struct Checker {
 }
 
 impl Checker {
-    fn is_on(&mut self, sessions: &HashMap<u32, BTreeMap<Seq, Record>>, claim: &Claim, key: &Key) -> bool {
+    fn is_on(
+        &mut self,
+        shelf: &Shelf,
+        sessions: &HashMap<u32, BTreeMap<Seq, Record>>,
+        claim: &Claim,
+        key: &Key,
+    ) -> bool {
         if self.record.replace((claim.session, claim.seq)) != Some((claim.session, claim.seq)) {
-            self.keys = sessions[&claim.session][&claim.seq].keys();
+            self.keys = sessions[&claim.session][&claim.seq].keys(shelf);
         }
         self.keys.binary_search(key).is_ok()
     }
@@ -169,8 +182,9 @@ mod tests {
         Request { id, completed_below: 0, follows: SmallVec::new(), region: 0, command }
     }
 
-    fn record(pool: &mut Pool, request: Request) {
-        pool.insert(&request, Record { body: codec::encode(&request)[..].into(), batch: 0 });
+    fn record(pool: &mut Pool, shelf: &mut Shelf, request: Request) {
+        let body = shelf.put(&codec::encode(&request));
+        pool.insert(shelf, &request, Record { body, batch: 0 });
     }
 
     fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
@@ -181,23 +195,23 @@ mod tests {
 
     #[test]
     fn keys_with_one_hash_do_not_conflict() {
-        let mut pool = Pool::default();
+        let (mut pool, mut shelf) = (Pool::default(), Shelf::new(usize::MAX));
         let (a, b) = keys_with_one_hash(&pool);
-        record(&mut pool, request(1, 1, &[&a]));
-        assert!(pool.conflicts_with(&request(2, 1, &[&a])));
-        assert!(!pool.conflicts_with(&request(2, 1, &[&b])));
+        record(&mut pool, &mut shelf, request(1, 1, &[&a]));
+        assert!(pool.conflicts_with(&shelf, &request(2, 1, &[&a])));
+        assert!(!pool.conflicts_with(&shelf, &request(2, 1, &[&b])));
     }
 
     #[test]
     fn writing_one_key_again_does_not_uncover_another_with_its_hash() {
-        let mut pool = Pool::default();
+        let (mut pool, mut shelf) = (Pool::default(), Shelf::new(usize::MAX));
         let (a, b) = keys_with_one_hash(&pool);
-        record(&mut pool, request(1, 1, &[&a, &b]));
-        record(&mut pool, request(1, 2, &[&a]));
-        record(&mut pool, request(1, 3, &[&a]));
-        assert!(pool.conflicts_with(&request(2, 1, &[&b])));
+        record(&mut pool, &mut shelf, request(1, 1, &[&a, &b]));
+        record(&mut pool, &mut shelf, request(1, 2, &[&a]));
+        record(&mut pool, &mut shelf, request(1, 3, &[&a]));
+        assert!(pool.conflicts_with(&shelf, &request(2, 1, &[&b])));
         for seq in 1..=3 {
-            pool.remove(request(1, seq, &[]).id);
+            pool.remove(&shelf, request(1, seq, &[]).id);
         }
         assert!(pool.claims.is_empty());
     }
