@@ -122,6 +122,24 @@ pub(super) fn death(study: &mut Study) -> Result<()> {
     Ok(())
 }
 
+/// The leader's own region has no players, since they would wait on connections that never close.
+pub(super) fn silence(study: &mut Study) -> Result<()> {
+    let (pinned, leader) = study.pinned_leaders();
+    let rig = study.rig(&[&pinned])?;
+    let mut regions = study.topology().regions;
+    let silent = regions.remove(leader);
+    let load = Load { seconds: (CALM + AFTER) as u32, ..study.load(STANDARD_RATE, 1) };
+    let label = format!("the leaders fall silent at second {CALM}");
+    let share = Share { regions, ..Share::default() };
+    let (outcome, ()) = study.bench_while(&label, &rig, &load, &share, |window| {
+        window.sleep_until(CALM as f64);
+        rig.lab.fault(Fault::cut([silent], false))
+    })?;
+    let slowest = |region| slowest_ms(&outcome, region, CALM - 1).filter(|_| region != leader);
+    study.by_region(SLOWEST, slowest).at_most(|_| 1500.0);
+    Ok(())
+}
+
 pub(super) fn handover(study: &mut Study) -> Result<()> {
     let (outcome, exit_s) = run(study, CALM, |rig, window, leaders| {
         window.sleep_until(CALM as f64);

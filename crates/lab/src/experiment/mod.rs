@@ -53,6 +53,8 @@ enum Name {
     LeaderTwice,
     /// The leader dies with no backlog
     LeaderDeath,
+    /// The leader's region is cut off, so that only its silence tells
+    LeaderSilence,
     /// The leader is stopped with SIGTERM
     LeaderHandover,
     /// Each region, and each pair of regions, goes down
@@ -132,6 +134,7 @@ impl Args {
                 Name::LeaderBacklog => failover::backlog,
                 Name::LeaderTwice => failover::twice,
                 Name::LeaderDeath => failover::death,
+                Name::LeaderSilence => failover::silence,
                 Name::LeaderHandover => failover::handover,
                 Name::RegionsDown => failover::regions_down,
                 Name::AddNode => growth::add_node,

@@ -100,6 +100,11 @@ impl<T> ShardClient<T> {
         else {
             return self.begin_term(now, out);
         };
+        // An heir in another region is at another distance.
+        if view.leader.region() != old.leader.region() {
+            let unanswered = self.pending.values().filter(|pending| pending.answer.is_none());
+            self.admission.restart(unanswered.map(|pending| pending.stream()));
+        }
         self.progress.matched = view.reseat(&old, self.progress.matched);
         self.pending
             .values_mut()
