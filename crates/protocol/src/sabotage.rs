@@ -77,6 +77,8 @@ breaks! {
     MoveHomeBeforeBarrier,
     /// A voter passes on entries that the current term's leader may not have had.
     SponsorWithOlderLog,
+    /// A new leader takes each voter's log to match its own, as far as it goes.
+    TrustAnyLogEnd,
     /// A new leader skips a record whose holder has gone quiet.
     SkipMissingBody,
     /// A witness answers recovery before the new term is on its disk.

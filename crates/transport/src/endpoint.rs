@@ -211,7 +211,7 @@ impl Endpoint {
 
     /// False if it was dropped.
     pub fn send_to_client(&self, to: ClientId, batch: &Batch) -> bool {
-        self.0.clients.read().get(&to).is_some_and(|link| link.send(batch))
+        self.0.clients.read().get(&to).is_some_and(|link| link.send_answers(batch))
     }
 
     /// Sends to every connected client.

@@ -53,13 +53,17 @@ impl Batch {
         &self.0
     }
 
-    /// Runs of whole items, each cut as soon as it is over `bytes`.
+    /// Runs of whole items, each cut as soon as it is over `bytes`. An item longer than that comes alone.
     pub(crate) fn pieces(&self, bytes: usize) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
             let mut after = if rest.len() > bytes { rest } else { &[] };
             while !after.is_empty() && rest.len() - after.len() <= bytes {
-                (_, _, after) = split_item(after)?;
+                let (_, item, next) = split_item(after)?;
+                if item.len() > bytes && after.len() < rest.len() {
+                    break;
+                }
+                after = next;
             }
             rest.split_off(..rest.len() - after.len()).filter(|piece| !piece.is_empty())
         })

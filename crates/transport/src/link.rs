@@ -75,18 +75,33 @@ impl Link {
 
     /// False if `batch` was dropped, or the end of a long one.
     pub fn send(&self, batch: &Batch) -> bool {
-        batch.pieces(FRAME_TARGET_BYTES).all(|piece| self.append(|buffer| buffer.extend_from_slice(piece)))
+        let bound_bytes = self.0.bound_bytes;
+        batch
+            .pieces(FRAME_TARGET_BYTES)
+            .all(|piece| self.append(bound_bytes, |buffer| buffer.extend_from_slice(piece)))
+    }
+
+    /// As `send`, but short messages have room of their own. A gateway's callers share its link, and one
+    /// that reads long values must not cost the others their answers.
+    pub(crate) fn send_answers(&self, batch: &Batch) -> bool {
+        batch.pieces(FRAME_TARGET_BYTES).fold(true, |all_sent, piece| {
+            let spare_bytes = if piece.len() < FRAME_TARGET_BYTES { self.0.bound_bytes / 2 } else { 0 };
+            self.append(self.0.bound_bytes + spare_bytes, |buffer| buffer.extend_from_slice(piece))
+                && all_sent
+        })
     }
 
     /// Encodes one message straight into the queue.
     pub fn send_one<T: Serialize>(&self, shard: ShardId, message: &T) -> bool {
-        self.append(|buffer| frame::push_item(buffer, shard, |buffer| codec::encode_into(message, buffer)))
+        self.append(self.0.bound_bytes, |buffer| {
+            frame::push_item(buffer, shard, |buffer| codec::encode_into(message, buffer))
+        })
     }
 
-    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+    fn append(&self, bound_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let mut queue = self.0.queue.lock();
         let queued = queue.frames.bytes.len();
-        if queue.closed || queued >= self.0.bound_bytes {
+        if queue.closed || queued >= bound_bytes {
             return false;
         }
         if queue.frames.starts.last().is_none_or(|start| queued - start >= FRAME_TARGET_BYTES) {
@@ -154,5 +169,24 @@ impl Link {
             queue.writer = Some(cx.waker().clone());
         }
         !queue.closed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::IoPool;
+
+    #[test]
+    fn a_short_answer_gets_through_among_long_ones_that_are_dropped() {
+        let pool = IoPool::start(1, Default::default()).expect("a thread starts");
+        let (link, mut batch) = (Link::new(pool.pick().clone(), 4 << 20), Batch::default());
+        for shard in 0..21 {
+            batch.push(shard, &"x".repeat(if shard == 10 { 1 } else { 1 << 20 }));
+        }
+        assert!(!link.send_answers(&batch));
+        let queue = link.0.queue.lock();
+        let first_shards: Vec<u8> = queue.frames.payloads().map(|payload| payload[0]).collect();
+        assert_eq!(first_shards, [0, 1, 2, 3, 10]);
     }
 }

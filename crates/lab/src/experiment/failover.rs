@@ -135,7 +135,7 @@ pub(super) fn silence(study: &mut Study) -> Result<()> {
         window.sleep_until(CALM as f64);
         rig.lab.fault(Fault::cut([silent], false))
     })?;
-    let slowest = |region| slowest_ms(&outcome, region, CALM - 1).filter(|_| region != leader);
+    let slowest = |region| outcome.drove(region).then(|| slowest_ms(&outcome, region, CALM - 1))?;
     study.by_region(SLOWEST, slowest).at_most(|_| 1500.0);
     Ok(())
 }

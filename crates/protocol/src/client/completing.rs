@@ -102,7 +102,8 @@ impl<T> ShardClient<T> {
         };
         // An heir in another region is at another distance.
         if view.leader.region() != old.leader.region() {
-            let unanswered = self.pending.values().filter(|pending| pending.answer.is_none());
+            let unanswered =
+                self.pending.iter().map(|(_, pending)| pending).filter(|pending| pending.answer.is_none());
             self.admission.restart(unanswered.map(|pending| pending.stream()));
         }
         self.progress.matched = view.reseat(&old, self.progress.matched);

@@ -3,10 +3,8 @@
 //! Followers time out in order of how good a leader each would be. So the first election after a
 //! leader's death is usually unopposed, and won by the replica that placement would have chosen anyway.
 
-use std::collections::BTreeMap;
-
 use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::MessageType;
 
 use super::leader::placement;
 use super::{Context, Core, Milestone};
@@ -49,8 +47,6 @@ pub struct Election {
     hang_up: Option<HangUp>,
     /// We have sent a candidate what it needs to win, so our own first campaign can wait.
     defers: bool,
-    /// The witnesses' answers that came before we had won: one from each voter at most.
-    early_lists: BTreeMap<ReplicaId, PeerBody>,
     campaigns: u32,
     lost_elections: u32,
     /// When next to knock or, as a leader, to invite.
@@ -71,7 +67,6 @@ impl Election {
             last_leader: None,
             hang_up: None,
             defers: false,
-            early_lists: BTreeMap::new(),
             campaigns: 0,
             lost_elections: 0,
             call_at_us: now.mono_us,
@@ -94,16 +89,6 @@ impl Election {
         self.defers = true;
     }
 
-    pub fn keep_early_list(&mut self, core: &Core, from: ReplicaId, list: PeerBody) {
-        if core.raft.raft.state == StateRole::Candidate && core.committed.members.contains(from) {
-            self.early_lists.insert(from, list);
-        }
-    }
-
-    pub fn take_early_lists(&mut self) -> BTreeMap<ReplicaId, PeerBody> {
-        std::mem::take(&mut self.early_lists)
-    }
-
     pub fn heard(&mut self, core: &mut Core, from: ReplicaId, kind: MessageType, now: Now) {
         if core.known_leader() == Some(from) {
             // Its last heartbeats may have been waiting in the host's queue.
@@ -117,7 +102,6 @@ impl Election {
                 core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
             }
             self.last_leader = Some((from, now.mono_us));
-            self.early_lists.clear();
             (self.campaigns, self.lost_elections, self.defers) = (0, 0, false);
             self.call_at_us = now.mono_us + core.settings.election_timeout_us;
         }
@@ -191,14 +175,6 @@ impl Election {
         // Two ticks more than the others' leases, so that theirs have run out when we ask.
         (base + 2 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }
-}
-
-/// What to send behind a request for a vote, so that the winner has its lists a round trip sooner. Only if
-/// the log ends in the term of its last committed barrier, which is then the term that recovery asks about.
-pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
-    let of_term = core.committed.barrier_term;
-    (request.msg_type == MessageType::MsgRequestVote && request.log_term == of_term)
-        .then_some(PeerBody::ListRecords { term: request.term, of_term, after: None })
 }
 
 /// Sends `body` to every node that has, or should have, a replica of the shard.

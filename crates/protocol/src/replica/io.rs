@@ -89,6 +89,8 @@ pub enum Milestone {
     Elected {
         last_index: Index,
     },
+    /// In place of the two above, and of the three below.
+    Inherited,
     /// A majority of witnesses hold `records` that the log lacks, and we hold all but `missing`.
     Listed {
         records: usize,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Ready, StateRole};
 
-use super::{Context, Core, Replica, Save, Task, election};
+use super::{Context, Core, Replica, Save, Task, head_start};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
@@ -131,7 +131,8 @@ impl Replica {
         }
         let leads = core.raft.raft.state == StateRole::Leader;
         let mut matched = save.entries.last().filter(|_| leads).map(|entry| (core.term(), entry.index));
-        for message in ready.take_persisted_messages() {
+        for mut message in ready.take_persisted_messages() {
+            head_start::add_log_end(core, &mut message);
             if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
                 matched = matched.max(Some((message.term, message.index)));
             }
@@ -147,7 +148,7 @@ impl Replica {
             {
                 send(core, cx, to_peer(message));
             } else {
-                let (to, question) = (ReplicaId(message.to), election::early_question(core, &message));
+                let (to, question) = (ReplicaId(message.to), head_start::early_question(core, &message));
                 self.saves.unsaved.push(to_peer(message));
                 self.saves.unsaved.extend(question.map(|question| Reply::Peer(to, question)));
             }

@@ -9,11 +9,12 @@ pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
         Milestone::HandingOver { to } => info!(shard, term, to, "handing over"),
         Milestone::Standing { last_index } => info!(shard, term, last_index, "standing for election"),
         Milestone::Elected { last_index } => info!(shard, term, last_index, "elected"),
+        Milestone::Inherited => info!(shard, term, "taking over"),
         Milestone::Listed { records, missing } => {
             info!(shard, term, records, missing, "listed the witnesses")
         }
         Milestone::Fetched => info!(shard, term, "replaying"),
         Milestone::Replayed { writes } => info!(shard, term, writes, "replayed"),
-        Milestone::Serving => info!(shard, term, "serving"),
+        Milestone::Serving => info!(shard, term, "fast path open"),
     }
 }

@@ -91,13 +91,14 @@ enum Phase {
 
 impl Leader {
     pub fn elected(core: &mut Core, cx: &mut Context, old_leader: Option<(ReplicaId, u64)>) -> Leader {
-        core.report(cx, Milestone::Elected { last_index: core.raft.raft.raft_log.last_index() });
         let tail = Tail::inherit(core);
         // An heir's log has its predecessor's barrier, and every write of the term.
         let is_heir = tail.state().barrier_term == core.term();
         core.counters.elections_won += u64::from(!is_heir);
+        let last_index = core.raft.raft.raft_log.last_index();
+        core.report(cx, if is_heir { Milestone::Inherited } else { Milestone::Elected { last_index } });
         let recovery = if is_heir { None } else { Recovery::begin(core, cx, tail.state()) };
-        let index = if recovery.is_some() { 0 } else { core.raft.raft.raft_log.last_index() };
+        let index = if recovery.is_some() { 0 } else { last_index };
         let mut leader = Leader {
             phase: Phase::Serving,
             view: view_of(core, &tail, index),
