@@ -87,8 +87,7 @@ pub fn run(args: Args) -> Result<()> {
         topology: args.topology.clone(),
         nodes_per_region: args.nodes_per_region,
         base_port: Some(args.base_port),
-        // Moves follow each other at once, so that faults land in them.
-        set: ["move_rest_ms=0".into()].into_iter().chain(args.set.clone()).collect(),
+        set: args.set.clone(),
         ..UpOptions::default()
     };
     let coverage = Check::start(&options, &args, seed)?.run(args.seconds * SECOND)?;

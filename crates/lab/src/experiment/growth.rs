@@ -25,7 +25,7 @@ pub(super) fn replace_node(study: &mut Study) -> Result<()> {
 }
 
 fn measure(study: &mut Study, region: &str, share: &Share, dead: Option<&str>) -> Result<()> {
-    let (rig, load) = (study.rig(&[])?, study.load(STANDARD_RATE, if dead.is_some() { 25 } else { 80 }));
+    let (rig, load) = (study.rig(&[])?, study.load(STANDARD_RATE, if dead.is_some() { 30 } else { 45 }));
     let (outcome, end_s) =
         study.bench_while(&format!("{region} gets a new node"), &rig, &load, share, |window| {
             dead.map(|dead| rig.lab.fault(Fault::kill([dead]))).transpose()?;

@@ -26,8 +26,6 @@ pub struct NodeSettings {
     pub grace_us: u64,
     /// How many shards it takes over from live nodes at a time.
     pub moves_at_once: usize,
-    /// How long it rests after each of those.
-    pub move_rest_us: u64,
     /// How many it rebuilds at a time when their voter in this region is gone.
     pub repairs_at_once: usize,
 }
@@ -44,7 +42,6 @@ impl NodeSettings {
             down_after_us: 2_500_000,
             grace_us: 1_000_000,
             moves_at_once: 1,
-            move_rest_us: 0,
             repairs_at_once: 16,
         }
     }

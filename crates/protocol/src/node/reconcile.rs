@@ -11,13 +11,12 @@ use crate::ids::ShardId;
 
 /// The shards to join now. `held` says of each local replica whether it is a voter.
 ///
-/// A move disturbs its shard's writes for a moment, so shards that a live neighbour still serves go few at
-/// a time, and not while `resting`. The others are short of a copy, and go many at a time.
+/// A move loads two disks and may leave a leader with a cold cache, so shards that a live neighbour still
+/// serves go few at a time. The others are short of a copy, and go many at a time.
 pub(super) fn shards_to_join(
     settings: &NodeSettings,
     map: &ClusterMap,
     held: &BTreeMap<ShardId, bool>,
-    resting: bool,
     neighbour_serves: impl Fn(ShardId) -> bool,
 ) -> Vec<ShardId> {
     let unfinished = map.shards_of(settings.id).filter(|shard| held.get(shard) != Some(&true));
@@ -27,6 +26,5 @@ pub(super) fn shards_to_join(
             shards.into_iter().partition(|shard| held.contains_key(shard));
         waiting.into_iter().take(at_once.saturating_sub(begun.len()))
     };
-    let moves_at_once = if resting { 0 } else { settings.moves_at_once };
-    start(repairs, settings.repairs_at_once).chain(start(moves, moves_at_once)).collect()
+    start(repairs, settings.repairs_at_once).chain(start(moves, settings.moves_at_once)).collect()
 }

@@ -61,7 +61,6 @@ pub struct Config {
     pub sync_pace_us: u64,
     pub store_mb_per_s: Option<usize>,
     pub moves_at_once: usize,
-    pub move_rest_ms: u64,
     pub snapshot_mb_per_s: u64,
 
     pub log_level: String,
@@ -124,7 +123,6 @@ impl Default for Config {
             sync_pace_us: 500,
             store_mb_per_s: None,
             moves_at_once: 1,
-            move_rest_ms: 3000,
             snapshot_mb_per_s: 64,
             log_level: "info".into(),
             log_format: LogFormat::Text,
@@ -224,7 +222,6 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         NodeSettings {
             moves_at_once: self.moves_at_once,
-            move_rest_us: self.move_rest_ms * 1000,
             ..NodeSettings::new(id, self.region(), self.charter())
         }
     }

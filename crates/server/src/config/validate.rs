@@ -76,7 +76,6 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("store_mb_per_s", config.store_mb_per_s, 1..=100_000)?;
     check_range("sync_pace_us", Some(config.sync_pace_us), 0..=20_000)?;
     check_range("moves_at_once", Some(config.moves_at_once), 1..=64)?;
-    check_range("move_rest_ms", Some(config.move_rest_ms), 0..=60_000)?;
     check_range("snapshot_mb_per_s", Some(config.snapshot_mb_per_s), 1..=100_000)?;
     ensure!(
         config.log_level.parse::<tracing::Level>().is_ok(),

@@ -29,7 +29,6 @@ pub struct Node {
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
     /// Some time after a replica last became a voter.
-    rest_until_us: u64,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     /// When the first founder was last found to have a new disk.
@@ -71,7 +70,6 @@ impl Node {
             stamp,
             leaving: false,
             held: BTreeMap::new(),
-            rest_until_us: 0,
             peers: BTreeMap::new(),
             distances: Distances::default(),
             first_founder_since_us: 0,
@@ -165,9 +163,6 @@ impl Node {
 
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
-        if holdings.iter().any(|holding| holding.is_voter && self.held.get(&holding.shard) == Some(&false)) {
-            self.rest_until_us = now_us + self.settings.move_rest_us;
-        }
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
         let Some(map) = self.map().filter(|_| self.phase == Phase::Running && !self.leaving) else { return };
         // A neighbour that has not been heard yet must not be taken for dead.
@@ -177,11 +172,7 @@ impl Node {
             let serves = |shard| {
                 self.peers.iter().any(|(&id, peer)| self.is_up(id, now_us) && peer.voter_of.contains(&shard))
             };
-            out.extend(
-                shards_to_join(&self.settings, map, &self.held, now_us < self.rest_until_us, serves)
-                    .into_iter()
-                    .map(Action::Join),
-            );
+            out.extend(shards_to_join(&self.settings, map, &self.held, serves).into_iter().map(Action::Join));
         }
     }
 
