@@ -65,7 +65,7 @@ impl Resources {
             memory_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             disk,
-            inbox_bytes: percent(4).min(256 * MIB),
+            inbox_bytes: percent(4).min(1024 * MIB),
             link_bytes,
             in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),

@@ -105,6 +105,6 @@ impl Admission {
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.window.tick(now.mono_us, self.unanswered > 0);
+        self.window.tick(now.mono_us, self.unanswered);
     }
 }

@@ -68,7 +68,7 @@ impl Span {
 
 impl Window {
     pub fn limit(&self) -> Option<usize> {
-        self.places.or(self.brake)
+        if self.silent_periods >= SILENT_PERIODS { Some(SPARE_PLACES) } else { self.places.or(self.brake) }
     }
 
     pub fn note_answer(&mut self, took_us: Option<u64>) {
@@ -80,8 +80,13 @@ impl Window {
         }
     }
 
-    pub fn tick(&mut self, now_us: u64, is_waiting: bool) {
+    pub fn tick(&mut self, now_us: u64, unanswered: usize) {
         self.watch_for_surge(now_us);
+        // Requests that were lost hold their places while the leader idles. That is no sign of calm.
+        if self.places.is_some_and(|places| unanswered >= places) {
+            self.calm_periods = 0;
+        }
+        let is_waiting = unanswered > 0;
         if now_us < self.period.began_us + PERIOD_US {
             return;
         }
@@ -92,7 +97,7 @@ impl Window {
         match period.quickest_us.zip(self.base_us) {
             Some((quickest_us, base_us)) => self.adjust(now_us, period, quickest_us, base_us),
             None if !is_waiting => self.adjust(now_us, period, 0, 0),
-            None if period.answers == 0 => self.note_silence(),
+            None if period.answers == 0 => self.silent_periods = self.silent_periods.saturating_add(1),
             None => {}
         }
     }
@@ -107,13 +112,6 @@ impl Window {
             self.surge.end(now_us);
         } else if self.surging_ticks >= SURGING_TICKS {
             self.brake = self.base_us.map(|base_us| self.surge.places(now_us, base_us + BRAKED_QUEUE_US));
-        }
-    }
-
-    fn note_silence(&mut self) {
-        self.silent_periods = self.silent_periods.saturating_add(1);
-        if self.silent_periods >= SILENT_PERIODS {
-            (self.places, self.calm_periods) = (Some(SPARE_PLACES), CALM_PERIODS_TO_OPEN);
         }
     }
 
