@@ -57,7 +57,7 @@ async fn run(server: &Server, args: &[Bytes]) -> anyhow::Result<Reply> {
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
         ("DIGESTS", [id, shards @ ..]) => {
             let id = id.parse().context("the id must be a number")?;
-            let shard = |text: &&str| text.parse().ok().filter(|&shard| shard < server.config.shards);
+            let shard = |text: &&str| text.parse().ok().filter(|&shard| shard < server.config.shards());
             let start = shards.iter().map(shard).collect::<Option<_>>().context("no such shard")?;
             let answers = poll::ask_all(server, Question::Digests { id, start }).await.into_values();
             let digests =

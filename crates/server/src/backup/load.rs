@@ -15,7 +15,7 @@ use crate::shards::chunks;
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 
 pub async fn begin(server: &Server, id: u64) -> Result<u16> {
-    let (client, shards) = (client(server)?, server.config.shards);
+    let (client, shards) = (client(server)?, server.config.shards());
     let mut unscanned: Vec<(ShardId, Bytes)> = (0..shards).map(|shard| (shard, Bytes::new())).collect();
     while !unscanned.is_empty() {
         let step = |(shard, from)| {
@@ -38,7 +38,7 @@ pub async fn begin(server: &Server, id: u64) -> Result<u16> {
 }
 
 pub async fn write(server: &Server, id: u64, chunks: Vec<(ShardId, Bytes)>) -> Result<()> {
-    let shards = server.config.shards;
+    let shards = server.config.shards();
     let command = |(shard, chunk): &(ShardId, Bytes)| {
         ensure!(*shard < shards, "there is no shard {shard}");
         Ok(Gate::new(*shard, shards, id).write(chunks::parse(chunk)?))
@@ -47,7 +47,7 @@ pub async fn write(server: &Server, id: u64, chunks: Vec<(ShardId, Bytes)>) -> R
 }
 
 pub async fn finish(server: &Server, id: u64) -> Result<()> {
-    let shards = server.config.shards;
+    let shards = server.config.shards();
     run_all(client(server)?, (0..shards).map(|shard| Gate::new(shard, shards, id).close()).collect()).await
 }
 

@@ -180,5 +180,5 @@ async fn choose_nodes(server: &Server) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
         });
         Ok((leader.id.node(), near.unwrap_or(leader).id.node()))
     };
-    (0..server.config.shards).map(choose).collect()
+    (0..server.config.shards()).map(choose).collect()
 }

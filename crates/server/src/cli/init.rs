@@ -11,7 +11,7 @@ use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::config::{Config, Founder};
+use crate::config::{Config, Founder, default_shards};
 
 /// Everything that `--add` needs to know of what was made before.
 const PLAN_FILE: &str = "plan.toml";
@@ -30,9 +30,10 @@ pub struct Args {
     /// One more node, for the cluster that was made in this folder
     #[arg(long, value_name = "REGION=HOST")]
     add: Option<String>,
-    /// Can never change, and is the most nodes that a region can use
-    #[arg(long, default_value_t = Config::default().shards, conflicts_with = "add")]
-    shards: u16,
+    /// Can never change, and is the most nodes that a region can use [default: 8 for each node of the
+    /// largest region, and 32 at least]
+    #[arg(long, conflicts_with = "add")]
+    shards: Option<u16>,
     /// Each node keeps its data in a folder of its name under this one
     #[arg(long, default_value = "/var/lib/onetrip", conflicts_with = "add")]
     data_dir: PathBuf,
@@ -88,8 +89,9 @@ fn found(args: &Args) -> anyhow::Result<()> {
         access: *access,
         password_hash: PasswordHash::of(password.expose()),
     };
+    let regions = args.node.iter().filter_map(|node| Some(node.split_once('=')?.0));
     let mut plan = Plan {
-        shards: args.shards,
+        shards: args.shards.unwrap_or_else(|| default_shards(regions)),
         data_dir: args.data_dir.clone(),
         port: args.port,
         cluster_secret: args.no_tls.then(Secret::random),

@@ -33,7 +33,7 @@ pub struct Config {
     pub http_listen: SocketAddr,
     pub regions: Vec<String>,
     pub nodes: Vec<Founder>,
-    pub shards: u16,
+    shards: Option<u16>,
     pub join: String,
 
     pub users: Vec<User>,
@@ -98,7 +98,7 @@ impl Default for Config {
             http_listen: loopback(8001),
             regions: Vec::new(),
             nodes: Vec::new(),
-            shards: 32,
+            shards: None,
             join: String::new(),
             users: Vec::new(),
             tls_ca: None,
@@ -134,6 +134,14 @@ fn comma_list(text: &str) -> impl Iterator<Item = &str> {
     text.split(',').map(str::trim).filter(|item| !item.is_empty())
 }
 
+/// Eight for each founder of the largest region: enough to keep its threads busy, and to spread evenly over
+/// twice as many. A small cluster gets enough for eight nodes a region, and no more, since each shard makes
+/// batches smaller.
+pub fn default_shards<'a>(founders_regions: impl Iterator<Item = &'a str> + Clone) -> u16 {
+    let neighbours = |region| founders_regions.clone().filter(|&other| other == region).count();
+    (8 * founders_regions.clone().map(neighbours).max().unwrap_or(0)).clamp(32, 4096) as u16
+}
+
 impl Config {
     /// Relative paths in the file are taken from the file's own folder.
     pub fn load(path: &Path) -> anyhow::Result<Config> {
@@ -162,6 +170,10 @@ impl Config {
         }
         validate::check(&config)?;
         Ok(config)
+    }
+
+    pub fn shards(&self) -> u16 {
+        self.shards.unwrap_or_else(|| default_shards(self.nodes.iter().map(|node| &*node.region)))
     }
 
     fn region_named(&self, name: &str) -> Option<Region> {
@@ -196,7 +208,7 @@ impl Config {
             state: MemberState::Active,
         };
         let founders = self.nodes.iter().enumerate().map(member).collect();
-        Charter { regions: self.regions.clone(), shards: self.shards, founders }
+        Charter { regions: self.regions.clone(), shards: self.shards(), founders }
     }
 
     pub fn founders_as_peers(&self) -> Vec<Peer> {

@@ -48,10 +48,11 @@ impl Resources {
         let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
         let neighbours = config.nodes.iter().filter(|node| node.region == config.region_name()).count();
-        let own_shards = usize::from(config.shards).div_ceil(neighbours);
+        let own_shards = usize::from(config.shards()).div_ceil(neighbours);
         let percent = |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
         // More than an equal share of a shared machine, since one node may lead every shard.
-        let workers = config.workers.unwrap_or(cores.div_ceil(sharing + 1).min(32)).min(config.shards.into());
+        let workers =
+            config.workers.unwrap_or(cores.div_ceil(sharing + 1).min(32)).min(config.shards().into());
         let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
@@ -72,7 +73,7 @@ impl Resources {
             cache_bytes_per_shard: percent(12) / own_shards,
             tail_bytes_per_shard: (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB),
             witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
-            pending_bytes_per_shard: (percent(4) / usize::from(config.shards)).clamp(MIB / 4, 64 * MIB),
+            pending_bytes_per_shard: (percent(4) / usize::from(config.shards())).clamp(MIB / 4, 64 * MIB),
         }
     }
 }

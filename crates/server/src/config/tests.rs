@@ -56,3 +56,11 @@ fn founders_on_one_host_divide_it() {
     assert_eq!((shared.workers, shared.memory_bytes), (6, 8 << 30));
     assert_eq!((alone.workers, alone.memory_bytes), (12, 24 << 30));
 }
+
+#[test]
+fn the_default_number_of_shards_suits_the_largest_region() {
+    let shards = |sizes: [usize; 2]| {
+        default_shards(["a", "b"].into_iter().zip(sizes).flat_map(|(name, size)| vec![name; size]))
+    };
+    assert_eq!([[1, 1], [4, 2], [1, 8], [12, 12]].map(shards), [32, 32, 64, 96]);
+}

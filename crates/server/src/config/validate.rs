@@ -61,7 +61,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_distinct("listen address", [config.resp_listen, config.peer_listen, config.http_listen])?;
     check_cluster(config)?;
     super::security::check(config)?;
-    check_range("shards", Some(config.shards), 1..=4096)?;
+    check_range("shards", config.shards, 1..=4096)?;
     check_range("election_timeout_ms", Some(config.election_timeout_ms), 200..=60_000)?;
     check_range("batch_delay_us", Some(config.batch_delay_us), 0..=100_000)?;
     check_range("request_timeout_ms", Some(config.request_timeout_ms), 100..=300_000)?;

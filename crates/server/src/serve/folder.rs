@@ -66,7 +66,7 @@ impl DataFolder {
             name: config.name.clone(),
             region: config.region_name().into(),
             regions: config.regions.clone(),
-            shards: config.shards,
+            shards: config.shards(),
             founders: config.nodes.iter().map(|node| format!("{} in {}", node.name, node.region)).collect(),
         };
         let folder = DataFolder { path, identity, handle };

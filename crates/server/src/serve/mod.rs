@@ -186,7 +186,7 @@ fn start_shards(
     let settings = ShardsSettings {
         node: endpoint.membership().node,
         region: config.region(),
-        shards: config.shards,
+        shards: config.shards(),
         workers: resources.workers,
         slot: Duration::from_micros(config.worker_pace_us),
         replica: config.replica_settings(resources),

@@ -26,7 +26,7 @@ pub async fn learn_id(config: &Config, security: &Security) -> anyhow::Result<(N
         if let Some((node, map)) = listed.filter(|(node, _)| node.state != MemberState::Removed) {
             ensure!(
                 map.regions == config.regions
-                    && map.shards() == config.shards
+                    && map.shards() == config.shards()
                     && node.region == config.region(),
                 "the cluster has regions = {:?}, shards = {} and {name} in {}; make this config agree",
                 map.regions,
