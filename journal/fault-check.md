@@ -83,7 +83,7 @@ down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more
 |---|---|
 | The corrupt-log test, split in two | Sound. The first demands right answers from the damaged node, and the second that it notices. |
 | Retries in one pipeline, 6 s for 7 s | Sound, and stricter. The old wait included the client's own delay. |
-| `move_rest_ms=0` in the check | Sound: more faults land in moves. The membership tests keep the default. |
+| `move_rest_ms=0` in the check | Sound: more faults land in moves. The membership tests keep the default. The setting has since gone, with the rest between moves. |
 | The good client may repeat on `TRYAGAIN` for 30 s | **A loosening, undone.** It must now be answered at the first try, during the hog's burst too. The system was fixed: [costly-requests.md](costly-requests.md). |
 | Blocks in the differential test use loaded scripts | Sound: it avoids one listed difference, and only inside MULTI. |
 | The proxy loses a dead sender's held bytes | Sound: the lab was made harsher, and its test says so. A living sender still loses nothing. |

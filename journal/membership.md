@@ -1,22 +1,63 @@
-# Changing members without a new term
+# Changing members with the fast path open
 
-**Problem.** The fast path counts witnesses, so the set of voters must not change under it. The starting
-design pauses the fast path, changes members, and resumes in a new term. An election makes the shard
-unavailable for a vote and an announcement, some 200 ms, for every shard that moves.
+**Problem.** The fast path counts witnesses, so the set of voters must not change under it. And moving a shard must add
+under 25 ms to p99. In the leaders' region every move also moves a leader.
 
-**Choice.** `Pause`, committed; a joint-consensus swap; `Resume{voters}` in the same term, treated like any
-change of rule (no fast verdict until it commits). Writes continue throughout, through the leader's commit.
-The new term was there to keep old and new members' accepts apart. We get that from replica ids instead:
-every answer names its replica, the client counts only the voters of its view, and it forgets its counts
-when they change. `model-check.md` has the exhaustive check of this.
+## What we tried
 
-It also gives a shortcut: a log that ends paused holds every fast write itself, so its leader need ask no
-witness. A leader that hands over logs `Pause` first, and its successor skips a round trip.
+1. **Pause the fast path, change members, resume in a new term**, as the starting design has it. An election for every shard
+   that moves. Not built.
+2. **Pause, swap, and resume in the same term**, with a hand-over by election if the leader itself is replaced. Built first. For
+   four commits, some 360 ms, the shard's requests waited for the leader's commit, and the hand-over added a vote and a
+   repeat of every request under way.
+3. **Rest 3 s between moves**, so that fewer than 1% of the writes meet one. It made adding a node take 68 s and still missed.
+   Removed.
+4. **Leave the region out of every quorum during its swap.** Free if its voter is dead, but a live one's players would
+   lose their nearest witness. Not built, though 5 comes to the same when the voter is dead.
+5. **Twins, and a term that is passed on.** Kept.
 
-**When the leader's own replica moves.** Handing over to another region, swapping, and handing back makes
-three interruptions, and cannot work with one region. Instead the leader enters the joint configuration and
-hands over to its own replacement, next door, which finishes the swap.
+At 50,000 writes/s with data on a RAM disk, on a machine that was also compiling. The p99 of players' writes, in ms:
 
-**Hand-over.** Raft waits for the successor to confirm the last entry before telling it to stand. We send
-that order right behind the entry, on the same connection, which saves a round trip (70 ms between the two
-US regions). If the entry is lost the successor may lose the election, which costs time only.
+| | | us-east | us-west | eu | asia | sa |
+|---|---|---|---|---|---|---|
+| `add-node`, 2 and 3 | before | 97 | 107 | 148 | 159 | 182 |
+| | moving | 105 | 165 | 198 | 336 | 221 |
+| | a second with a move in it | 267 | 319 | 334 | 470 | 431 |
+| `add-node`, 5 | before | 100 | 111 | 151 | 162 | 186 |
+| | moving | 102 | 114 | 153 | 164 | 186 |
+| `replace-node`, 2 | before | 100 | 109 | 150 | 161 | |
+| | moving | 101 | 166 | 186 | 246 | |
+| `replace-node`, 5 | before | 93 | 103 | 143 | 154 | |
+| | moving | 95 | 104 | 144 | 156 | |
+
+Three other runs of `add-node` with 5 missed by far, two of them with refusals. In each the lab's own delay proxies ran late too, and in
+two the latencies were bad before the first move. We put that down to other jobs on the machine, but did not record them.
+[docs/results.md](../docs/results.md) has the runs on a quiet machine and a real disk.
+
+## Twins
+
+The newcomer stands next to the voter that it replaces, so waiting for both costs no time. While Raft swaps them, a region has
+answered only when both have (`leader/swap.rs`, `client/seats.rs`). Such a quorum is one of the old voters and of the new, for
+witnesses, direct acknowledgements and reads alike, so there is nothing to pause.
+
+- The twin is announced half a second before it counts. Otherwise the writes already on their way would not have been sent to it.
+- A new leader asks the twin for records once Raft has made it a voter. Asking the old voter would be as safe, but it may be gone,
+  and with one region recovery would never end.
+- The model's first counterexample was its own: it had one entry for the swap, where Raft has two. With one, a new leader could have the
+  whole swap in its log and still ask the old voter. With two it cannot, because the second entry brings the first one's commit with it.
+  The rule rests on that.
+
+## Passing the term on
+
+With the pause gone, the election was what remained: a round trip with no leader, and every accept under way void. But a vote only
+finds a replica with the whole log, and makes sure that one replica writes each index of a term. A live leader can see to both: its last
+entry names its heir, who goes on in the same term (`replica/succession.rs`). The old leader forwards what still reaches it, so no client
+sends anything twice. It costs one fsync, and then one commit during which writes complete by direct acknowledgements.
+
+- The danger is an heir that leads, loses its unsynced entries in a crash, and leads again. So only the process that saved the entry
+  may begin.
+- The heir is told how far each follower has got. Raft would otherwise probe for a round trip, during which no entry flows.
+- The heir does not know which keys the inherited entries touched, hence the one slow commit. Passing that along too would save
+  us-west's players 50 ms for 90 ms of one shard's writes. Not built.
+
+Every other hand-over now works this way too; see [failover.md](failover.md).

@@ -84,8 +84,8 @@ rather than region, and no `Pause` logged before the replay (a log that ends pau
 For the same reason replay must move no home, though a write's first run may.
 
 **Transactions are safe, with rules that the first design left out:**
-- Neither kind of outcome record may expire. A decision can arrive after any delay, and a lock can be met after any time.
-  Only the coordinator may delete an abort, so a dead coordinator or a late resolver leaves one small record for good.
+- Neither kind of outcome record may simply expire. A decision can arrive after any delay, and a lock can be met after any time.
+  Only the coordinator may delete an abort, unless a horizon takes its place ([growing-without-end.md](growing-without-end.md)).
 - Each attempt has a new id. A lock request must not be able to arrive after its release.
 - A read-only transaction must check its outcome record too.
 - A resolver's "aborted" is good enough to unlock on, but not to report or retry on: the commit may have been finished and forgotten.

@@ -15,26 +15,13 @@ median and 2.4% at most. `status` and `verify` ride the same links rather than d
 
 ## How fast to move
 
-The aim is under 25 ms more at p99. The first guess was that one move at a time would be enough: one shard of 32, off the
-fast path for 0.4 s. It was not. Small shards move about one a second, so some shard is nearly always disturbed, and that is 3% of the
-writes; in the leaders' region each move is a hand-over too. Hence a rest after each move, `move_rest_ms`. Real shards take
-minutes to copy, so it costs them nothing.
+A node takes over one shard at a time from live neighbours, and a small one takes under 2 s. Shards whose node is dead or wiped are short
+of a copy, so they go 16 at a time. There was once a rest between moves, since each disturbed its shard's writes;
+[membership.md](membership.md) says how that went away.
 
-`onetrip-lab experiment add-node --rate 2000` moves 16 shards in the leaders' region. These two runs were made side by side, with
-data on a RAM disk, **on a machine that other work kept fully busy**, as the p99 before the move shows (the floor is 90 to 175 ms):
-
-| p99, ms | took | us-east | us-west | eu | asia | sa |
-|---|---|---|---|---|---|---|
-| no rest: before | | 184 | 218 | 292 | 309 | 244 |
-| no rest: moving | 20 s | 513 | 431 | 610 | 665 | 473 |
-| 3 s rest: before | | 187 | 234 | 264 | 333 | 266 |
-| 3 s rest: moving | 64 s | 288 | 310 | 380 | 453 | 337 |
-
-The rest cut the rise to about a third, but **the target was missed**, and this noise can't tell how much of what is left is
-ours. It needs repeating on a quiet machine, at half of peak load. Nothing was lost or wrong in any run.
-
-Shards whose node is dead or wiped are short of a copy, so they go 16 at a time with no rest. `replace-node` rebuilt 32 small
-shards in 6 s; its p99 was as noisy, and no higher than before.
+**How many shards.** 32 spread evenly over eight nodes, but at 600,000 writes/s each would need 70% of a thread on its leader, and
+a node could use only four threads. More shards make every batch smaller, which a small cluster pays for. So the default is
+eight for each founder of the largest region, and at least 32. That is arithmetic, from 37 µs a write; we did not compare counts.
 
 ## Stopping
 

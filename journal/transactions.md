@@ -67,6 +67,6 @@ Our first trade benchmark took snapshots too, which made it a contended one: p99
 
 - A snapshot read takes locks like any transaction, so one over thousands of wallets holds up their owners for a few round trips.
 - A transaction pipelined behind a plain command on one of its keys waits for that answer, and up to one tick more.
-- If a patrol aborts an attempt whose coordinator never hears of it, a record of about 60 bytes stays for good. Expiring it would let
-  a late decision commit.
+- If a patrol aborts an attempt whose coordinator never hears of it, a record of about 60 bytes stays for an hour;
+  see [growing-without-end.md](growing-without-end.md).
 - Age goes by the gateway's clock, so one whose clock is far ahead always gives way under contention.

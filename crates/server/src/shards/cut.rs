@@ -30,14 +30,15 @@ const MOST_WITHHELD: usize = 1 << 17;
 /// A leader's answers to its clients, withheld since it logged a cut.
 pub struct Silence {
     pub cut: u64,
-    pub term: Term,
+    /// The term, and how often the replica has inherited one: a term can be passed on and come back.
+    pub reign: (Term, u64),
     pub withheld: Vec<(ClientId, ToClient)>,
     began_us: u64,
 }
 
 impl Silence {
-    pub fn new(cut: u64, term: Term, now_us: u64) -> Silence {
-        Silence { cut, term, withheld: Vec::new(), began_us: now_us }
+    pub fn new(cut: u64, reign: (Term, u64), now_us: u64) -> Silence {
+        Silence { cut, reign, withheld: Vec::new(), began_us: now_us }
     }
 
     pub fn is_too_long(&self, now_us: u64) -> bool {

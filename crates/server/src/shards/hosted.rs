@@ -117,19 +117,24 @@ impl Hosted {
     pub fn cut(&mut self, step: &mut Step, id: u64) -> bool {
         let did = self.silence.is_none() && self.log_mark(step, Mark::Cut(id));
         if did {
-            self.silence = Some(Silence::new(id, self.replica.status().term, step.now.mono_us));
+            self.silence = Some(Silence::new(id, self.reign(), step.now.mono_us));
         }
         did
     }
 
     pub fn end_silence(&mut self, step: &mut Step, id: u64, seal: bool) {
         let Some(silence) = self.silence.take_if(|silence| silence.cut == id) else { return };
-        // In a later term, another leader may have spoken in between.
-        if seal && silence.term == self.replica.status().term {
+        // Otherwise another leader may have spoken in between.
+        if seal && silence.reign == self.reign() {
             self.log_mark(step, Mark::Seal(id));
         }
         self.out.to_clients.splice(..0, silence.withheld);
         self.touched = true;
+    }
+
+    fn reign(&self) -> (Term, u64) {
+        let status = self.replica.status();
+        (status.term, status.counters.terms_inherited)
     }
 
     fn log_mark(&mut self, step: &mut Step, mark: Mark) -> bool {
