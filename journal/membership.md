@@ -31,7 +31,7 @@ At 50,000 writes/s with data on a RAM disk, on a machine that was also compiling
 | | moving | 95 | 104 | 144 | 156 | |
 
 Three other runs of `add-node` with 5 missed by far, two of them with refusals. In each the lab's own delay proxies ran late too, and in
-two the latencies were bad before the first move. We put that down to other jobs on the machine, but did not record them.
+two the latencies were already raised before the first move. We put that down to other jobs on the machine, but did not record them.
 [docs/results.md](../docs/results.md) has the runs on a quiet machine and a real disk.
 
 ## Twins

@@ -36,7 +36,7 @@ On the real cluster, with data on the disk and other jobs on the machine, single
 | before | 250,000 | 107,000 | 207 |
 | before, on a RAM disk, beside a compiler | 280,000 | 24,000 | not recorded |
 | the brake and the shorter queue | 280,000 | 67,000 | 14,772 |
-| all four | 260,000 | 122,000, and 139,000 until the disk stalled | 0 |
+| all four | 260,000 | 122,000, and 139,000 until a stall in the twelfth second | 0 |
 
 The store and the threads changed between the first two rows and the rest, so these do not separate the remedies.
 
