@@ -79,9 +79,10 @@ impl Election {
 
     /// A process that dies closes its links, so there is no need to sit out its silence. If the leader is
     /// alive after all, the others still hear it and refuse our pre-vote.
-    pub fn note_hang_up(&mut self, core: &Core, node: NodeId, now: Now) {
+    pub fn note_hang_up(&mut self, core: &mut Core, node: NodeId, now: Now) {
         if core.known_leader().is_some_and(|leader| leader != core.id && leader.node() == node) {
             self.hang_up = Some(HangUp { at_us: now.mono_us, quiet_from_us: now.mono_us });
+            core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
         }
     }
 
@@ -172,8 +173,8 @@ impl Election {
         let is_flooded = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us + TICK_US);
         let wait = turn * base / 3
             + if is_flooded && turn > 0 || self.defers && self.campaigns == 0 { base } else { 0 };
-        // Two ticks more than the others' leases, so that theirs have run out when we ask.
-        (base + 2 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
+        // A tick more than the others' leases, so that theirs have run out when we ask.
+        (base + 1 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }
 }
 

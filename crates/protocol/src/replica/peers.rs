@@ -60,7 +60,7 @@ impl Replica {
 
     /// `node` has closed the link that carries its heartbeats. Only a hint: it may be alive.
     pub fn handle_hang_up(&mut self, cx: &mut Context, node: NodeId) {
-        self.election.note_hang_up(&self.core, node, cx.now);
+        self.election.note_hang_up(&mut self.core, node, cx.now);
     }
 
     fn step_raft(&mut self, cx: &mut Context, message: Message) {
