@@ -152,8 +152,10 @@ impl<T> ShardClient<T> {
         let is_measure = pending.sent_us == pending.began_us && !place.view.is_recovering();
         self.admission
             .note_answer(pending.stream(), is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)));
-        self.last_answer =
-            LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(pending.sent_us) };
+        // A retry's answer may be its first copy's. Taken for the second's, it would make the whole queue
+        // behind it look lost, and each of those retries would do the same.
+        let sent_us = if pending.retries == 0 { pending.sent_us } else { 0 };
+        self.last_answer = LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(sent_us) };
         self.try_complete(id, out);
     }
 

@@ -96,8 +96,8 @@ impl Election {
             let is_same = self.last_leader.is_some_and(|(leader, _)| leader == from);
             let is_entries = kind == MessageType::MsgAppend;
             self.hang_up.take_if(|hang_up| !is_same || !is_entries && now.mono_us > hang_up.at_us + TICK_US);
-            // Entries that were held up on the way are no sign of life. But an election while they still
-            // arrive would go to whoever happens to have the most, so it waits for the last of them.
+            // Entries that were held up on the way are no sign of life. But each would end our
+            // campaign, so that waits for the last of them.
             if let Some(hang_up) = self.hang_up.as_mut().filter(|_| is_entries) {
                 hang_up.quiet_from_us = now.mono_us;
                 core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
@@ -169,10 +169,9 @@ impl Election {
         let leaving = cx.surroundings.leaving.contains(&core.id.node());
         let turn = rank + if leaving { core.settings.regions } else { 0 };
         let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
-        // Replicas get through a flood of late entries at different speeds.
-        let is_flooded = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us + TICK_US);
-        let wait = turn * base / 3
-            + if is_flooded && turn > 0 || self.defers && self.campaigns == 0 { base } else { 0 };
+        let has_late_entries = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us);
+        let deference = if self.defers && self.campaigns == 0 { base } else { 0 };
+        let wait = turn * base / 3 + usize::from(has_late_entries) + deference;
         // A tick more than the others' leases, so that theirs have run out when we ask.
         (base + 1 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }

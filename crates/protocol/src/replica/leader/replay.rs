@@ -20,7 +20,7 @@ use crate::sabotage::{Break, broken};
 /// A queue of seconds is taken in slices, so that the thread's shards keep up their heartbeats and the
 /// first answers leave before the last request has run.
 const QUEUED_PER_FLUSH: usize = 128;
-/// Replays that nobody waits for. Beside a full slice of the queue there is just one, so that replay ends.
+/// Replays that nobody waits for only fill a slice up to this. There is always one, so that replay ends.
 const REPLAYS_PER_FLUSH: usize = 32;
 
 pub struct Replay {
@@ -66,9 +66,8 @@ impl Leader {
             replay.backlog.index_some(core);
         }
         if self.may_run_requests() {
-            self.run_queued(core, cx);
-            let is_behind = self.parked.waits_for(&Blocker::Leader);
-            self.replay_in_order(core, cx, if is_behind { 1 } else { REPLAYS_PER_FLUSH });
+            let steps = (0..QUEUED_PER_FLUSH).take_while(|_| self.step_queue(core, cx)).count();
+            self.replay_in_order(core, cx, REPLAYS_PER_FLUSH.saturating_sub(steps).max(1));
         }
     }
 
@@ -92,26 +91,25 @@ impl Leader {
         }
     }
 
-    /// Runs the requests that waited for a leader, oldest first, each behind the replays that it needs.
-    fn run_queued(&mut self, core: &mut Core, cx: &mut Context) {
-        for _ in 0..QUEUED_PER_FLUSH {
-            let Some(work) = self.parked.oldest(&Blocker::Leader) else { return };
-            let needed = match &self.phase {
-                Phase::Replaying(replay) if !broken(Break::ServeBeforeReplay) => {
-                    replay.backlog.next_before(&work.command().keys)
-                }
-                _ => None,
-            };
-            match needed {
-                Some(_) if !cx.executor.has_time_for_brief() => return,
-                Some(id) => self.replay(core, cx, id),
-                None => {
-                    let work = self.parked.take_oldest(&Blocker::Leader).expect("it is waiting");
-                    self.attempt(core, cx, work, Licence::Plain);
-                    self.run_woken(core, cx, Licence::Plain);
-                }
+    /// Runs the request that has waited longest for a leader, or a replay that it needs. False if it can't.
+    fn step_queue(&mut self, core: &mut Core, cx: &mut Context) -> bool {
+        let Some(work) = self.parked.oldest(&Blocker::Leader) else { return false };
+        let needed = match &self.phase {
+            Phase::Replaying(replay) if !broken(Break::ServeBeforeReplay) => {
+                replay.backlog.next_before(&work.command().keys)
+            }
+            _ => None,
+        };
+        match needed {
+            Some(_) if !cx.executor.has_time_for_brief() => return false,
+            Some(id) => self.replay(core, cx, id),
+            None => {
+                let work = self.parked.take_oldest(&Blocker::Leader).expect("it is waiting");
+                self.attempt(core, cx, work, Licence::Plain);
+                self.run_woken(core, cx, Licence::Plain);
             }
         }
+        true
     }
 
     /// What the log may say of the request's session: that all its writes below this are logged.
