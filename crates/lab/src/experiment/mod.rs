@@ -11,6 +11,7 @@ mod latency;
 mod links;
 mod plot;
 mod saturation;
+mod scaling;
 mod stall;
 mod study;
 mod transactions;
@@ -65,6 +66,8 @@ enum Name {
     ReplaceNode,
     /// Twice the load that the cluster can take
     Overload,
+    /// The rate held by one, two and four nodes a region, each on one core
+    Scaling,
     /// Uncontended trades between two players in different shards
     Trades,
     /// 5,000 players a second pay into one guild bank, or draw on it
@@ -140,6 +143,7 @@ impl Args {
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
                 Name::Overload => saturation::overload,
+                Name::Scaling => scaling::scaling,
                 Name::Trades => transactions::trades,
                 Name::Deposits => transactions::deposits,
                 Name::Contention => transactions::contention,

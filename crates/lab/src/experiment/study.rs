@@ -79,10 +79,14 @@ impl<'a> Study<'a> {
 
     /// Starts a fresh cluster. The user's `--set` wins over `settings`.
     pub fn rig(&self, settings: &[&str]) -> Result<Rig> {
+        self.rig_of_size(self.args.nodes_per_region, settings)
+    }
+
+    pub fn rig_of_size(&self, nodes_per_region: Option<u16>, settings: &[&str]) -> Result<Rig> {
         let dir = self.scratch()?;
         let options = UpOptions {
             topology: self.topology_file.clone(),
-            nodes_per_region: self.args.nodes_per_region,
+            nodes_per_region,
             base_port: Some(self.args.base_port),
             set: settings.iter().map(|setting| setting.to_string()).chain(self.args.set.clone()).collect(),
             ..UpOptions::new(dir.path())
