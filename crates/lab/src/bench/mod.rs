@@ -60,7 +60,7 @@ pub fn run<T>(
     bulk::create_players(plan, commands, load.preloaded.is_none())?;
 
     let home = plan.threads[0][0].region;
-    let gateways: Vec<String> = plan.gateways[home]
+    let mut gateways: Vec<String> = plan.gateways[home]
         .iter()
         .copied()
         .chain(plan.fallback(home))
@@ -77,6 +77,10 @@ pub fn run<T>(
             .duration_since(SystemTime::now())
             .context("--start-at passed before the players were created; give a later time")?,
     };
+    // Each poll asks every node, so a region's other generators leave it to the first.
+    if share.part.index > 0 {
+        gateways.clear();
+    }
     let start = Instant::now() + wait + Duration::from_secs(load.warmup.into());
     let window = Window { start, end: start + Duration::from_secs(load.seconds.into()) };
 

@@ -79,9 +79,10 @@ pub(super) fn watch(cluster: &Cluster, mut gateways: Vec<String>, window: Window
             observed.generator_cores = (clocks.own_s - clocks_before.own_s) / window.now_s();
         }
         let at_s = window.now_s().max(second as f64);
-        match Status::fetch(&gateways[0]) {
-            Ok(status) => observed.samples.push(Sample { at_s: (at_s * 10.0).floor() / 10.0, status }),
-            Err(_) => gateways.rotate_left(1),
+        match gateways.first().map(|gateway| Status::fetch(gateway)) {
+            Some(Ok(status)) => observed.samples.push(Sample { at_s: (at_s * 10.0).floor() / 10.0, status }),
+            Some(Err(_)) => gateways.rotate_left(1),
+            None => {}
         }
         second = (window.now_s() as u64).min(seconds).max(second + 1);
     }
