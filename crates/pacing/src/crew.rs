@@ -51,7 +51,7 @@ pub struct Crew {
 }
 
 struct Roster {
-    slot: Duration,
+    slot: Box<dyn Fn() -> Duration + Send + Sync>,
     /// How many threads make rounds. With none, they all wait.
     on_rounds: AtomicUsize,
     stopping: AtomicBool,
@@ -69,10 +69,14 @@ struct Tally {
 }
 
 impl Crew {
-    /// One thread for each desk. With a `slot` of zero they always wait.
-    pub fn start<D: Desk>(name: &str, desks: Vec<D>, slot: Duration) -> io::Result<Crew> {
+    /// One thread for each desk. `slot` gives the present length of one; at zero they always wait.
+    pub fn start<D: Desk>(
+        name: &str,
+        desks: Vec<D>,
+        slot: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> io::Result<Crew> {
         let roster = Arc::new(Roster {
-            slot,
+            slot: Box::new(slot),
             on_rounds: AtomicUsize::new(0),
             stopping: AtomicBool::new(false),
             change: Default::default(),
@@ -110,7 +114,7 @@ impl Roster {
                     desks[number].lock().wait(&mut tools);
                     wake_ups += 1;
                     if wake_ups == WAKE_UPS_JUDGED {
-                        if counted_since.elapsed() < self.slot * WAKE_UPS_JUDGED * 2 {
+                        if counted_since.elapsed() < (self.slot)() * WAKE_UPS_JUDGED * 2 {
                             self.set_on_rounds(desks.len());
                         }
                         (wake_ups, counted_since) = (0, Instant::now());
@@ -142,7 +146,7 @@ impl Roster {
         tally.rounds_with_work.fetch_add(u64::from(most != Visit::Idle), Relaxed);
         if most != Visit::Behind {
             let ended = Instant::now();
-            thread::sleep(crate::slot(self.slot).saturating_sub(ended - began));
+            thread::sleep((self.slot)().saturating_sub(ended - began));
             tally.rested_ns.fetch_add(ended.elapsed().as_nanos() as u64, Relaxed);
         }
     }
@@ -173,7 +177,7 @@ impl Roster {
                 let busy = 1.0 - rested.div_duration_f32(period).min(1.0);
                 look.busiest = look.busiest.max(busy);
                 look.total += busy;
-                look.slots_with_work += rounds as f32 * crate::slot(self.slot).div_duration_f32(period);
+                look.slots_with_work += rounds as f32 * (self.slot)().div_duration_f32(period);
             }
         }
         look
@@ -218,7 +222,7 @@ mod tests {
     fn a_desk_that_is_stuck_does_not_keep_the_others_on_its_round_waiting() {
         let (senders, desks): (Vec<_>, Vec<_>) =
             (0..3).map(|_| mpsc::channel()).map(|(sender, jobs)| (sender, Runner(jobs))).unzip();
-        let crew = Crew::start("test", desks, Duration::from_millis(1)).unwrap();
+        let crew = Crew::start("test", desks, || Duration::from_millis(1)).unwrap();
         let (tell, heard) = mpsc::channel();
         let run_on = |desk: usize| {
             let tell = tell.clone();

@@ -19,15 +19,30 @@ const LIGHT: f32 = 85_000.0;
 /// and grow to [`MOST_STRETCH`] times that at this many.
 const HEAVY: f32 = 130_000.0;
 const MOST_STRETCH: f32 = 3.0;
+/// Each link is written once a slot, and a large cluster has many. Network slots grow further, by up to
+/// this factor, to keep to this many writes a second.
+const MOST_SPACING: f32 = 10.0;
+const LINK_WRITES: f32 = 30_000.0;
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
 /// One for the process, as the processor is.
 static STRETCH_PERCENT: AtomicU32 = AtomicU32::new(100);
+static SPACING_PERCENT: AtomicU32 = AtomicU32::new(100);
+static LINKS_WRITTEN: AtomicUsize = AtomicUsize::new(0);
 static CELLS: AtomicUsize = AtomicUsize::new(0);
 
 /// The length that a slot configured as `base` has now.
 pub fn slot(base: Duration) -> Duration {
     base * STRETCH_PERCENT.load(Relaxed) / 100
+}
+
+/// The same for the threads that write to links.
+pub fn network_slot(base: Duration) -> Duration {
+    slot(base) * SPACING_PERCENT.load(Relaxed) / 100
+}
+
+pub fn count_link_write() {
+    LINKS_WRITTEN.fetch_add(1, Relaxed);
 }
 
 /// Stored cells are the measure of load because leaders and followers agree on it.
@@ -38,12 +53,16 @@ pub fn count_stored(cells: usize) {
 /// Makes slots follow the load from now on.
 pub fn follow_load() -> io::Result<()> {
     let follow = || {
-        let mut rate = 0.0;
+        let (mut rate, mut spacing) = (0.0, 1.0);
         loop {
             let began = Instant::now();
             thread::sleep(MEASURE_EVERY);
+            let a_second =
+                |count: &AtomicUsize| count.swap(0, Relaxed) as f32 / began.elapsed().as_secs_f32();
+            spacing = next_spacing(spacing, a_second(&LINKS_WRITTEN));
+            SPACING_PERCENT.store((100.0 * spacing) as u32, Relaxed);
             // Smoothed, since checkpoints come in bursts.
-            rate += (CELLS.swap(0, Relaxed) as f32 / began.elapsed().as_secs_f32() - rate) / 2.0;
+            rate += (a_second(&CELLS) - rate) / 2.0;
             STRETCH_PERCENT.store((100.0 * stretch_at(rate)) as u32, Relaxed);
         }
     };
@@ -52,6 +71,10 @@ pub fn follow_load() -> io::Result<()> {
 
 fn stretch_at(cells_per_s: f32) -> f32 {
     1.0 + (MOST_STRETCH - 1.0) * ((cells_per_s - LIGHT) / (HEAVY - LIGHT)).clamp(0.0, 1.0)
+}
+
+fn next_spacing(spacing: f32, link_writes_per_s: f32) -> f32 {
+    (spacing * link_writes_per_s / LINK_WRITES).clamp(1.0, MOST_SPACING)
 }
 
 /// Tells the kernel that the calling thread runs in short bursts. On waking, it then goes ahead of a
@@ -81,5 +104,12 @@ mod tests {
     #[test]
     fn slots_never_shrink_and_their_stretch_has_a_limit() {
         assert_eq!([0.0, LIGHT, HEAVY, 1e9].map(stretch_at), [1.0, 1.0, MOST_STRETCH, MOST_STRETCH]);
+    }
+
+    #[test]
+    fn only_many_busy_links_are_spaced_out() {
+        let settled =
+            |links: f32| (0..9).fold(5.0, |spacing, _| next_spacing(spacing, links * 3000.0 / spacing));
+        assert_eq!([0.0, 8.0, 80.0, 1e4].map(|links| settled(links).round()), [1.0, 1.0, 8.0, MOST_SPACING]);
     }
 }

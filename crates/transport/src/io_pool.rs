@@ -28,7 +28,7 @@ impl IoPool {
     pub fn start(threads: usize, pace: Duration) -> io::Result<IoPool> {
         let desks: Vec<_> = (0..threads.max(1)).map(|_| IoDesk::new()).collect::<io::Result<_>>()?;
         let pool = IoPool::of(desks.iter().map(IoDesk::handle).collect());
-        Crew::start("io", desks, pace).map(|_| pool)
+        Crew::start("io", desks, move || onetrip_pacing::network_slot(pace)).map(|_| pool)
     }
 
     /// Uses the caller's tokio runtime instead of threads of our own.

@@ -122,6 +122,7 @@ impl Pump {
             return Ok(false);
         }
         if !self.output.bytes.is_empty() {
+            onetrip_pacing::count_link_write();
             self.output.seal();
             self.write_output(cx)?;
         }

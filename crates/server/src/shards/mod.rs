@@ -158,7 +158,9 @@ impl Shards {
             settings,
         });
         let workers = (0..count).map(|number| Worker::new(host.clone(), number)).collect();
-        let crew = Crew::start("shard", workers, host.settings.slot).expect("the system can start threads");
+        let slot = host.settings.slot;
+        let crew = Crew::start("shard", workers, move || onetrip_pacing::slot(slot))
+            .expect("the system can start threads");
         Arc::new(Shards { crew: Mutex::new(Some(crew)), host, creating: Mutex::default() })
     }
 
