@@ -158,7 +158,8 @@ impl Roster {
             self.look(Duration::MAX);
             while let hands @ 1.. = self.on_rounds.load(Relaxed) {
                 let began = Instant::now();
-                thread::sleep(foreman::LOOK_EVERY);
+                // A rest is counted when it ends, so a look must span many.
+                thread::sleep(foreman::LOOK_EVERY.max((self.slot)() * 10));
                 let wanted = foreman.judge(hands, self.look(began.elapsed()));
                 if wanted != hands {
                     self.set_on_rounds(wanted);

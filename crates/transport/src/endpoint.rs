@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use onetrip_protocol::ids::{ClientId, NodeId, Region};
+use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{ClusterMap, Member};
 use parking_lot::RwLock;
@@ -21,7 +21,16 @@ use crate::{
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
-const PEER_LANES: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Recovery];
+/// One lost packet slows a connection for seconds, so on a long and lossy path one can't carry a busy
+/// log. The shards are spread over several.
+const LOG_STRANDS: usize = 4;
+const PEER_LANES: [Lane; 2 + LOG_STRANDS] =
+    [Lane::Control, Lane::Recovery, Lane::Log, Lane::Log, Lane::Log, Lane::Log];
+
+/// Which of a lane's connections carries the shard's messages, and so keeps them in order.
+pub fn strand(lane: Lane, shard: ShardId) -> usize {
+    if lane == Lane::Log { usize::from(shard) % LOG_STRANDS } else { 0 }
+}
 
 /// Who a node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,10 +212,12 @@ impl Endpoint {
         }
     }
 
-    /// Queues `batch` on the control, log or recovery lane. False if it was dropped.
+    /// Queues `batch` on the control, log or recovery lane. Its shards must share a [`strand`]. False if
+    /// it was dropped.
     pub fn send(&self, to: NodeId, lane: Lane, batch: &Batch) -> bool {
-        let lane = PEER_LANES.iter().position(|&known| known == lane).expect("not a lane between nodes");
-        self.0.peers.read().get(&to).is_some_and(|(_, links)| links[lane].send(batch))
+        let first = PEER_LANES.iter().position(|&known| known == lane).expect("not a lane between nodes");
+        let link = first + batch.first_shard().map_or(0, |shard| strand(lane, shard));
+        self.0.peers.read().get(&to).is_some_and(|(_, links)| links[link].send(batch))
     }
 
     /// False if it was dropped.

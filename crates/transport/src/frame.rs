@@ -53,6 +53,10 @@ impl Batch {
         &self.0
     }
 
+    pub(crate) fn first_shard(&self) -> Option<ShardId> {
+        split_item(&self.0).map(|(shard, ..)| shard)
+    }
+
     /// Runs of whole items, each cut as soon as it is over `bytes`. An item longer than that comes alone.
     pub(crate) fn pieces(&self, bytes: usize) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];

@@ -25,7 +25,7 @@ mod stream;
 mod traffic;
 
 pub use dial::{Dialer, LinkEvents};
-pub use endpoint::{BoxFuture, Caller, Endpoint, Handler, Membership, Peer};
+pub use endpoint::{BoxFuture, Caller, Endpoint, Handler, Membership, Peer, strand};
 pub use error::Error;
 pub use frame::{Batch, Frame, NODE_CHANNEL};
 pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION, Welcome};

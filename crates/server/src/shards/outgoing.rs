@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
 use onetrip_storage::{CellsId, ShardSave};
-use onetrip_transport::{Batch, Endpoint};
+use onetrip_transport::{Batch, Endpoint, strand};
 
 use super::Host;
 use super::inbox::{Event, SyncedSave};
@@ -20,7 +20,7 @@ const KEPT_BATCHES: usize = 128;
 
 pub struct Outgoing {
     endpoint: Endpoint,
-    to_peers: Batches<(NodeId, Lane)>,
+    to_peers: Batches<(NodeId, Lane, usize)>,
     to_clients: Batches<ClientId>,
     to_all_clients: Batch,
     saves: Vec<ShardSave>,
@@ -37,7 +37,7 @@ impl Outgoing {
 
     pub fn send_to_peer(&mut self, shard: ShardId, message: &PeerMessage) {
         let (node, lane) = (message.to.node(), message.body.lane());
-        let batch = self.to_peers.of((node, lane));
+        let batch = self.to_peers.of((node, lane, strand(lane, shard)));
         batch.push(shard, message);
         // After a stall, one turn may have whole tails to send. Only the link puts a bound on that.
         if batch.as_bytes().len() >= FULL_BATCH_BYTES {
@@ -77,7 +77,7 @@ impl Outgoing {
             self.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
         }
         self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
-        self.to_peers.send(|(node, lane), batch| self.endpoint.send(node, lane, batch));
+        self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
             let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
             host.disk.save(mem::take(&mut self.saves), move || inbox.tell(Event::Synced(synced)));

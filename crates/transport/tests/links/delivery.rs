@@ -16,8 +16,14 @@ async fn carries_everything(security: Security) {
     std::thread::spawn(move || {
         (0..3000).for_each(|n| assert!(sender.send(0, Lane::Log, &raw(n, &message(n)))))
     });
-    for number in 0..3000 {
-        assert!(a.next().await == Heard::Peer(1, Lane::Log, number, message(number).into()), "item {number}");
+    // Each strand keeps its own order.
+    let mut expected: Vec<u16> = (0..3000).collect();
+    while !expected.is_empty() {
+        let heard = a.next().await;
+        let Heard::Peer(_, _, shard, _) = heard else { panic!("not from a peer") };
+        let next = expected.iter().position(|&number| strand(Lane::Log, number) == strand(Lane::Log, shard));
+        let number = expected.remove(next.expect("nothing comes twice"));
+        assert!(heard == Heard::Peer(1, Lane::Log, number, message(number).into()), "item {number}");
     }
     assert_eq!(b.endpoint.call(0, b"status").await.unwrap(), "status");
     let mut stream = b.endpoint.open_stream(0).await.unwrap();
