@@ -12,7 +12,7 @@ mod metrics;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -37,15 +37,18 @@ const STATUS_LIFE: Duration = Duration::from_millis(500);
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-struct Site {
-    server: Arc<Server>,
+pub struct Site {
+    /// Empty while a new node waits to be let in, which may be for hours: probes must be answered meanwhile.
+    server: OnceLock<Arc<Server>>,
+    why_no_server: &'static str,
     status: Mutex<Option<(Instant, Bytes)>>,
 }
 
 /// Runs on the caller's runtime, away from the threads that carry writes.
-pub fn serve(listener: std::net::TcpListener, server: Arc<Server>) -> io::Result<()> {
+pub fn serve(listener: std::net::TcpListener, why_no_server: &'static str) -> io::Result<Arc<Site>> {
     let listener = TcpListener::from_std(listener)?;
-    let site = Arc::new(Site { server, status: Mutex::default() });
+    let site = Arc::new(Site { server: OnceLock::new(), why_no_server, status: Mutex::default() });
+    let handle = site.clone();
     let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
     tokio::spawn(async move {
         loop {
@@ -65,25 +68,30 @@ pub fn serve(listener: std::net::TcpListener, server: Arc<Server>) -> io::Result
             });
         }
     });
-    Ok(())
+    Ok(handle)
 }
 
 impl Site {
+    pub fn show(&self, server: Arc<Server>) {
+        self.server.get_or_init(|| server);
+    }
+
     async fn answer(&self, method: &Method, path: &str) -> Response<Full<Bytes>> {
         let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n").into());
-        let (code, kind, body): (_, _, Bytes) = match path {
+        let (code, kind, body): (_, _, Bytes) = match (path, self.server.get()) {
             _ if method != Method::GET && method != Method::HEAD => {
                 (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into())
             }
-            "/" => (StatusCode::OK, "text/html; charset=utf-8", include_str!("page.html").into()),
-            "/status.json" => match self.status().await {
+            ("/healthz", _) => (StatusCode::OK, TEXT, "ok\n".into()),
+            (_, None) => unavailable(format!("starting: {}", self.why_no_server)),
+            ("/", _) => (StatusCode::OK, "text/html; charset=utf-8", include_str!("page.html").into()),
+            ("/status.json", Some(server)) => match self.status(server).await {
                 Ok(json) => (StatusCode::OK, "application/json", json),
                 Err(error) => unavailable(error.to_string()),
             },
-            "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(&self.server).into()),
-            "/healthz" => (StatusCode::OK, TEXT, "ok\n".into()),
-            "/readyz" => {
-                why_not_ready(&self.server).map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable)
+            ("/metrics", Some(server)) => (StatusCode::OK, OPEN_METRICS, metrics::render(server).into()),
+            ("/readyz", Some(server)) => {
+                why_not_ready(server).map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable)
             }
             _ => (StatusCode::NOT_FOUND, TEXT, "try /, /metrics, /healthz or /readyz\n".into()),
         };
@@ -92,12 +100,12 @@ impl Site {
         response.body(body.into()).expect("the headers are valid")
     }
 
-    async fn status(&self) -> anyhow::Result<Bytes> {
+    async fn status(&self, server: &Server) -> anyhow::Result<Bytes> {
         let mut cached = self.status.lock().await;
         if let Some((_, json)) = cached.as_ref().filter(|(made, _)| made.elapsed() < STATUS_LIFE) {
             return Ok(json.clone());
         }
-        let mut status = ClusterStatus::gather(&self.server).await?;
+        let mut status = ClusterStatus::gather(server).await?;
         // This port asks for no password, and keys may name players.
         status.shards.iter_mut().filter_map(|shard| shard.hot_key.as_mut()).for_each(String::clear);
         Ok(cached.insert((Instant::now(), serde_json::to_vec(&status)?.into())).1.clone())

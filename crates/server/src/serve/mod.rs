@@ -27,7 +27,7 @@ use folder::{DataFolder, Found};
 use onetrip_gateway::Gateway;
 use onetrip_protocol::node::{Node, NodeSettings};
 use onetrip_storage::Disk;
-use onetrip_transport::{Endpoint, IoPool, Membership, Security};
+use onetrip_transport::{Endpoint, IoPool, Membership, NodeTls, Security, Socket};
 pub use process::Usage;
 pub use server::{Outlook, Server};
 use switchboard::Switchboard;
@@ -77,17 +77,18 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     let mut security = config.security()?;
     let resp = listen("resp_listen", config.resp_listen)?;
+    let resp_tls = security.tls.clone().filter(|_| config.resp_tls);
     let server = tokio::select! {
         biased;
         server = start_node(config, &security) => server?,
-        error = turn_clients_away(&resp, || "it waits for `onetrip node add`".into()) => return Err(error.into()),
+        error = turn_clients_away(&resp, &resp_tls, || newcomer::WAITING.into()) => return Err(error.into()),
     };
     let why = || server.outlook().waiting_for.clone().unwrap_or_default();
     let client = tokio::select! {
         client = server.wait_for_client() => client,
-        error = turn_clients_away(&resp, why) => return Err(error.into()),
+        error = turn_clients_away(&resp, &resp_tls, why) => return Err(error.into()),
     };
-    security.tls.take_if(|_| !server.config.resp_tls);
+    security.tls = resp_tls;
     let admin = Arc::new(AdminCommands(server.clone()));
     let gateway = Gateway::new(client, server.config.gateway_limits(&server.resources), security, admin);
     gateway.serve(resp, server.endpoint.pool())?;
@@ -95,8 +96,8 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
 }
 
 async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<Server>> {
-    let (peer, http) =
-        (listen("peer_listen", config.peer_listen)?, listen("http_listen", config.http_listen)?);
+    let peer = listen("peer_listen", config.peer_listen)?;
+    let site = crate::http::serve(listen("http_listen", config.http_listen)?, newcomer::WAITING)?;
     let folder = Arc::new(DataFolder::open(&config)?);
     let fate = Arc::new(Fate::new(folder.clone(), config.regions.len())?);
     let (saved_id, saved) = match folder.load()? {
@@ -133,7 +134,7 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     let server = Arc::new(Server::new(config, resources, disk, endpoint, shards, events));
 
     server.endpoint.serve(peer, Arc::new(Switchboard(server.clone())))?;
-    crate::http::serve(http, server.clone())?;
+    site.show(server.clone());
     let driver = Driver { server: server.clone(), folder, fate, node, actions, started: Instant::now() };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
     Ok(server)
@@ -202,20 +203,24 @@ fn start_shards(
 }
 
 /// Tells Redis clients why there is no service yet, rather than leaving them to time out.
-async fn turn_clients_away(listener: &TcpListener, why: impl Fn() -> String) -> std::io::Error {
+async fn turn_clients_away(listener: &TcpListener, tls: &Option<NodeTls>, why: impl Fn() -> String) -> std::io::Error {
     tokio::time::sleep(QUIET_START).await;
     let listener = match listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
         Ok(listener) => listener,
         Err(error) => return error,
     };
     loop {
-        let Ok((mut socket, _)) = listener.accept().await else {
+        let Ok((tcp, _)) = listener.accept().await else {
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let why = why();
+        let (why, tls) = (why(), tls.clone());
         // Reading on makes the close an orderly one, which a reset would not be.
-        tokio::spawn(tokio::time::timeout(Duration::from_secs(1), async move {
+        tokio::spawn(tokio::time::timeout(Duration::from_secs(2), async move {
+            let mut socket = match tls {
+                Some(tls) => tls.accept_redis_client(tcp).await?,
+                None => Socket::Plain(tcp),
+            };
             socket.write_all(format!("-TRYAGAIN this node is starting: {why}\r\n").as_bytes()).await?;
             socket.shutdown().await?;
             tokio::io::copy(&mut socket, &mut tokio::io::sink()).await

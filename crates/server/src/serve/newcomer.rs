@@ -11,6 +11,9 @@ use tokio::task::JoinSet;
 
 use crate::config::Config;
 
+/// What the Redis and HTTP ports say meanwhile.
+pub const WAITING: &str = "it waits for `onetrip node add`";
+
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASKS_BETWEEN_HINTS: u32 = 40;
