@@ -32,7 +32,7 @@ pub const SCRIPT_BRANCHES: usize = 5_000;
 /// What a script may allocate in total. Nothing is collected while it runs.
 pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;
 pub const SCRIPT_STRING_BYTES: usize = 16 << 20;
-/// The work of one request. A Lua instruction is one step; calls and long strings cost more.
+/// The work of one request. A Lua instruction is one step; calls, long strings and keys that collide cost more.
 pub const STEPS: usize = 5_000_000;
 /// A script that takes more is *long*: it waits its turn, and completes by the ordered path only.
 pub const BRIEF_STEPS: usize = 25_000;

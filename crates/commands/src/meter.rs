@@ -43,8 +43,15 @@ impl Meter {
 
     pub fn charge(&self, steps: usize) -> Result<(), Reply> {
         self.steps.set(self.steps.get().saturating_add(steps));
-        let limit = if self.is_brief.get() { limits::BRIEF_STEPS } else { limits::STEPS };
-        self.check("the work of this script or request, in steps,", self.steps.get(), limit)
+        self.check("the work of this script or request, in steps,", self.steps.get(), self.step_limit())
+    }
+
+    pub fn steps_left(&self) -> usize {
+        self.step_limit().saturating_sub(self.steps.get())
+    }
+
+    fn step_limit(&self) -> usize {
+        if self.is_brief.get() { limits::BRIEF_STEPS } else { limits::STEPS }
     }
 
     pub fn set_brief(&self, is_brief: bool) {

@@ -1,7 +1,7 @@
 //! Keeps scripts from taking over the thread that runs them.
 //!
-//! Steps only approximate time: one instruction can walk a chain of colliding table keys, or copy thousands
-//! of arguments. But a limit in time would differ on replay. So scripts come in two sizes. A *brief* one is
+//! Steps only approximate time: one instruction can copy thousands of arguments, or miss every
+//! cache. But a limit in time would differ on replay. So scripts come in two sizes. A *brief* one is
 //! replayed with a limit on steps alone. One that goes over that, or is slow when first tried, is *long*. It
 //! is limited by time too, so the leader gives it no fast verdict, and no successor needs to run it again.
 //!

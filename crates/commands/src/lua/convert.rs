@@ -1,5 +1,6 @@
 //! Between replies and Lua values, by Redis's rules for a script that speaks RESP2.
 
+use super::hops;
 use super::stack::{Stack, Value};
 use crate::meter::{Meter, cost};
 use crate::ops::Answer;
@@ -27,7 +28,7 @@ pub fn push_reply(stack: Stack, reply: &Reply, meter: &Meter) -> Result<(), Repl
         Reply::Error(text) => push_wrapped(stack, "err", text.as_bytes()),
         Reply::Int(number) => stack.push(Value::Number(*number as f64)),
         Reply::Bulk(bytes) => {
-            meter.charge(cost::copying(bytes.len()))?;
+            hops::charge(meter, cost::copying(bytes.len()))?;
             stack.push_string(bytes);
         }
         Reply::Double(digits) => stack.push_string(digits.as_bytes()),
@@ -42,13 +43,13 @@ pub fn push_reply(stack: Stack, reply: &Reply, meter: &Meter) -> Result<(), Repl
 
 /// Converts the value on top of the stack, and leaves it there.
 pub fn to_reply(stack: Stack, meter: &Meter, depth: usize) -> Answer {
-    meter.charge(ITEM_STEPS)?;
+    hops::charge(meter, ITEM_STEPS)?;
     Ok(match stack.value(-1) {
         Value::Boolean(true) => Reply::Int(1),
         // Out of range, Redis's cast on x86 gives the lowest integer.
         Value::Number(number) => Reply::Int(if number < i64::MAX as f64 { number as i64 } else { i64::MIN }),
         Value::String(bytes) => {
-            meter.charge(cost::copying(bytes.len()))?;
+            hops::charge(meter, cost::copying(bytes.len()))?;
             Reply::bulk(bytes)
         }
         Value::Table => {
@@ -62,7 +63,7 @@ pub fn to_reply(stack: Stack, meter: &Meter, depth: usize) -> Answer {
 
 fn table_to_reply(stack: Stack, meter: &Meter, depth: usize) -> Answer {
     let line = |text: &[u8]| {
-        meter.charge(text.len() / 4)?;
+        hops::charge(meter, text.len() / 4)?;
         Ok::<_, Reply>(String::from_utf8_lossy(text).replace(['\r', '\n'], " "))
     };
     if let Some(text) = stack.string_field("err") {
@@ -95,7 +96,7 @@ fn table_to_reply(stack: Stack, meter: &Meter, depth: usize) -> Answer {
 }
 
 fn pairs(stack: Stack, meter: &Meter, depth: usize) -> Result<Vec<(Reply, Reply)>, Reply> {
-    meter.charge(stack.heap(|heap| heap.largest_table()) / 2048)?;
+    hops::charge(meter, stack.heap(|heap| heap.largest_table()) / 2048)?;
     let mut pairs = Vec::new();
     stack.each_pair(|| {
         stack.push_copy(-2);

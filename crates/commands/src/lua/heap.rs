@@ -15,19 +15,6 @@ const RESERVED_BYTES: usize = 1 << 30;
 /// Pages beyond this go back to the system after each run.
 const RESIDENT_BYTES: usize = 2 << 20;
 
-/// The start of Lua 5.1's `TString`, which is followed by the bytes and a zero.
-#[repr(C)]
-struct StringHead {
-    next: usize,
-    kind: u8,
-    hash: u32,
-    length: usize,
-}
-
-/// Strings are tallied by hash only once a run has allocated this much. Few collide before that.
-const TALLY_FROM_BYTES: usize = 256 << 10;
-const TALLY_SLOTS: usize = 1024;
-
 pub struct Heap {
     mapping: *mut c_void,
     base: *mut u8,
@@ -35,10 +22,6 @@ pub struct Heap {
     /// The highest that `usage.top` has been since pages were last released.
     touched: usize,
     enforcing: bool,
-    /// The last block handed out and its size, if it is yet to be tallied.
-    untallied: Option<(*const StringHead, usize)>,
-    /// By hash: the bytes that making one more string with it would have to compare.
-    colliding_bytes: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -71,21 +54,18 @@ impl Heap {
             let base = mapping.cast::<u8>().add(mapping.addr().next_multiple_of(ALIGNMENT) - mapping.addr());
             let opened = libc::mprotect(base.cast(), RESERVED_BYTES, libc::PROT_READ | libc::PROT_WRITE);
             assert!(opened == 0, "no memory for Lua; is overcommit turned off?");
-            Heap {
-                mapping,
-                base,
-                usage: Usage::default(),
-                touched: 0,
-                enforcing: false,
-                untallied: None,
-                colliding_bytes: Vec::new(),
-            }
+            Heap { mapping, base, usage: Usage::default(), touched: 0, enforcing: false }
         }
     }
 
     /// While off, going over a limit is noted but allocation succeeds, so that Lua does not raise.
     pub fn enforce_limits(&mut self, enforce: bool) {
         self.enforcing = enforce;
+    }
+
+    /// Whether Lua may raise, with none of our frames in the way.
+    pub fn is_enforcing(&self) -> bool {
+        self.enforcing
     }
 
     pub fn is_over_limit(&self) -> bool {
@@ -105,25 +85,7 @@ impl Heap {
         self.usage.over_limit |= bytes > limits::SCRIPT_STRING_BYTES;
     }
 
-    /// Lua 5.1 hashes only 32 bytes of a string, and compares each new string with all that collide with
-    /// it. So strings that collide cost as much as one string of their total length.
-    fn tally_last_block(&mut self) {
-        let Some((block, size)) = self.untallied.take() else { return };
-        // SAFETY: the block is larger than a head, which was zeroed before Lua got it.
-        let head = unsafe { block.read() };
-        if i32::from(head.kind) == mlua_sys::LUA_TSTRING && head.length == size - size_of::<StringHead>() - 1
-        {
-            self.colliding_bytes.resize(TALLY_SLOTS, 0);
-            let bytes = &mut self.colliding_bytes[head.hash as usize % TALLY_SLOTS];
-            *bytes += 128 + head.length;
-            self.usage.largest_string = self.usage.largest_string.max(*bytes);
-        }
-    }
-
     pub fn image(&mut self) -> Image {
-        // As `restore` will leave it, so that a script's first run is like all the others.
-        self.untallied = None;
-        self.colliding_bytes.clear();
         // SAFETY: everything below `top` is mapped.
         Image {
             bytes: unsafe { std::slice::from_raw_parts(self.base, self.usage.top) }.into(),
@@ -136,8 +98,6 @@ impl Heap {
         // SAFETY: the image was copied from this range.
         unsafe { ptr::copy_nonoverlapping(image.bytes.as_ptr(), self.base, image.bytes.len()) };
         self.usage = image.usage;
-        self.untallied = None;
-        self.colliding_bytes.clear();
     }
 
     /// The heap must be restored before it is used again.
@@ -150,7 +110,6 @@ impl Heap {
 
     /// Only the newest block can grow in place or be given back.
     unsafe fn resize(&mut self, block: *mut u8, old_size: usize, new_size: usize) -> *mut u8 {
-        self.tally_last_block();
         let offset = block.addr().wrapping_sub(self.base.addr());
         let is_newest = !block.is_null() && offset + old_size.next_multiple_of(8) == self.usage.top;
         if new_size <= old_size {
@@ -176,10 +135,7 @@ impl Heap {
         // SAFETY: `start..end` is mapped, and lies above `block` unless it is `block`.
         unsafe {
             let moved = self.base.add(start);
-            if block.is_null() && end > TALLY_FROM_BYTES && new_size > size_of::<StringHead>() {
-                moved.cast::<StringHead>().write_bytes(0, 1);
-                self.untallied = Some((moved.cast(), new_size));
-            } else if !is_newest && !block.is_null() {
+            if !is_newest && !block.is_null() {
                 ptr::copy_nonoverlapping(block, moved, old_size);
             }
             moved

@@ -1,6 +1,7 @@
 //! The `cjson` table. Strings are bytes, not text, so that any value survives a round trip.
 
 use super::Run;
+use super::hops;
 use super::library::{bad_argument, set_functions};
 use super::stack::{Raise, Returned, Stack, Value, function};
 use crate::meter::Meter;
@@ -49,7 +50,7 @@ fn cannot_serialise(why: &str) -> Raise {
 impl Encoder<'_> {
     /// Writes the value on top of the stack.
     fn value(&mut self, depth: usize) -> Result<(), Raise> {
-        self.meter.charge(VALUE_STEPS)?;
+        hops::charge(self.meter, VALUE_STEPS)?;
         match self.stack.value(-1) {
             Value::Nil | Value::Null => self.out.extend(b"null"),
             Value::Boolean(flag) => self.out.extend(flag.to_string().bytes()),
@@ -69,7 +70,7 @@ impl Encoder<'_> {
 
     /// Zero for a table that is not an array.
     fn array_length(&self) -> Result<usize, Raise> {
-        self.meter.charge(self.stack.heap(|heap| heap.largest_table()) / 2048)?;
+        hops::charge(self.meter, self.stack.heap(|heap| heap.largest_table()) / 2048)?;
         let (mut items, mut length, mut is_array) = (0, 0, true);
         self.stack.each_pair(|| {
             match self.stack.value(-2) {
@@ -79,7 +80,7 @@ impl Encoder<'_> {
                 _ => is_array = false,
             }
             items += 1;
-            self.meter.charge(4)
+            hops::charge(self.meter, 4)
         })?;
         if is_array && length > 10 && length > 2 * items {
             return Err(cannot_serialise("table: excessively sparse array"));
@@ -116,7 +117,7 @@ impl Encoder<'_> {
     }
 
     fn string(&mut self, bytes: &[u8]) -> Result<(), Raise> {
-        self.meter.charge(bytes.len() / 2)?;
+        hops::charge(self.meter, bytes.len() / 2)?;
         self.out.push(b'"');
         for &byte in bytes {
             match ESCAPES.iter().find(|(escaped, _)| *escaped == byte) {
@@ -172,7 +173,7 @@ impl Decoder<'_> {
 
     /// Pushes the next value.
     fn value(&mut self, depth: usize) -> Result<(), Raise> {
-        self.meter.charge(VALUE_STEPS)?;
+        hops::charge(self.meter, VALUE_STEPS)?;
         if depth > limits::NESTING || !self.stack.reserve(8) {
             return Err(Raise::Message(format!("Found too many nested data structures ({depth})")));
         }

@@ -11,6 +11,7 @@
 mod bit;
 mod convert;
 mod heap;
+mod hops;
 mod json;
 mod library;
 mod metered;
@@ -35,6 +36,8 @@ use stack::{Stack, Value};
 /// Bound on the cached images. When it is reached they are all dropped, and compiled again as needed.
 const CACHE_BYTES: usize = 16 << 20;
 const INSTRUCTIONS_PER_CHECK: usize = 100;
+/// A name takes a few hops, unless it was chosen to collide.
+const COMPILING_HOPS_PER_BYTE: usize = 32;
 
 /// Where an image's stack holds the error handler and the compiled script.
 const HANDLER: c_int = 1;
@@ -158,17 +161,26 @@ impl Machine {
         meter.charge(cost::SCRIPT + source.len())?;
         check_time(stopwatch.as_deref_mut(), meter)?;
         self.load(source)?;
-        let stack = self.stack;
+        let run = Run { meter, call, stopwatch, random: seed, failed_at_line: 0 };
+        let (answer, _) =
+            hops::within(self.stack, hops::affordable(meter), || self.call(source, keys, argv, run));
+        self.stack.heap(Heap::release_pages);
+        answer
+    }
+
+    /// Runs the script that has just been loaded.
+    fn call(&self, source: &[u8], keys: &[&[u8]], argv: &[&[u8]], mut run: Run) -> Answer {
+        let (stack, meter) = (self.stack, run.meter);
         for (name, words) in [("KEYS", keys), ("ARGV", argv)] {
             stack.push_table(words.len(), 0);
             for (index, word) in words.iter().enumerate() {
                 stack.push_string(word);
                 stack.set_index(index + 1);
+                hops::charge(meter, 0)?;
             }
             stack.set_global(name);
         }
 
-        let mut run = Run { meter, call, stopwatch, random: seed, failed_at_line: 0 };
         // SAFETY: `run` outlives the call, and the stack holds the handler and the script.
         let status = unsafe {
             (*self.shared.as_ptr()).run = (&raw mut run).cast();
@@ -178,12 +190,10 @@ impl Machine {
             (*self.shared.as_ptr()).run = ptr::null_mut();
             status
         };
-        let answer = stack.check_limits(meter).and_then(|()| match status {
+        stack.check_limits(meter).and_then(|()| match status {
             0 => convert::to_reply(stack, meter, 0),
             _ => Err(failure(stack, source, run.failed_at_line)),
-        });
-        stack.heap(Heap::release_pages);
-        answer
+        })
     }
 
     fn new() -> Machine {
@@ -220,7 +230,18 @@ impl Machine {
         let branches = words.filter(|word| matches!(*word, b"and" | b"or" | b"elseif" | b"break")).count();
         limits::check("the script's number of and, or, elseif and break", branches, limits::SCRIPT_BRANCHES)?;
         stack.heap(|heap| heap.restore(&self.blank));
-        if let Err(reason) = stack.compile(source, c"@user_script") {
+        // Not charged to the meter, which must read the same whether the script was cached or not.
+        let allowed = (cost::SCRIPT + source.len()) * COMPILING_HOPS_PER_BYTE;
+        stack.heap(|heap| heap.enforce_limits(true));
+        let (compiled, is_within) = hops::within(stack, allowed, || stack.compile(source, c"@user_script"));
+        stack.heap(|heap| heap.enforce_limits(false));
+        if !is_within {
+            return Err(limits::exceeded(
+                "the number of collisions among the script's names and constants",
+                allowed,
+            ));
+        }
+        if let Err(reason) = compiled {
             return Err(Reply::error(format!("ERR Error compiling script (new function): {reason}")));
         }
         assert_eq!(stack.height(), SCRIPT);

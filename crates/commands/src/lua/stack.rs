@@ -6,7 +6,7 @@ use std::{mem, ptr, slice};
 use mlua_sys as ffi;
 
 use super::heap::Heap;
-use super::{Run, Shared};
+use super::{Run, Shared, hops};
 use crate::meter::Meter;
 use crate::{Reply, limits};
 
@@ -114,7 +114,7 @@ impl Stack {
                 format!("a string of over {} bytes, or the script's memory,", limits::SCRIPT_STRING_BYTES);
             meter.halt(limits::exceeded(&what, limits::SCRIPT_MEMORY_BYTES));
         }
-        meter.running()
+        hops::charge(meter, 0).and_then(|()| meter.running())
     }
 
     pub fn height(self) -> c_int {

@@ -203,7 +203,11 @@ fn start_shards(
 }
 
 /// Tells Redis clients why there is no service yet, rather than leaving them to time out.
-async fn turn_clients_away(listener: &TcpListener, tls: &Option<NodeTls>, why: impl Fn() -> String) -> std::io::Error {
+async fn turn_clients_away(
+    listener: &TcpListener,
+    tls: &Option<NodeTls>,
+    why: impl Fn() -> String,
+) -> std::io::Error {
     tokio::time::sleep(QUIET_START).await;
     let listener = match listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
         Ok(listener) => listener,
