@@ -31,6 +31,8 @@ breaks! {
     VerdictDuringRuleChange,
     /// A repeat gets a fast verdict.
     RepeatIsFast,
+    /// A long script gets a fast verdict, though no successor would replay it.
+    LongScriptIsFast,
     /// A write that changed nothing gets no log entry.
     SkipLoggingNoOps,
     /// The client counts accepts of any term.

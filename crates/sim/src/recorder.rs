@@ -65,7 +65,7 @@ impl Recorder {
         let send =
             self.history.record_send(operation, life << 48 | (caller.gateway as u64) << 32 | caller.stream);
         let Caller { gateway, stream } = caller;
-        world.env.coverage.add(Stat::Scripts, (*form == Form::Script).into());
+        world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
         world.env.note(format_args!(
             "SEND c{gateway} stream={stream} {} {form:?} once={once}",
             self.history.describe(operation)

@@ -22,6 +22,9 @@ const MAYBE_APPEND: &str = "local go = (redis.call('STRLEN', KEYS[1]) / #ARGV[1]
       lengths[i] = go and redis.call('APPEND', key, ARGV[1]) or -1 - redis.call('STRLEN', key) \
     end return lengths";
 
+/// Costs more steps than a replay allows, and little time.
+const DAWDLE: &str = "string.rep('', 30000) ";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Form {
     /// Of one step.
@@ -32,7 +35,9 @@ pub enum Form {
         mark: Bytes,
     },
     /// Of appends to text.
-    Script,
+    Script {
+        is_long: bool,
+    },
     /// Of reads of text.
     Mget,
 }
@@ -50,10 +55,11 @@ pub fn command(history: &History, operation: OpId, form: &Form, once: bool, mome
             let key = history.keys[steps[0].key].name.clone().into();
             Command::block(&ops(), &[Watch { key, mark: mark.clone() }], None, moment)
         }
-        Form::Script => {
+        Form::Script { is_long } => {
+            let source = [if *is_long { DAWDLE } else { "" }, MAYBE_APPEND].concat();
             let count = steps.len().to_string();
             let words: Vec<_> =
-                ["EVAL", MAYBE_APPEND, &count].into_iter().chain(names()).chain([&*value]).collect();
+                ["EVAL", &source, &count].into_iter().chain(names()).chain([&*value]).collect();
             Command::single(&op(&words), once.as_ref(), moment)
         }
         Form::Mget => Command::single(

@@ -32,7 +32,7 @@ impl Calls {
         } else {
             let action = match verb {
                 "read" => Action::Read,
-                "append" | "maybe" => Action::Append,
+                "append" | "maybe" | "ponder" => Action::Append,
                 "lease" => {
                     let (_for, time) = (words.word(), words.word());
                     Action::Swap {
@@ -46,7 +46,10 @@ impl Calls {
             let steps = names.map(|name| Step { key: self.key(name, kind), action }).collect();
             self.recorder.add_operation(
                 steps,
-                if verb == "maybe" { Form::Script } else { Form::Block },
+                match verb {
+                    "maybe" | "ponder" => Form::Script { is_long: verb == "ponder" },
+                    _ => Form::Block,
+                },
                 once,
                 None,
             )

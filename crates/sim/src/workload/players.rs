@@ -83,7 +83,9 @@ impl Players {
         let only_reads = dice.chance(self.read_chance);
         let all = |action| keys.iter().map(|&key| Step { key, action }).collect();
         match shape {
-            Shape::Script if keys.iter().copied().all(text) => (all(Action::Append), Form::Script),
+            Shape::Script if keys.iter().copied().all(text) => {
+                (all(Action::Append), Form::Script { is_long: history.operations.len().is_multiple_of(4) })
+            }
             Shape::Mget if keys.iter().copied().all(text) => (all(Action::Read), Form::Mget),
             _ => {
                 let step = |&key: &KeyId| {

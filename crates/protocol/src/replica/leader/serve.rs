@@ -140,7 +140,7 @@ impl Leader {
 
         let (index, committed) = (self.tail.open_index(core), core.committed.index);
         let homes = self.homes.possible(&tags);
-        let verdict = if licence == Licence::RunLong {
+        let verdict = if licence == Licence::RunLong && !broken(Break::LongScriptIsFast) {
             self.slow(core)
         } else {
             self.write_verdict(core, request, homes)
