@@ -66,7 +66,11 @@ Our first trade benchmark took snapshots too, which made it a contended one: p99
 ## Known costs
 
 - A snapshot read takes locks like any transaction, so one over thousands of wallets holds up their owners for a few round trips.
-- A transaction pipelined behind a plain command on one of its keys waits for that answer, and up to one tick more.
+- A transaction pipelined behind a plain command on one of its keys used to wait for that answer, which made three round trips.
+  It now prefers that key's shard as its home and locks the others meanwhile; the decision already waited for plain commands.
+  It still waits if plain commands are under way on two of its shards, or if a much hotter key is the home. So does a plain command
+  behind it on a key that it locks. Curing those would take a lock that follows a write of the other session through a failover,
+  and an unlock must never wait for that session. We did not try it.
 - If a patrol aborts an attempt whose coordinator never hears of it, a record of about 60 bytes stays for an hour;
   see [growing-without-end.md](growing-without-end.md).
 - Age goes by the gateway's clock, so one whose clock is far ahead always gives way under contention.

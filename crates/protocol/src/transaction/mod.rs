@@ -132,7 +132,13 @@ impl<T> Coordinator<T> {
             return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
         }
         let cx = &mut Context { now, host };
-        command.keys.iter().for_each(|key| self.heat.note(key));
+        for key in &command.keys {
+            self.heat.note(key);
+            // The plain command is a use too. With that key at home, the others are locked while it is under way.
+            if cx.host.is_busy(key.shard(self.shards), stream, key) {
+                self.heat.note(key);
+            }
+        }
         let job = self.queue.push(now, stream, command, token);
         self.stirred.insert(job);
         self.correct_homes(cx, job);

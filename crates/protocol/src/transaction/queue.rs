@@ -24,6 +24,8 @@ pub struct Job<T> {
     pub born: Now,
     /// `None` while it waits. Set only through the queue.
     pub attempt: Option<Serial>,
+    /// Whether it has ever been in an attempt.
+    pub has_started: bool,
     pub wanted: Wanted,
     /// How often it has proved too large for a batch, or has lacked data. If ever, it runs alone.
     pub misfits: u8,
@@ -77,7 +79,16 @@ impl<T> Queue<T> {
         let wanted = Wanted::guess(&command);
         self.jobs.insert(
             id,
-            Job { stream, command, token: Some(token), born: now, attempt: None, wanted, misfits: 0 },
+            Job {
+                stream,
+                command,
+                token: Some(token),
+                born: now,
+                attempt: None,
+                has_started: false,
+                wanted,
+                misfits: 0,
+            },
         );
         id
     }
@@ -100,6 +111,7 @@ impl<T> Queue<T> {
     pub fn assign(&mut self, id: JobId, attempt: Option<Serial>) {
         let job = self.jobs.get_mut(&id).expect("the job is queued");
         job.attempt = attempt;
+        job.has_started |= attempt.is_some();
         for key in &job.command.keys {
             let waiting = &mut self.keys.get_mut(key).expect("a job's keys are listed").waiting;
             _ = if attempt.is_none() { waiting.insert(id) } else { waiting.remove(&id) };

@@ -140,16 +140,20 @@ impl<T> Coordinator<T> {
             }
             None => false,
         };
+        // The home's keys are not touched before the decision, which waits for the plain command. Only a job's
+        // first attempt counts on that, so that one that is stuck does not hold up batch after batch.
+        let can_lock_meanwhile = |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         can_run(&job.command)
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)
-            && !self.is_behind_plain(cx, id)
+            && self.keys_behind_plain(cx, id).all(can_lock_meanwhile)
     }
 
     /// Plain commands are in another session, so the only way to stay behind them is to wait.
-    pub(super) fn is_behind_plain(&self, cx: &Context<T>, id: JobId) -> bool {
+    pub(super) fn keys_behind_plain(&self, cx: &Context<T>, id: JobId) -> impl Iterator<Item = &Key> {
         let job = &self.queue[id];
-        job.command.keys.iter().any(|key| cx.host.is_busy(key.shard(self.shards), job.stream, key))
-            && !broken(Break::TransactionOvertakes)
+        job.command.keys.iter().filter(|key| {
+            cx.host.is_busy(key.shard(self.shards), job.stream, key) && !broken(Break::TransactionOvertakes)
+        })
     }
 }

@@ -128,8 +128,8 @@ impl<T> Coordinator<T> {
 
     pub(super) fn try_decide(&mut self, cx: &mut Context<T>, serial: Serial) {
         let Some(leaders) = self.decisions_to_follow(serial) else { return };
-        // A job that was ahead of ours when they started may since have left as a plain command.
-        if self.attempts[&serial].jobs.iter().any(|&job| self.is_behind_plain(cx, job)) {
+        // A job may start behind a plain command, and one that was ahead of it may since have left as one.
+        if self.attempts[&serial].jobs.iter().any(|&job| self.keys_behind_plain(cx, job).next().is_some()) {
             return;
         }
         let mut after = Vec::new();

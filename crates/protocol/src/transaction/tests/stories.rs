@@ -130,6 +130,30 @@ fn a_pipeline_of_trades_between_two_players_is_one_batch() {
 }
 
 #[test]
+fn a_trade_behind_a_plain_write_on_either_wallet_still_takes_two_rounds() {
+    for (wallet, bob_has) in [("ann", 1), ("bob", 6)] {
+        let mut world = World::default();
+        world.send(0, 0, &["SET", wallet, "5"]);
+        let trade = world.pay(0, 0, "ann", "bob");
+        assert_eq!(world.wait(trade), (Reply::Int(bob_has), 2));
+        world.assert_tidy();
+    }
+}
+
+#[test]
+fn a_trade_that_has_its_locks_still_waits_for_the_plain_write_before_it() {
+    let mut world = World::default();
+    // A dead gateway's lock on {bob}z holds up the plain write, and nothing else.
+    world.send(1, 0, &["MSET", "a", "1", "{bob}z", "1"]);
+    world.step();
+    world.gateways.remove(&1);
+    world.send(0, 0, &["MSET", "{bob}", "5", "{bob}z", "2"]);
+    let trade = world.pay(0, 0, "ann", "{bob}");
+    assert_eq!(world.wait(trade).0, Reply::Int(6));
+    world.assert_tidy();
+}
+
+#[test]
 fn opposing_trades_neither_deadlock_nor_starve() {
     let (mut world, mut calls) = (World::default(), Vec::new());
     let names = ["ann", "bob", "eve"];
