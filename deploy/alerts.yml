@@ -12,7 +12,7 @@ groups:
         for: 10s
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has logged {{ $value }} writes that are not yet committed"
+          summary: "{{ $labels.instance }} has logged {{ $value | humanize }} writes that are not yet committed"
 
       - alert: OnetripWitnessNearlyFull
         expr: max by (instance) (onetrip_witness_bytes) > 0.8 * max by (instance) (onetrip_witness_limit_bytes)
@@ -26,7 +26,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Hot keys in shard {{ $labels.shard }} take {{ $value }} writes a second; `onetrip status` names one"
+          summary: "Hot keys in shard {{ $labels.shard }} take {{ $value | humanize }} writes a second; `onetrip status` names one"
 
       - alert: OnetripShardNotServing
         expr: max by (shard) (onetrip_shard_serving) == 0
@@ -39,7 +39,7 @@ groups:
         expr: sum(increase(onetrip_recovered_writes_total[5m])) > 10000
         labels: { severity: warning }
         annotations:
-          summary: "New leaders replayed {{ $value }} writes from witnesses"
+          summary: "New leaders replayed {{ $value | humanize }} writes from witnesses"
 
   - name: onetrip-health
     rules:
@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} answers TRYAGAIN or UNKNOWN {{ $value }} times a second"
+          summary: "{{ $labels.instance }} answers TRYAGAIN or UNKNOWN {{ $value | humanize }} times a second"
 
       - alert: OnetripWritesFarFromFloor
         expr: >
@@ -84,4 +84,4 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "fsync on {{ $labels.instance }} takes {{ $value }} s, and every write that it witnesses waits for it"
+          summary: "fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every write that it witnesses waits for it"

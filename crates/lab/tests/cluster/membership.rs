@@ -7,6 +7,7 @@ use std::net::TcpStream;
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
 
+use crate::failures::with_unordered_writes;
 use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
 
@@ -110,5 +111,27 @@ fn every_metric_that_alerts_and_the_guide_name_exists() {
     let words = texts.iter().flat_map(|text| text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
     for name in words.filter(|word| word.starts_with("onetrip_")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no metric {name}");
+    }
+
+    // The rules' own test must feed them what a node gives. Prometheus adds `instance`, and lab nodes have other names.
+    let inputs = include_str!("../../../../deploy/alerts.test.yml").split('\'');
+    for (name, labels) in inputs.filter_map(|text| text.strip_prefix("onetrip_")?.split_once('{')) {
+        let labels = labels.trim_end_matches('}').split(", ").filter(|label| !label.starts_with("instance="));
+        let labels = labels.map(|label| if label.starts_with("peer=") { "peer=" } else { label });
+        let mut series = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
+        assert!(
+            series.any(|line| labels.clone().all(|label| line.contains(label))),
+            "{name} has other labels"
+        );
+    }
+}
+
+#[test]
+fn verify_says_that_it_waits_for_a_stalled_log() {
+    let (cluster, _) = with_unordered_writes();
+    let output = cluster.onetrip("eu-1", &["verify", "--patience", "12"]).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    for text in [output.stderr, output.stdout].map(|text| String::from_utf8(text).unwrap()) {
+        assert!(text.contains("the log from us-east-1 is stalled"), "{text}");
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::ids::{Index, ShardId};
 
 use super::{Target, progress_bar};
 use crate::admin::{DigestReport, ShardStatus};
@@ -16,6 +16,10 @@ const ABSENT_PATIENCE: Duration = Duration::from_secs(3);
 /// A replica that restarts or takes a snapshot skips the entry, so after this long without news a new one
 /// is logged. It doubles each time, since silence may also mean that there is much to hash.
 const FIRST_RETRY: Duration = Duration::from_secs(8);
+/// A log that has entries to commit, and commits none for this long, is stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// With no news for this long, the operator is told what is missing.
+const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,6 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
     let bar = progress_bar(open.len(), "shards compared");
     let (mut id, mut most_answers, mut retry_after) = (rand::random::<u64>(), 0, FIRST_RETRY);
     let (mut last_news, mut last_retry) = (Instant::now(), Instant::now());
+    let (mut stalls, mut last_explained) = (Stalls::default(), Instant::now());
     loop {
         let words: Vec<String> = ["DIGESTS".into(), id.to_string()]
             .into_iter()
@@ -61,7 +66,11 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         }
         let before = open.len();
         open.retain(|&shard| {
-            let finding = compare(&status.shards[usize::from(shard)], &digests);
+            let state = &status.shards[usize::from(shard)];
+            let finding = match (compare(state, &digests), stalls.check(state)) {
+                (Finding::Hashing(_), Some(stall)) => Finding::Hashing(stall),
+                (finding, _) => finding,
+            };
             let is_open = matches!(finding, Finding::Hashing(_) | Finding::Absent(_));
             findings.insert(shard, finding);
             is_open
@@ -73,6 +82,13 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         if open.is_empty() || last_news.elapsed() > patience {
             break;
         }
+        if last_news.max(last_explained).elapsed() > EXPLAIN_EVERY {
+            last_explained = Instant::now();
+            let left_s = patience.saturating_sub(last_news.elapsed()).as_secs();
+            for (why, shards) in uncompared(&findings) {
+                bar.suspend(|| eprintln!("waiting up to {left_s} s more for {} shards: {why}", shards.len()));
+            }
+        }
         if last_retry.elapsed() > retry_after {
             (id, most_answers, retry_after, last_retry) =
                 (rand::random(), 0, retry_after * 2, Instant::now());
@@ -82,6 +98,23 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
     }
     bar.finish_and_clear();
     Ok(conclude(&findings))
+}
+
+/// By shard: the highest index seen committed, and since when its log has waited to get beyond that.
+#[derive(Default)]
+struct Stalls(BTreeMap<ShardId, (Option<Index>, Instant)>);
+
+impl Stalls {
+    /// No replica hashes before the request is committed, so a stall is the cause if there is one.
+    fn check(&mut self, shard: &ShardStatus) -> Option<String> {
+        let committed = shard.voters.iter().filter_map(|voter| voter.committed).max();
+        let seen = self.0.entry(shard.shard).or_insert((committed, Instant::now()));
+        if shard.lag == 0 || seen.0 != committed {
+            *seen = (committed, Instant::now());
+        }
+        let leader = shard.leader.as_ref().filter(|_| seen.1.elapsed() > STALLED_AFTER)?;
+        Some(format!("the log from {leader} is stalled; look at its links and at the followers' disks"))
+    }
 }
 
 fn compare(shard: &ShardStatus, digests: &[DigestReport]) -> Finding {
@@ -120,9 +153,19 @@ fn compare(shard: &ShardStatus, digests: &[DigestReport]) -> Finding {
     }
 }
 
+fn uncompared(findings: &BTreeMap<ShardId, Finding>) -> BTreeMap<&str, Vec<ShardId>> {
+    let mut by_reason: BTreeMap<&str, Vec<ShardId>> = BTreeMap::new();
+    for (&shard, finding) in findings {
+        if let Finding::Hashing(why) | Finding::Absent(why) = finding {
+            by_reason.entry(why).or_default().push(shard);
+        }
+    }
+    by_reason
+}
+
 fn conclude(findings: &BTreeMap<ShardId, Finding>) -> u8 {
     let (mut alike, mut differing, mut all_cells) = (0, 0, 0);
-    let mut uncompared: BTreeMap<&str, Vec<ShardId>> = BTreeMap::new();
+    let uncompared = uncompared(findings);
     for (&shard, finding) in findings {
         match finding {
             Finding::Alike { cells } => (alike, all_cells) = (alike + 1, all_cells + cells),
@@ -130,7 +173,7 @@ fn conclude(findings: &BTreeMap<ShardId, Finding>) -> u8 {
                 differing += 1;
                 println!("shard {shard} DIFFERS {how}");
             }
-            Finding::Hashing(why) | Finding::Absent(why) => uncompared.entry(why).or_default().push(shard),
+            Finding::Hashing(_) | Finding::Absent(_) => {}
         }
     }
     for (why, shards) in &uncompared {

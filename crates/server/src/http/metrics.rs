@@ -60,7 +60,7 @@ impl Reading {
             ("read", "ordered", &stats.ordered_reads),
         ] {
             let bounds =
-                onetrip_client::Histogram::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1e3).chain([f64::MAX]);
+                onetrip_client::Histogram::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1e3).chain([f64::INFINITY]);
             let buckets: Vec<_> =
                 bounds.zip(histogram.buckets.iter().copied().chain(std::iter::repeat(0))).collect();
             let (labels, sum) = ([("kind", kind), ("path", path)], histogram.sum_us as f64 / 1e6);
@@ -179,7 +179,7 @@ impl Reading {
             .sync_buckets
             .iter()
             .map(|&(us, total)| (us as f64 / 1e6, total))
-            .chain([(f64::MAX, disk.syncs)]);
+            .chain([(f64::INFINITY, disk.syncs)]);
         let buckets: Vec<_> =
             totals.map(|(bound, total)| (bound, total - std::mem::replace(&mut below, total))).collect();
         out.0
