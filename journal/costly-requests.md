@@ -25,6 +25,26 @@ Long reads were dropped beyond 32 MB a turn, and their logged copies ran regardl
 A queue of one connection's requests would still have shut the gateway's window on the others, so a connection that has three
 quarters of it is refused alone.
 
-## What is left
-One Lua instruction can't be interrupted, and the one that grows a table takes the square of the number of its colliding keys.
-That needs a seeded hash in Lua itself. The simulator has no long scripts, so their rule rests on `a_long_script_waits_for_the_log`.
+## Keys that collide
+That left one hole: a Lua instruction can't be interrupted, and the one that grows a table takes the square of the number of
+its colliding keys. Reproducing it showed that colliding *strings* need no instruction at all. Milliseconds in
+`cargo test --release -p onetrip-commands --test collisions -- --nocapture`, single runs on a busy machine:
+
+| | Before, and it succeeded | Now, until it is stopped |
+|---|---|---|
+| 32,769 numbers that meet only when their table doubles | 1,612 | 48 |
+| 100,000 arguments, of 8,000 colliding strings | 1,468 | 89 |
+| The same in JSON | 1,388 | 71 |
+| 8,000 colliding fields in a command's reply | 114 | 87 |
+| 8,000 colliding names in the source | 870 | 24 |
+
+- **A seeded hash.** A replay needs the same seed, a script can learn it from the order of `pairs`, and that order would
+  no longer be Redis's. Not built.
+- **Guessing from the allocator.** We already tallied new strings there. It sees neither lookups nor the table that is growing.
+- **A timer's signal.** It would jump over Rust frames, and a replay has no clock. Not built.
+- **Counting every hop along a chain** (built). A header that is put before Lua's unchanged sources redefines the three macros
+  that all its chain walks use. Two hops are a step, and the walk that overdraws raises at once. The tally is gone. A purchase
+  takes 4.05 to 4.15 µs, from 3.90 to 5.02 (`--example execution_cost`, three runs each).
+
+The simulator now makes a quarter of its scripts long. The break `LongScriptIsFast` is caught by `long_script_is_never_fast`,
+but by none of the first 100 random schedules.

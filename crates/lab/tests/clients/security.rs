@@ -1,5 +1,7 @@
 //! A cluster as `onetrip init` makes it. `onetrip-transport` tests the peer port's refusals one by one.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -71,6 +73,18 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     wait_for(Duration::from_secs(60), serves).unwrap().expect("the cluster never served");
     assert!(tool("status", "reader", "ca.pem").status.success());
     assert!(!tool("status", "reader", "../theirs/ca.pem").status.success());
+
+    // Until it is let in, the newcomer says so on both its ports. Nothing listens at the first address.
+    let status = format!("status --at {}:7001,{}:7001 --tls-ca ca.pem", host(5), host(4));
+    let why = "waits for `onetrip node add`";
+    let says_why = || Ok(String::from_utf8_lossy(&onetrip(dir, &status).stderr).contains(why).then_some(()));
+    wait_for(Duration::from_secs(60), says_why).unwrap().expect("the newcomer never said why it waits");
+    let mut probe = TcpStream::connect(format!("{}:8001", host(4))).unwrap();
+    probe.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    probe.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+    let response = std::io::read_to_string(probe).unwrap();
+    assert!(response.contains(" 503 ") && response.contains(why), "{response}");
+
     let add = format!("node add a-2 --region a --peer {}:9001", host(4));
     assert!(String::from_utf8_lossy(&tool(&add, "default", "ca.pem").stderr).contains("NOPERM"));
     assert!(tool(&add, "admin", "ca.pem").status.success());

@@ -21,7 +21,7 @@ const MOST_REPLY_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct Target {
-    /// Any node's Redis address
+    /// Any node's Redis address, or several with commas, of which the first that works is used
     #[arg(
         long,
         value_name = "HOST:PORT",
@@ -29,7 +29,7 @@ pub struct Target {
         default_value = "127.0.0.1:7001",
         global = true
     )]
-    pub at: String,
+    at: String,
     /// The user to log in as, if there is a password
     #[arg(long, env = "ONETRIP_USER", default_value = "default", global = true)]
     user: String,
@@ -47,20 +47,27 @@ pub struct Connection {
 }
 
 impl Target {
+    /// If none works, the error is that of the last.
     pub fn connect(&self) -> anyhow::Result<Connection> {
+        let mut addresses = self.at.split(',').map(str::trim);
+        let first = self.connect_to(addresses.next().unwrap_or_default());
+        addresses.fold(first, |outcome, at| outcome.or_else(|_| self.connect_to(at)))
+    }
+
+    fn connect_to(&self, at: &str) -> anyhow::Result<Connection> {
         let connect = || {
             let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-            for address in self.at.to_socket_addrs()? {
+            for address in at.to_socket_addrs()? {
                 outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_WITHIN));
             }
             outcome
         };
         let stream = connect().with_context(|| {
-            format!("cannot reach {}; pass --at with the Redis address of a running node", self.at)
+            format!("cannot reach {at}; pass --at with the Redis address of a running node")
         })?;
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let stream = BufReader::new(MaybeTls::new(stream, tls.as_ref())?);
-        let mut connection = Connection { address: self.at.clone(), stream };
+        let mut connection = Connection { address: at.into(), stream };
         if let Some(password) = self.password()? {
             connection.call(&["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])], POLL_WITHIN)?;
         }

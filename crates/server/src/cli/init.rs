@@ -235,6 +235,12 @@ impl Plan {
             ("regions", regions.into()),
             ("shards", i64::from(self.shards).into()),
         ];
+        // By the time that a node is added, every founder may have been replaced.
+        let earlier = self.nodes.iter().take_while(|other| other.name != node.name).skip(self.founders);
+        let join: Vec<String> = earlier.map(|other| other.address(Machine::PEER)).collect();
+        if !join.is_empty() {
+            settings.push(("join", join.join(",").into()));
+        }
         match &self.cluster_secret {
             Some(secret) => settings.push(("cluster_secret", Value::try_from(secret)?)),
             None => settings.extend([

@@ -85,8 +85,10 @@ fn watch(
     way: &str,
     left: impl Fn(&ClusterStatus) -> usize,
 ) -> anyhow::Result<()> {
-    let copied =
-        |status: &ClusterStatus| status.nodes.iter().map(|node| node.snapshot_bytes_received).sum::<u64>();
+    // A node that is leaving loses its counts along with its shards.
+    let copied = |status: &ClusterStatus| {
+        status.nodes.iter().filter(|node| node.owns > 0).map(|node| node.snapshot_bytes_received).sum::<u64>()
+    };
     let mut status = connection.status()?;
     let (total, copied_before) = (left(&status), copied(&status));
     let bar = progress_bar(total, &format!("shards moved {way}"));

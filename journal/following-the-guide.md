@@ -1,0 +1,45 @@
+# Following the operator's guide
+
+Someone who had not written [the guide](../docs/operating.md) followed it on six fresh 2-core machines, with a seventh as the
+operator's desk, at dfa7683. The three regions were 70, 90 and 150 ms apart. The machines do not boot systemd themselves, so each ran a
+minimal Debian 12 under `systemd-nspawn`, on the machine's own network, and the commands were typed there as root.
+`onetrip init` ran on an eighth. Thirty redis-py players made purchases under `ONCE` and checked every reply.
+
+## What was run
+
+| Step | Outcome |
+|---|---|
+| Deploy, with the unit, TLS and the TCP settings | As written. The unit and the settings came back after a reboot of the container |
+| Rolling restart; rolling upgrade to a build with the first two fixes below | Slowest write 0.6 s |
+| `kill -9`, an emptied folder, an old copy of the folder | Whole again after about 4, 5 and 8 s |
+| Add a node; replace a live one, interrupted, and remove a third meanwhile | 72 s, and about 160 s for the other two. Only 140,000 keys: the rests between moves dominate |
+| A region's only machine destroyed, and replaced | 8 s |
+| The leaders' region cut off, then a second one | The players of that node waited for their own 12 s timeout, and went on elsewhere. With two cut off, `UNKNOWN` until the heal |
+| Backup during a move and with a region down; restore into other regions and 16 shards | 77 MiB in 2.6 s, and back in 12.7 s. The count of keys, and every wallet and inventory, were the same. A changed byte was refused |
+| On that cluster: [a new authority](../docs/security.md#certificates), a full disk, a stop of all nodes | As written. The slowest write of the nine restarts took 1.2 s |
+
+None of 278,751 purchases was lost or doubled, and `verify` passed whenever all nodes were up.
+
+Not run: five regions, a damaged file, a reboot of the machine itself, and the unit's limit of 65,536 open files, since the
+machines allow 20,000.
+
+## What it found
+
+Only the first two fixes were tried on those machines.
+
+- `onetrip status` at a starting node said "corrupt message of type InvalidContentType": the node explained itself in plain text
+  on a TLS port.
+- A node that waited for `node add` accepted HTTP connections and never answered, so `curl` hung, as a load balancer's probe would.
+- `ONETRIP_AT` named one node, and the guide's own steps lose or remove nodes. It now takes a list.
+- A typo in the config leaves `systemctl restart` successful and the node in a loop of restarts. The guide now checks first.
+- `init --add` named only the founders as contacts, though all may have been replaced. `node remove` undercounted the bytes copied.
+- The guide did not say where the data goes, who needs port 8001, that clients need a timeout, or that a removed node must be
+  disabled. Four alerts had no advice, and the example's node names were not those that `init` gives.
+- Left as it is: a removed node is not told so, and complains of missing peers until it is stopped.
+
+## The alerts
+
+A real Prometheus watched the first cluster. `OnetripNodeDown`, `OnetripNodeCutOff` and `OnetripShardNotServing` fired when they should.
+`deploy/alerts.test.yml` makes all eleven fire, each beside a node that stays just short. That alone would have proved little: it
+passed while the two rules on quantiles could never fire, because real histograms lacked their `+Inf` bucket. So a test also
+compares its inputs with a real node's `/metrics`.
