@@ -58,7 +58,8 @@ fn a_replay_gives_up_on_few_instructions_with_many_collisions() {
 
 #[test]
 fn strings_that_collide_are_stopped_on_every_way_in() {
-    let ways_in: [(&str, fn(&mut Shard, &[String]) -> Reply); 4] = [
+    type Way = fn(&mut Shard, &[String]) -> Reply;
+    let ways_in: [(&str, Way); 4] = [
         ("arguments", |shard, names| {
             let names = names.iter().cycle().take(100_000).map(String::as_str);
             shard.call(&["EVAL", "return 1", "0"].into_iter().chain(names).collect::<Vec<_>>())
