@@ -35,3 +35,4 @@ One line each: what went wrong, what found it, and its regression test.
 - Keys or strings made to collide in Lua's tables held a shard's thread for over a second, through a script's own loop, its arguments, JSON or source. Found by review. `crates/commands/tests/collisions.rs`
 - Histograms on `/metrics` had no `+Inf` bucket, so Prometheus gave no quantiles, and two alerts could never fire. Found by comparing the inputs of the rules' test with a real node. `every_metric_that_alerts_and_the_guide_name_exists`
 - A starting node turned TLS clients away in plain text, and one that waited to be added never answered on its HTTP port. Found by following the guide. `a_cluster_made_by_init_lets_in_only_its_own`
+- A read waited behind the logged copies of another connection's long reads of its key, for up to its whole 10 s. Found by `a_bad_client_is_cut_off_and_others_carry_on`. `crates/sim/scenarios/read_passes_another_connections_shadow.txt`

@@ -41,6 +41,12 @@ by comparison. The price is that an accept that overtakes its view is wasted.
   read still races it and normally wins. Chosen. It costs a log entry only when one connection has two
   commands in flight on one key and the first is a read.
 
+Shadows form a chain on their key, and everything on that key used to follow its end. Behind one connection's 600 GETs of 1 MB,
+another's STRLEN so waited 4.7 s (0.15 s now; one run each), and `a_bad_client_is_cut_off_and_others_carry_on` sometimes failed at the 10 s limit. A read
+of one key now passes other connections' shadows. Just not following them would be wrong: the leader takes a session's own earlier
+write as proof that conflicts are waited for. So the read also counts as begun before them. Writes still wait, since witnesses
+rely on a session's order.
+
 ## Reads that meet an uncommitted write
 
 The starting design held them at the leader until the write commits, which costs up to the Raft row (240 ms

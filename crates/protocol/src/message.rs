@@ -41,8 +41,8 @@ impl Request {
 pub struct Read {
     pub session: SessionId,
     pub ticket: u64,
-    /// The session's next sequence number when the read began. Each write below it on these keys is
-    /// either complete or behind one in `follows`.
+    /// The session's next sequence number when the read began, or that of the oldest write that it passes.
+    /// Each write below it on these keys is either complete or behind one in `follows`.
     pub began_at: Seq,
     pub follows: SmallVec<[Seq; 2]>,
     pub command: Command,

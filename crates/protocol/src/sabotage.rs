@@ -55,6 +55,8 @@ breaks! {
     CompleteBeforeFollowed,
     /// A pipelined read gets no shadow, so its retry may see a later write.
     NoShadowRead,
+    /// A read that passes a shadow counts on it all the same, to have waited for conflicts.
+    PassedShadowHidesConflict,
     /// A new leader asks no witnesses.
     SkipRecovery,
     /// A new leader asks for the records of the term before its own, not of its last barrier.

@@ -9,6 +9,7 @@
 
 mod admission;
 mod completing;
+mod following;
 mod hints;
 mod pending;
 mod requests;
@@ -176,21 +177,6 @@ impl<T> ShardClient<T> {
         self.view.as_ref().map(|view| view.leader.node())
     }
 
-    /// Whether a command that `stream` sent on `key` may yet run.
-    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        // The key's incomplete writes form a chain. All those before a complete one have run for good.
-        let on_key =
-            |seq: &Seq| match self.pending.get(Id::Write(*seq)).map(|write| (&write.kind, &write.follows)) {
-                Some((Kind::Write { keys, stream, .. }, follows)) if keys.binary_search(key).is_ok() => {
-                    Some((*stream, follows))
-                }
-                _ => None,
-            };
-        let newest = self.newest_writes.get(key).and_then(on_key);
-        let mut chain = std::iter::successors(newest, |(_, follows)| follows.iter().rev().find_map(on_key));
-        self.open_reads.contains_key(&stream_key(stream, key)) || chain.any(|(sender, _)| sender == stream)
-    }
-
     /// Commands of one `stream` that share a key take effect in the order in which they are submitted.
     pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
         if let Some(reason) =
@@ -243,14 +229,8 @@ impl<T> ShardClient<T> {
         let ticket = self.next_ticket;
         self.next_ticket += 1;
         self.open_reads.extend(command.keys.iter().map(|key| (stream_key(stream, key), ticket)));
-        let (follows, bytes) = (self.follows(&command), command.program.len());
-        let read = Read {
-            session: self.session.id,
-            ticket,
-            began_at: self.next_seq,
-            follows: follows.clone(),
-            command,
-        };
+        let ((follows, began_at), bytes) = (self.read_follows(stream, &command), command.program.len());
+        let read = Read { session: self.session.id, ticket, began_at, follows: follows.clone(), command };
         self.begin(
             now,
             Id::Read(ticket),
@@ -321,14 +301,6 @@ impl<T> ShardClient<T> {
         self.admission.note_begun(pending.stream());
         self.pending.insert(id, pending);
         self.send(now, id, out);
-    }
-
-    fn follows(&self, command: &Command) -> SmallVec<[Seq; 2]> {
-        let mut follows: SmallVec<_> =
-            command.keys.iter().filter_map(|key| self.newest_writes.get(key)).copied().collect();
-        follows.sort_unstable();
-        follows.dedup();
-        follows
     }
 
     fn oldest_write(&self) -> Option<Seq> {

@@ -24,6 +24,8 @@ impl Calls {
     /// `words` are those after the gateway's name.
     pub fn send(&mut self, world: &mut World, gateway: usize, mut words: Words) {
         let mut verb = words.word();
+        let stream = if verb == "aside" { 2 } else { 1 };
+        verb = if verb == "aside" { words.word() } else { verb };
         let once = verb == "once";
         verb = if once { words.word() } else { verb };
         let value = if verb == "read" { "" } else { words.word() };
@@ -56,7 +58,7 @@ impl Calls {
         };
         self.values.insert(operation, value.into());
         self.lines.push(words.line.into());
-        self.recorder.send(world, operation, Caller { gateway, stream: 1 });
+        self.recorder.send(world, operation, Caller { gateway, stream });
     }
 
     fn key(&mut self, name: &str, kind: KeyKind) -> KeyId {
