@@ -42,4 +42,5 @@ Only the first two fixes were tried on those machines.
 A real Prometheus watched the first cluster. `OnetripNodeDown`, `OnetripNodeCutOff` and `OnetripShardNotServing` fired when they should.
 `deploy/alerts.test.yml` makes all eleven fire, each beside a node that stays just short. That alone would have proved little: it
 passed while the two rules on quantiles could never fire, because real histograms lacked their `+Inf` bucket. So a test also
-compares its inputs with a real node's `/metrics`.
+compares its inputs with a real node's `/metrics`. After the fix, against a lab cluster with its log stalled, Prometheus gave both
+quantiles and `OnetripLogLagging` fired.

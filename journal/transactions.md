@@ -68,6 +68,8 @@ Our first trade benchmark took snapshots too, which made it a contended one: p99
 - A snapshot read takes locks like any transaction, so one over thousands of wallets holds up their owners for a few round trips.
 - A transaction pipelined behind a plain command on one of its keys used to wait for that answer, which made three round trips.
   It now prefers that key's shard as its home and locks the others meanwhile; the decision already waited for plain commands.
+  On an idle lab cluster, medians of seven from us-east and asia: `MSET a b` 183 and 323 ms; behind `SET b` 185 and 327; behind
+  `SET a` and `SET b` 307 and 510.
   It still waits if plain commands are under way on two of its shards, or if a much hotter key is the home. So does a plain command
   behind it on a key that it locks. Curing those would take a lock that follows a write of the other session through a failover,
   and an unlock must never wait for that session. We did not try it.
