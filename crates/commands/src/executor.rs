@@ -188,7 +188,9 @@ impl Executor {
                 let until_ms = slot.expire_at_ms().max(Some(until_ms)).filter(|_| !is_for_good);
                 self.store_script(slot, body.0, until_ms, &meter).encode()
             }
-            (kind::RESTORE, [_]) => return crate::restore::run(slots.pop()?, Reader(body)),
+            (kind::RESTORE, [_]) => {
+                return crate::restore::run(slots.pop()?, Reader(body), &mut self.lua.allowance);
+            }
             (kind::SWAP, [slot]) => swap(slot, Reader(body))?.encode(),
             _ => return None,
         };

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::key::Space;
 use crate::keyspace::{Header, Slot, Value, layout};
+use crate::lua::Allowance;
 use crate::program::kind;
 use crate::transaction::{AttemptId, Step, StepReply, is_record};
 use crate::wire::{Put, Reader};
@@ -137,7 +138,8 @@ impl Cells for Loose {
 /// One of the cluster's own keys, which lets one restore write raw cells to one shard.
 ///
 /// Those writes name no other key. That is safe because they conflict with each other on this one, and
-/// nothing else uses the cluster yet. Once it is closed, a late repeat can overwrite nothing.
+/// nothing else uses the cluster yet. Closing it waits for the log to commit them, since recovery would not know
+/// that a user's request must come after them. Once it is closed, a late repeat can overwrite nothing.
 pub struct Gate {
     key: Key,
     restore: u64,
@@ -179,7 +181,7 @@ impl Gate {
 }
 
 /// `None` if the command is malformed. Only nodes may name a gate.
-pub(crate) fn run(mut gate: Slot, mut body: Reader) -> Option<Outcome> {
+pub(crate) fn run(mut gate: Slot, mut body: Reader, allowance: &mut Allowance) -> Option<Outcome> {
     let (step, restore) = (body.byte()?, body.bytes()?);
     if !gate.key.is_system() {
         return None;
@@ -198,6 +200,7 @@ pub(crate) fn run(mut gate: Slot, mut body: Reader) -> Option<Outcome> {
             }
         }
         (CLOSE, open) if open.as_ref().is_none_or(|open| open == restore) => {
+            allowance.insist_on_the_log();
             gate.header.value = Value::Absent
         }
         _ => return Some(Outcome::answer(&Reply::error("ERR this restore is not the one under way"))),

@@ -70,6 +70,15 @@ pub enum Allowance {
     Exceeded(Postponed),
 }
 
+impl Allowance {
+    /// Has the request treated like a long script: it is never replayed, and completes only once committed.
+    pub fn insist_on_the_log(&mut self) {
+        if !matches!(self, Allowance::Long(_)) {
+            *self = Allowance::Exceeded(Postponed::Long);
+        }
+    }
+}
+
 impl Default for Allowance {
     fn default() -> Allowance {
         Allowance::Long(None)

@@ -11,11 +11,11 @@ use super::{
     AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, encode, horizon, is_record, lock, require,
 };
 use crate::keyspace::{Slot, Value};
-use crate::lua::{Allowance, Interpreter};
+use crate::lua::Interpreter;
 use crate::meter::Meter;
 use crate::ops::Scope;
 use crate::program::Program;
-use crate::{Command, Key, Postponed, executor, limits, request};
+use crate::{Command, Key, executor, limits, request};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -58,11 +58,8 @@ impl<'a> Run<'a> {
     ) -> Result<StepReply, Stop> {
         let (record_slot, None) = self.record(&id.0)? else { return Ok(StepReply::Aborted) };
         if let Some(horizon_ms) = horizon::forbidding(id, self.cells) {
-            // The horizon is none of our keys, so a replay might not find it there. Like a long script, this
-            // answer must wait for the log.
-            if !matches!(lua.allowance, Allowance::Long(_)) {
-                lua.allowance = Allowance::Exceeded(Postponed::Long);
-            }
+            // The horizon is none of our keys, so a replay might not find it there.
+            lua.allowance.insist_on_the_log();
             return Ok(StepReply::TooOld { horizon_ms });
         }
         for earlier in after {
