@@ -26,7 +26,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
 - `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
 - Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review. `writing_one_key_again_does_not_uncover_another_with_its_hash`
-- A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). `crates/sim/scenarios/hand_over_is_not_called_off_at_the_last_moment.txt`
+- A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). Hand-overs have since lost their election altogether. `crates/sim/scenarios/late_hand_over_needs_no_election.txt`
 - 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each was stopped in time, but they ran back to back, and each new leader replayed them. Found by review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
 - A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`
 - A follower that needed a snapshot under heavy load could need one after another, because the leader dropped the entries logged during each transfer. It now keeps eight times as much log for such a follower. Found on real machines during a bulk preload. `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`
@@ -36,3 +36,5 @@ One line each: what went wrong, what found it, and its regression test.
 - Histograms on `/metrics` had no `+Inf` bucket, so Prometheus gave no quantiles, and two alerts could never fire. Found by comparing the inputs of the rules' test with a real node. `every_metric_that_alerts_and_the_guide_name_exists`
 - A starting node turned TLS clients away in plain text, and one that waited to be added never answered on its HTTP port. Found by following the guide. `a_cluster_made_by_init_lets_in_only_its_own`
 - A read waited behind the logged copies of another connection's long reads of its key, for up to its whole 10 s. Found by `a_bad_client_is_cut_off_and_others_carry_on`. `crates/sim/scenarios/read_passes_another_connections_shadow.txt`
+- A restored key could read as absent, and a write to it be undone, if its leader died just as the restore ended. A restore's writes do not name the keys that they fill, so a new leader that serves during replay let requests pass them. A restore now ends only once its writes are committed. Found by review. `crates/sim/tests/restore.rs`
+- A read of old log entries that stalled while their file was purged and shredded would have come back short, on which raft-engine panics. It now fails, and the entries are looked up again. Found by review; the race itself was never seen. `a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short`

@@ -8,7 +8,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -157,6 +157,11 @@ impl Read for Cursor {
         let mut filled = 0;
         while filled < buffer.len() {
             match self.handle.read_at(&mut buffer[filled..], self.offset + filled as u64) {
+                // A purged file may be shredded under a slow reader. raft-engine panics on a block that is
+                // too short, but after an error the entry is looked up again.
+                Ok(0) if self.handle.file.metadata().is_ok_and(|facts| facts.nlink() == 0) => {
+                    return Err(io::ErrorKind::NotFound.into());
+                }
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -234,5 +239,26 @@ impl WriteExt for Pen {
             code => return Err(io::Error::from_raw_os_error(code)),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("1.rewrite");
+        fs::write(&path, [1; 100]).unwrap();
+        let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
+        let files = Files::scan(dir.path(), Spare::start(dir.path(), 0, 1).0, alarm).unwrap();
+        let handle = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
+        let read = || files.new_reader(handle.clone()).unwrap().read(&mut [0; 100]).ok();
+
+        handle.file.set_len(60).unwrap();
+        assert_eq!(read(), Some(60));
+        files.delete(&path).unwrap();
+        assert_eq!(read(), None);
     }
 }

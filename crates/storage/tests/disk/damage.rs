@@ -112,6 +112,19 @@ fn a_write_torn_by_a_crash_is_no_damage() {
 }
 
 #[test]
+fn a_spare_file_that_a_crash_left_with_a_name_and_no_header_is_no_damage() {
+    let dir = written_folder();
+    let newest = files(&dir.path().join("log"), "raftlog").pop().unwrap();
+    let number: u64 = newest.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    fs::write(newest.with_file_name(format!("{:016}.raftlog", number + 1)), [0; 32 << 10]).unwrap();
+    let disk = open(dir.path());
+    disk.put("later", b"too").unwrap();
+    let killed = copy_folder(dir.path());
+    assert_eq!(open(killed.path()).get("later").unwrap(), b"too");
+    read_back(killed.path()).unwrap();
+}
+
+#[test]
 fn a_missing_or_damaged_part_is_noticed() {
     let original = written_folder();
     let harms: [fn(&Path) -> std::io::Result<()>; 6] = [
