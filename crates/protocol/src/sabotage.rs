@@ -61,6 +61,8 @@ breaks! {
     SkipRecovery,
     /// A new leader asks for the records of the term before its own, not of its last barrier.
     SkipBarrier,
+    /// A candidate asks for the records of its last committed barrier's term, though its log has a later one.
+    AskEarlyForCommittedBarrier,
     /// A new leader hears only its own witness.
     RecoverFromMinority,
     /// A new leader replays all that any witness holds.

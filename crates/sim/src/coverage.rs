@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+use onetrip_commands::transaction::StepReply;
+use onetrip_protocol::client::Role;
+use onetrip_protocol::message::{ClientBody, WriteResult};
 use onetrip_protocol::replica::Status;
 
 use crate::world::Kind;
@@ -24,6 +27,7 @@ stats! {
     Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
     Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers Sponsorships TermsInherited Forwarded
+    TermsReturned ServedDuringReplay TwinsCounted AbortsExpired DecisionsTooOld
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers RuleChanging BeforeBarrier ColdRequests
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
 }
@@ -62,6 +66,16 @@ impl Coverage {
             Kind::Forwarded => self.count(Stat::Forwarded),
             Kind::Sponsor => self.count(Stat::Sponsorships),
             _ => {}
+        }
+    }
+
+    pub fn count_answer(&mut self, answer: &ClientBody) {
+        let ClientBody::Executed { id, result, place, .. } = answer else { return };
+        self.add(Stat::ServedDuringReplay, place.view.is_recovering().into());
+        if let (Role::Steps, WriteResult::Reply(reply)) = (Role::of_session(id.session), result)
+            && let Some(StepReply::TooOld { .. }) = StepReply::decode(reply)
+        {
+            self.count(Stat::DecisionsTooOld);
         }
     }
 

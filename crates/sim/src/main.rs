@@ -26,6 +26,9 @@ struct Arguments {
     /// Adds a client that sends malformed and lying messages to each schedule.
     #[arg(long, global = true)]
     hostile: bool,
+    /// Adds a stream of hand-overs, moves and clocks that are hours wrong to each schedule.
+    #[arg(long, global = true)]
+    restless: bool,
 }
 
 #[derive(Subcommand)]
@@ -72,7 +75,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let threads =
         arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let options = Options { traced: false, hostile: arguments.hostile };
+    let options = Options { traced: false, hostile: arguments.hostile, restless: arguments.restless };
     let passed = match arguments.command {
         Command::Run { seeds, first, max_failures } => run(first, seeds, options, max_failures, threads),
         Command::Replay { seed, rule } => sabotage::switch_on(rule) && replay(seed, options),

@@ -23,10 +23,12 @@ pub struct Options {
     pub traced: bool,
     /// Adds a client that sends malformed and lying messages.
     pub hostile: bool,
+    /// Adds a stream of hand-overs, moves and clocks that are hours wrong.
+    pub restless: bool,
 }
 
 /// A pure function of the seed and the options.
-pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile }: Options) -> Report {
+pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile, restless }: Options) -> Report {
     let mut dice = Dice::new(seed);
     let setup = Setup::random(&mut dice);
     // Mostly, the cluster is given the time to found itself and to elect.
@@ -37,6 +39,9 @@ pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile }: Opti
     let mut faults = Faults::new(dice.fork(), first_fault_us);
     if hostile {
         faults.let_intruder_in();
+    }
+    if restless {
+        faults.begin_unrest(first_fault_us);
     }
     let mut world = World::new(&setup, dice, executor, traced);
     world.env.note(format_args!("{setup:?}"));

@@ -17,7 +17,8 @@ fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
 #[test]
 fn schedules_keep_every_promise_and_reach_every_rare_path() {
     let coverage = run_all(0..500, Options::default());
-    for &stat in Stat::ALL.iter().filter(|&&stat| stat != Stat::HostileMessages) {
+    let needs_an_option = [Stat::HostileMessages, Stat::AbortsExpired, Stat::DecisionsTooOld];
+    for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
     }
 }
@@ -26,6 +27,12 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
 fn a_hostile_client_harms_only_itself() {
     let coverage = run_all(0..200, Options { hostile: true, ..Options::default() });
     assert!(coverage.total(Stat::HostileMessages) > 100_000);
+}
+
+#[test]
+fn restless_leaders_keep_every_promise() {
+    let coverage = run_all(0..500, Options { restless: true, ..Options::default() });
+    assert!(coverage.total(Stat::TermsReturned) > 500 && coverage.total(Stat::AbortsExpired) > 0);
 }
 
 /// The second run is on another thread, whose hash maps are seeded otherwise, and with a used interpreter.

@@ -26,7 +26,8 @@ pub struct HeadStart {
 /// which is then the term that recovery asks about.
 pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
     let of_term = core.committed.barrier_term;
-    (request.msg_type == MessageType::MsgRequestVote && request.log_term == of_term)
+    let is_certain = request.log_term == of_term || broken(Break::AskEarlyForCommittedBarrier);
+    (request.msg_type == MessageType::MsgRequestVote && is_certain && !broken(Break::SkipBarrier))
         .then_some(PeerBody::ListRecords { term: request.term, of_term, after: None })
 }
 

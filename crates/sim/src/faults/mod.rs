@@ -6,6 +6,7 @@
 mod disks;
 mod intruder;
 mod links;
+mod unrest;
 
 use onetrip_protocol::ids::NodeId;
 
@@ -109,6 +110,8 @@ enum Plan {
     ShowMap,
     /// Also plans the next one.
     Intrude,
+    /// Also plans the next one, at most this much later.
+    Unsettle(u64),
 }
 
 pub struct Faults {
@@ -172,6 +175,10 @@ impl Faults {
                 Plan::Intrude => {
                     intruder::attack(world, &mut self.dice);
                     self.agenda.plan(now_us + self.dice.between(0..=500_000), Plan::Intrude);
+                }
+                Plan::Unsettle(longest_gap_us) => {
+                    self.unsettle(world, longest_gap_us);
+                    struck = true;
                 }
                 Plan::ShowMap => {
                     world.show_map(self.dice.below(world.machines.len()) as NodeId);

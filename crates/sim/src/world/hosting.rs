@@ -1,9 +1,10 @@
 //! The host's side of the contract in `replica::io`, kept to the letter and no further.
 
+use onetrip_commands::transaction::HORIZON_CELL;
 use onetrip_protocol::entry::{self, Op};
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, ToClient};
-use onetrip_protocol::replica::{Context, Outbox, Replica, Task, Warm};
+use onetrip_protocol::replica::{Context, Milestone, Outbox, Replica, Task, Warm};
 use onetrip_protocol::state::STATE_CELL;
 use raft::eraftpb::EntryType;
 
@@ -21,6 +22,7 @@ pub struct Hosted {
     flush_at_us: Option<u64>,
     /// Snapshots on their way, and to whom.
     transfers: Vec<(u64, ReplicaId)>,
+    passed_on: Option<Term>,
 }
 
 /// Work that the host's other threads do for one replica, and their reports.
@@ -45,7 +47,10 @@ impl Machine {
         env.note(format_args!("n{} opens {:?} of s{shard}", self.id, files.id));
         match Replica::open(files.id, shard, settings, files.saved(), log, env.dice.bits(), now) {
             Ok(replica) => {
-                process.replicas.insert(shard, Hosted { replica, flush_at_us: None, transfers: Vec::new() });
+                process.replicas.insert(
+                    shard,
+                    Hosted { replica, flush_at_us: None, transfers: Vec::new(), passed_on: None },
+                );
             }
             Err(damage) => self.give_up_disk(env, &damage.to_string()),
         }
@@ -211,6 +216,7 @@ impl Machine {
             env.send(here, Host::Node(message.to.node()), Message::Peer(shard, message));
         }
         for (client, message) in out.to_clients {
+            env.coverage.count_answer(&message.body);
             env.send(here, Host::of_client(client), Message::Answer(shard, Some(client), message));
         }
         for task in out.tasks {
@@ -238,6 +244,9 @@ impl Machine {
                     env.cue(Cue::Bequest, self.id);
                 }
                 drop(ops);
+                let effects = save.entries.iter().flat_map(|entry| entry::effects(entry::data_of(entry)));
+                let horizons = effects.filter(|&(cell, _)| cell == HORIZON_CELL);
+                env.coverage.add(Stat::AbortsExpired, horizons.count() as u64);
                 env.coverage.add(Stat::LogsCompacted, save.compact_log_below.is_some().into());
                 self.disk.append(shard, save);
                 self.begin_sync(env);
@@ -250,6 +259,7 @@ impl Machine {
                 self.plan_chore(env, at_us, shard, Chore::Apply { generation });
             }
             Task::Announce(view) => {
+                env.coverage.add(Stat::TwinsCounted, view.twin.is_some_and(|twin| twin.counts).into());
                 for gateway in 0..env.setup.gateways.len() {
                     let message = ToClient { from: id, body: ClientBody::View(view.clone()) };
                     env.send(
@@ -278,6 +288,14 @@ impl Machine {
             }
             Task::Report(term, milestone) => {
                 env.note(format_args!("n{} s{shard} in term {term}: {milestone:?}", self.id));
+                let passed_on = &mut self.hosted(shard).expect("it is running").passed_on;
+                match milestone {
+                    Milestone::HandingOver { .. } => *passed_on = Some(term),
+                    Milestone::Inherited if *passed_on == Some(term) => {
+                        env.coverage.count(Stat::TermsReturned)
+                    }
+                    _ => {}
+                }
             }
             Task::DiskIsStale => self.give_up_disk(env, "a leader knows of entries that it confirmed"),
         }

@@ -46,6 +46,8 @@ pub struct Machine {
     pub backlog: Option<Vec<Event>>,
     pub log_stalled_until_us: u64,
     pub store_stalled_until_us: u64,
+    /// Until then it hands over whatever it leads, as if placement had found a better region.
+    pub unwilling_until_us: u64,
 }
 
 pub struct Process {
@@ -78,6 +80,7 @@ impl Machine {
             backlog: None,
             log_stalled_until_us: 0,
             store_stalled_until_us: 0,
+            unwilling_until_us: 0,
         }
     }
 
@@ -211,7 +214,7 @@ impl Machine {
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
         }
         self.drive_node(env, |node, now_us, out| node.tick(now_us, stamp, out));
-        self.look_around();
+        self.look_around(env.now_us);
         for shard in 0..env.setup.shards {
             self.step(env, shard, |replica, cx| replica.tick(cx));
         }
@@ -225,13 +228,14 @@ impl Machine {
         }
     }
 
-    fn look_around(&mut self) {
+    fn look_around(&mut self, now_us: u64) {
         let Some(Process { node, surroundings, .. }) = &mut self.process else { return };
         let Some(map) = node.map() else { return };
         for (shard, surroundings) in (0..).zip(surroundings) {
             surroundings.geography.clone_from(node.geography());
             map.owners(shard).clone_into(&mut surroundings.owners);
             surroundings.leaving = node.leaving();
+            surroundings.leaving.extend((now_us < self.unwilling_until_us).then_some(self.id));
         }
     }
 
@@ -276,7 +280,7 @@ impl Machine {
 
     fn run(&mut self, env: &mut Env) {
         env.note(format_args!("n{} runs", self.id));
-        self.look_around();
+        self.look_around(env.now_us);
         for shard in self.disk.replicas.keys().copied().collect::<Vec<_>>() {
             self.open(env, shard);
         }

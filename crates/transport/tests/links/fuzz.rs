@@ -7,6 +7,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_protocol::message::*;
 use onetrip_protocol::node::{ClusterMap, Heartbeat};
+use onetrip_protocol::state::Twin;
 use onetrip_transport::*;
 use raft::eraftpb;
 use rand::rngs::StdRng;
@@ -40,15 +41,17 @@ fn every_kind_of_message() -> Batch {
         version: Default::default(),
         leader: from,
         voters: vec![from],
-        twin: None,
+        twin: Some(Twin { id: from, counts: true }),
         witnesses: Vec::new(),
     };
     let command = Command::parse(&["SET", "k", "v"], Moment::default()).unwrap();
-    let mut batch = Batch::of(0, &peer(PeerBody::Raft(append)));
+    let mut batch = Batch::of(0, &peer(PeerBody::Raft(append.clone())));
     batch.push(1, &peer(PeerBody::Records { term: 1, requests: vec!["record".into()] }));
     batch.push(2, &write(1, command.clone()));
     batch.push(3, &read(1, command));
     batch.push(4, &ToClient { from, body: ClientBody::View(Arc::new(view)) });
+    batch.push(5, &peer(PeerBody::Sponsor(append)));
+    batch.push(6, &peer(PeerBody::Forwarded { client: 1, message: ToReplica::Probe { ticket: 1 } }));
     batch.push(NODE_CHANNEL, &map("here"));
     batch
 }
