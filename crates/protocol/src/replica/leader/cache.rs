@@ -53,6 +53,11 @@ impl Cache {
         Cache { slots: HashTable::new(), hasher: FixedState::with_seed(seed), bytes: 0, max_bytes, hand: 0 }
     }
 
+    /// It takes effect with the next cell that is added.
+    pub fn set_bound(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+    }
+
     pub fn get(&mut self, cell: &[u8]) -> Option<Bytes> {
         let hash = self.hasher.hash_one(cell) as u32;
         let slot = self.slots.find_mut(spread(hash), |slot| slot.is(hash, cell))?;

@@ -6,6 +6,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use onetrip_commands::{Cell, Cells, Effects};
+use raft::eraftpb::Entry;
 
 use super::cache::Cache;
 use crate::entry::{self, Builder, Op};
@@ -13,11 +14,14 @@ use crate::ids::{ClientId, Index, Now, Term};
 use crate::replica::{Core, Store};
 use crate::state::State;
 
+/// Each with the entry that wrote it.
+type NewCells = BTreeMap<Cell, (Index, Option<Bytes>)>;
+
 pub struct Tail {
     /// As of the end of the log, the open entry included.
     state: State,
     /// The newest value of each cell that was written after the store's last checkpoint.
-    cells: BTreeMap<Cell, (Index, Option<Bytes>)>,
+    cells: NewCells,
     cache: RefCell<Cache>,
     term: Term,
     /// The entry that is being filled.
@@ -50,13 +54,10 @@ impl Tail {
         };
         // Raft elects only a replica whose whole log is saved, so this is all but its own empty entry.
         for entry in core.raft.store().tail() {
-            let data = entry::data_of(entry);
-            for (cell, value) in entry::effects(data) {
-                tail.cells
-                    .insert(cell.to_vec(), (entry.index, value.map(|value| entry.data.slice_ref(value))));
-            }
+            point_into(&mut tail.cells, entry);
             if entry.index > core.committed.index {
-                entry::ops(data).for_each(|op| tail.state.apply(entry.term, entry.index, op));
+                entry::ops(entry::data_of(entry))
+                    .for_each(|op| tail.state.apply(entry.term, entry.index, op));
             }
         }
         tail
@@ -112,6 +113,19 @@ impl Tail {
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
             core.raft.propose(Vec::new(), self.open.finish()).expect("a leader can propose");
             self.uncommitted.push_back(Proposed { index, at_us: now.mono_us, writes });
+            self.save_memory(core, now);
+        }
+    }
+
+    /// A long tail is held in the entries, in `cells` and in the cache, and its bound counts only the first.
+    /// So the cache gives way to it, and while the log lags `cells` points into each entry as it is closed.
+    fn save_memory(&mut self, core: &Core, now: Now) {
+        let cache_bytes = core.settings.cache_bytes;
+        let room_bytes = cache_bytes.saturating_sub(self.bytes(core)).max(cache_bytes / 4);
+        self.cache.get_mut().set_bound(room_bytes);
+        if self.is_lagging(core, now) {
+            let entry = core.raft.raft.raft_log.unstable.entries.last().expect("it was just proposed");
+            point_into(&mut self.cells, entry);
         }
     }
 
@@ -152,8 +166,14 @@ impl Tail {
     }
 }
 
+fn point_into(cells: &mut NewCells, entry: &Entry) {
+    for (cell, value) in entry::effects(entry::data_of(entry)) {
+        cells.insert(cell.to_vec(), (entry.index, value.map(|value| entry.data.slice_ref(value))));
+    }
+}
+
 struct Overlay<'a> {
-    cells: &'a BTreeMap<Cell, (Index, Option<Bytes>)>,
+    cells: &'a NewCells,
     cache: &'a RefCell<Cache>,
     store: &'a dyn Store,
 }
