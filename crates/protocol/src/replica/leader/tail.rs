@@ -14,6 +14,10 @@ use crate::ids::{ClientId, Index, Now, Term};
 use crate::replica::{Core, Store};
 use crate::state::State;
 
+/// What a write in a lagging log is charged beyond its entry, for its places in the maps of cells, conflicts
+/// and replies. For a small write that is most of its cost.
+const WRITE_OVERHEAD: usize = 160;
+
 /// Each with the entry that wrote it.
 type NewCells = BTreeMap<Cell, (Index, Option<Bytes>)>;
 
@@ -32,12 +36,14 @@ pub struct Tail {
     open_writes: usize,
     close_at_us: Option<u64>,
     uncommitted: VecDeque<Proposed>,
+    overhead_bytes: usize,
 }
 
 struct Proposed {
     index: Index,
     at_us: u64,
     writes: usize,
+    overhead_bytes: usize,
 }
 
 impl Tail {
@@ -51,6 +57,7 @@ impl Tail {
             open_writes: 0,
             close_at_us: None,
             uncommitted: VecDeque::new(),
+            overhead_bytes: 0,
         };
         // Raft elects only a replica whose whole log is saved, so this is all but its own empty entry.
         for entry in core.raft.store().tail() {
@@ -112,12 +119,14 @@ impl Tail {
         if self.open.bytes() > 0 {
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
             core.raft.propose(Vec::new(), self.open.finish()).expect("a leader can propose");
-            self.uncommitted.push_back(Proposed { index, at_us: now.mono_us, writes });
+            let overhead_bytes = if self.is_lagging(core, now) { writes * WRITE_OVERHEAD } else { 0 };
+            self.overhead_bytes += overhead_bytes;
+            self.uncommitted.push_back(Proposed { index, at_us: now.mono_us, writes, overhead_bytes });
             self.save_memory(core, now);
         }
     }
 
-    /// A long tail is held in the entries, in `cells` and in the cache, and its bound counts only the first.
+    /// A long tail is held in the entries, in `cells` and in the cache, and its bound counts the values once.
     /// So the cache gives way to it, and while the log lags `cells` points into each entry as it is closed.
     fn save_memory(&mut self, core: &Core, now: Now) {
         let cache_bytes = core.settings.cache_bytes;
@@ -135,7 +144,9 @@ impl Tail {
     }
 
     pub fn handle_committed(&mut self, index: Index) {
-        while self.uncommitted.pop_front_if(|entry| entry.index <= index).is_some() {}
+        while let Some(entry) = self.uncommitted.pop_front_if(|entry| entry.index <= index) {
+            self.overhead_bytes -= entry.overhead_bytes;
+        }
     }
 
     pub fn handle_stored(&mut self, stored: Index) {
@@ -158,7 +169,7 @@ impl Tail {
     }
 
     pub fn is_full(&self, core: &Core) -> bool {
-        self.bytes(core) >= core.settings.tail_bytes
+        self.bytes(core) + self.overhead_bytes >= core.settings.tail_bytes
     }
 
     pub fn unordered_writes(&self) -> usize {
