@@ -38,3 +38,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A read waited behind the logged copies of another connection's long reads of its key, for up to its whole 10 s. Found by `a_bad_client_is_cut_off_and_others_carry_on`. `crates/sim/scenarios/read_passes_another_connections_shadow.txt`
 - A restored key could read as absent, and a write to it be undone, if its leader died just as the restore ended. A restore's writes do not name the keys that they fill, so a new leader that serves during replay let requests pass them. A restore now ends only once its writes are committed. Found by review. `crates/sim/tests/restore.rs`
 - A read of old log entries that stalled while their file was purged and shredded would have come back short, on which raft-engine panics. It now fails, and the entries are looked up again. Found by review; the race itself was never seen. `a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short`
+- A new leader ran its whole queue of waiting requests in one turn of its thread, with no heartbeats meanwhile. Found by reading; see [failover.md](failover.md). There is no test, since the simulator charges nothing for computing; `onetrip-lab experiment leader-twice` measures it.
+- A full link dropped a gateway's short answers along with its long ones. Found by reading, in search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`

@@ -72,16 +72,17 @@ Each of these breaks of a rule yields a counterexample. All but FollowedInLaterT
 |---|---|
 | superquorum | WitnessIgnoresConflicts, LeaderIgnoresConflicts, MajorityIsEnough, FastBeforeBarrierCommits, EmptyEntryIsBarrier, ReplayWhatAnyHolds, ReplayWhatAllHold, ReplayWhatIsLogged, DropOnAppend, DropOnNewTerm, AcceptsOfAnyTerm, AnswerBeforeTermIsSaved, RecoverRecordsOfAnyTerm |
 | following | ExecuteBeforeFollowed, CompleteBeforeFollowed, ReplayOutOfSequence, ReplayWithoutFollowed, FollowedInLaterTerm |
+| serving during replay | ServeBeforeReplay, ReplayOneKeyAlone |
 | named witnesses | FastDuringRuleChange, ChangeBeforeReplay |
 | read | ReadWithoutProbes, ReadBeforeFollowed, ReadSeesUncommitted |
-| swap | FastWhilePaused, FastBeforeResumeCommits, AcceptsCountedByRegion, ForgetfulWitnessKeepsItsId, ChangeBeforeReplay |
+| swap, hand-overs | OldVoterCountsAlone, TwinCountsAlone, AloneBeforeSwapCommits, RecoverFromAnyTwin, AcceptsCountedByRegion, ForgetfulWitnessKeepsItsId, HeirSkipsBarrier |
 | direct acks | AckNamesLastIndex, AcksOfAnyTerm, RepeatNamesOldEntry |
 | transactions | DecideIgnoresAbort, DecideIgnoresLocks, AbortRecordExpires, CommitRecordExpires, WriteBackWithoutLock, UnlockAfterUnknown, RetryKeepsItsId, LockSentTwice, AlwaysWait, ReadOnlyIgnoresAbort, TokenOnDecidingShard, RetryAfterUnknown |
 
 ## What we learned
 **A swap needs no new term.** It needs no fast verdict from `Pause` until `Resume` has *committed*, accepts counted by replica id
 rather than region, and no `Pause` logged before the replay (a log that ends paused is taken to need no witnesses).
-For the same reason replay must move no home, though a write's first run may.
+For the same reason replay must move no home, though a write's first run may. The pause has since gone ([membership.md](membership.md)).
 
 **Transactions are safe, with rules that the first design left out:**
 - Neither kind of outcome record may simply expire. A decision can arrive after any delay, and a lock can be met after any time.
