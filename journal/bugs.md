@@ -40,3 +40,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A read of old log entries that stalled while their file was purged and shredded would have come back short, on which raft-engine panics. It now fails, and the entries are looked up again. Found by review; the race itself was never seen. `a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short`
 - A new leader ran its whole queue of waiting requests in one turn of its thread, with no heartbeats meanwhile. Found by reading; see [failover.md](failover.md). There is no test, since the simulator charges nothing for computing; `onetrip-lab experiment leader-twice` measures it.
 - A full link dropped a gateway's short answers along with its long ones. Found by reading, in search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`
+- A client with a slow clock could still be refused several times running, with UNKNOWN: the horizon that it was told could be long out of date, and then leap past its new session. It is now told the leader's time at the least. Found by the simulator (1 restless schedule in 150,000). `crates/sim/scenarios/slow_clock_is_refused_once_though_the_horizon_leaps.txt`

@@ -195,9 +195,10 @@ impl Leader {
     /// The first run may lie in an earlier term and may have had a conflict, so a repeat is never fast.
     fn repeat(&mut self, core: &mut Core, cx: &mut Context, id: RequestId, mut result: WriteResult) {
         core.counters.repeated_writes += 1;
-        // The clock that set the horizon is at least this far on. Naming less would leave no room for its next move.
+        // The clock that set the horizon is at least this far on, and ours moves it next. Naming less than
+        // either would leave no room for that move.
         if let WriteResult::SessionExpired { horizon_ms } = &mut result {
-            *horizon_ms = horizon_ms.saturating_add(core.settings.session_ttl_ms);
+            *horizon_ms = horizon_ms.saturating_add(core.settings.session_ttl_ms).max(cx.now.wall_ms);
         }
         let mut place = self.behind_all_logged(core, cx, id.session.client);
         if broken(Break::RepeatIsFast) {
