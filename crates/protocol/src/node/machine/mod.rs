@@ -28,7 +28,6 @@ pub struct Node {
     leaving: bool,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
-    /// Some time after a replica last became a voter.
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     /// When the first founder was last found to have a new disk.
