@@ -95,10 +95,13 @@ impl ClusterMap {
         let mut map = ClusterMap { cluster, version: 1, regions, nodes, owners: Vec::new() };
         let by_region: Vec<_> =
             (0..map.regions.len()).map(|region| map.active_in(region as Region)).collect();
-        let owner = |shard: usize, nodes: &Vec<NodeId>| nodes[shard * nodes.len() / usize::from(shards)];
-        map.owners = (0..usize::from(shards))
-            .map(|shard| by_region.iter().map(|nodes| owner(shard, nodes)).collect())
-            .collect();
+        let owners_of = |shard| {
+            let deal = |(region, nodes): (usize, &Vec<NodeId>)| {
+                nodes[dealt(shard, shards.into(), region, nodes.len())]
+            };
+            by_region.iter().enumerate().map(deal).collect()
+        };
+        map.owners = (0..usize::from(shards)).map(owners_of).collect();
         map
     }
 
@@ -232,4 +235,13 @@ impl ClusterMap {
             }
         }
     }
+}
+
+/// Which of a region's `nodes` founds the shard. Each region deals differently, so that what a dead node
+/// led falls on many others and not on one. Shards go in pairs, for two leading regions to take one each.
+fn dealt(shard: usize, shards: usize, region: usize, nodes: usize) -> usize {
+    let width = (shards / nodes).max(1);
+    let (row, column) = (shard / width, shard % width);
+    let row = if row < nodes { (row + region * (column / 2)) % nodes } else { row };
+    (row * width + column) * nodes / shards
 }

@@ -35,6 +35,20 @@ fn a_change_moves_only_the_shards_of_the_node_that_comes_or_goes() {
 }
 
 #[test]
+fn founders_get_even_shares_that_overlap_little_between_regions() {
+    for (shards, nodes) in
+        [1, 7, 32, 100, 128].into_iter().flat_map(|shards| (1..13).map(move |n| (shards, n)))
+    {
+        let map = Charter { shards, ..charter(5, nodes) }.map(1);
+        let counts = map.nodes.iter().map(|node| map.shards_of(node.id).count());
+        assert!(counts.clone().max().unwrap() - counts.min().unwrap() <= 1, "{shards} over {nodes}");
+    }
+    let map = Charter { shards: 128, ..charter(5, 8) }.map(1);
+    let heirs: std::collections::BTreeSet<_> = map.shards_of(0).map(|shard| map.owners(shard)[1]).collect();
+    assert_eq!(heirs.len(), 8);
+}
+
+#[test]
 fn asking_again_changes_nothing() {
     let mut map = charter(3, 2).map(1);
     let replace = MapChange::Replace { old: "n0".into(), name: "b".into(), address: "b:1".into() };

@@ -39,7 +39,7 @@ pub fn rank(core: &Core, cx: &Context, up: Regions, share: impl Fn(Region) -> f6
     let pinned = core.settings.leader_regions;
     // Shards take the pinned regions in turn. The turn shifts after every few, or it would keep in step
     // with the shards' threads and leave some of those leading nothing.
-    let turn = std::iter::successors(Some(usize::from(core.shard)), |&rest| {
+    let turn = std::iter::successors(Some(usize::from(core.shard % 16)), |&rest| {
         (rest > 0).then_some(rest / pinned.len().max(2))
     });
     let own_turn = pinned.iter().nth(turn.sum::<usize>() % pinned.len().max(1));
