@@ -1,0 +1,47 @@
+# Why fsyncs took 50 to 100 ms
+
+At 50,000 writes/s and above, p99 was tens to hundreds of milliseconds over the floor, always in the seconds in which a store
+flushed or compacted. We blamed the bytes that those write, and tuned for that, with little to show.
+
+| Remedy for the wrong cause | Result |
+|---|---|
+| Direct IO for flushes and compactions | No better tail. Dropped. |
+| RocksDB's self-tuning rate limit (3d897ab) | p99 101 ms at 50,000/s. At 100,000/s checkpoints stopped. Removed. |
+| A fixed limit of 600 MB/s a machine, and each flush due at a random size | Half as many fsyncs over 50 ms; no gain at 100,000/s. Kept. |
+| LZ4 in the log and the tables | 15% fewer bytes for 5 µs a write. Dropped: real values may not compress. |
+
+## The cause
+
+We should have left the server out of it sooner. Five threads each appended 28 kB and synced, every 500 µs, while a sixth wrote
+files of 128 MB. Four seconds each, on the development machine (ext4, mounted with `discard`):
+
+| The log's file | The sixth thread | median, µs | slowest, ms | over 10 ms | processor time, µs |
+|---|---|---|---|---|---|
+| reserved with `fallocate` | 600 MB/s | 744 | 2.7 | 0 | 128 |
+| the same, direct IO | 600 MB/s | 678 | 2.2 | 0 | 113 |
+| written before, direct IO | 600 MB/s | 330 | 1.5 | 0 | 68 |
+| the same | flat out, 814 MB/s | 640 | 2.4 | 0 | 71 |
+| the same | 300 MB/s, **and deletes each file** | 311 | 29.7 | 10 | 78 |
+
+Writing does little harm. *Deleting* does: the disk is told of every freed block, takes 30 ms over 128 MB, and serves nothing
+meanwhile. A compaction ends by deleting several such files.
+
+## Freeing space slowly
+
+- *RocksDB's own delete scheduler* spaces files out, but its C interface can't make the pieces smaller than 64 MB. Not built.
+- *Mount without `discard`.* Right for an operator, but not ours to choose.
+- **Keep a handle on every large file, and shorten it by 1 MB at a time once it has lost its name** (`storage/src/shredder.rs`).
+  It needs nothing from RocksDB or raft-engine, serves both, and a crash frees the rest. Built.
+
+In a block trace of 20 s at 100,000 writes/s afterwards, with 2 GB discarded, the slowest request took 10 ms. Of one node's 14,388
+fsyncs, 3 took over 10 ms. It brought one bug: raft-engine may still be reading a file that it has deleted ([bugs.md](bugs.md)).
+
+## A cheaper fsync
+
+The same table shows that direct IO pays only on blocks that were written before, and then halves both the wait and the processor
+time. So the log is now written that way, and a thread fills its next file with zeros until there are old ones to reuse. We had
+[rejected that](write-ahead-log.md) as 0.15 ms for twice the bytes, from a test with one log on an idle disk. With five, and stores
+beside them, the median write at 50,000/s came 0.7 ms sooner.
+
+What it costs: a young log writes twice (at the store's rate at most, and does without if it falls behind), and a follower that is
+far behind is served from the disk rather than the page cache.
