@@ -20,8 +20,10 @@ use crate::sabotage::{Break, broken};
 /// A queue of seconds is taken in slices, so that the thread's shards keep up their heartbeats and the
 /// first answers leave before the last request has run.
 const QUEUED_PER_FLUSH: usize = 128;
-/// Replays that nobody waits for only fill a slice up to this. There is always one, so that replay ends.
+/// Replays that nobody waits for only fill a slice up to this.
 const REPLAYS_PER_FLUSH: usize = 32;
+/// But there are always this many, so that replay ends even under overload. Clients shed no load until then.
+const MIN_REPLAYS_PER_FLUSH: usize = 8;
 
 pub struct Replay {
     backlog: Backlog,
@@ -67,7 +69,11 @@ impl Leader {
         }
         if self.may_run_requests() {
             let steps = (0..QUEUED_PER_FLUSH).take_while(|_| self.step_queue(core, cx)).count();
-            self.replay_in_order(core, cx, REPLAYS_PER_FLUSH.saturating_sub(steps).max(1));
+            self.replay_in_order(
+                core,
+                cx,
+                REPLAYS_PER_FLUSH.saturating_sub(steps).max(MIN_REPLAYS_PER_FLUSH),
+            );
         }
     }
 
