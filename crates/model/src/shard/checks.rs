@@ -164,7 +164,11 @@ fn reads() -> Vec<Vec<Check>> {
         shard(3, 1, RIVALS).named().reading().family("read", Quick, &[ReadSeesUncommitted]),
         shard(3, 2, LONE).named().reading().family("read", Large, &[]),
         shard(3, 1, RIVALS).serving_to_the_end().reading().family("read", Large, &[]),
-        shard(3, 1, LONE).swapping().serving_to_the_end().reading().family("read, swap", Large, &[]),
+        shard(3, 1, LONE).changing(&[Change::Twin, Change::Swap]).serving_to_the_end().reading().family(
+            "read, twin",
+            Large,
+            &[],
+        ),
     ]
 }
 

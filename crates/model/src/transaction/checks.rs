@@ -21,7 +21,8 @@ fn retried(transaction: Transaction) -> Transaction {
 }
 
 fn family(name: &str, size: Size, transactions: &[Transaction], breaks: &[Break]) -> Vec<Check> {
-    let model = |broken| Transactions { transactions: transactions.to_vec(), broken };
+    let model =
+        |broken| Transactions { transactions: transactions.to_vec(), aborts_expire: size == Quick, broken };
     Check::family(&format!("transactions: {name}"), size, breaks, model)
 }
 

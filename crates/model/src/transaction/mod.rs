@@ -61,6 +61,8 @@ enum Break {
 #[derive(Clone)]
 struct Transactions {
     transactions: Vec<Transaction>,
+    /// It multiplies the states by five, which the large check cannot afford.
+    aborts_expire: bool,
     broken: Option<Break>,
 }
 

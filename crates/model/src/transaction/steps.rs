@@ -60,7 +60,7 @@ impl Transactions {
         };
         if may_forget {
             steps.push(Step::Forget(id));
-        } else if attempt.record == Some(Outcome::Aborted) {
+        } else if self.aborts_expire && attempt.record == Some(Outcome::Aborted) {
             steps.push(Step::Expire(id));
         }
     }
