@@ -9,13 +9,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use onetrip_transport::{IoThread, Socket};
+use onetrip_transport::Socket;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::gateway::Shared;
 use crate::resp::Parser;
 use crate::session::Session;
+use crate::turnstile::{Ticket, Turnstile};
 
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
@@ -26,8 +27,6 @@ const FREE_BYTES: usize = 32 << 10;
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
 /// Commands that are already under way can add to that, up to here.
 const MAX_HELD_BYTES: usize = 256 << 20;
-/// After this many commands, the other connections on the thread get a turn.
-const COMMANDS_PER_TURN: usize = 1024;
 /// How long a client may take to log in, or hold a large buffer while neither sending nor receiving.
 const PATIENCE: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(1);
@@ -35,6 +34,8 @@ const LINGER: Duration = Duration::from_secs(1);
 pub struct Connection {
     shared: Arc<Shared>,
     socket: Socket,
+    turnstile: Arc<Turnstile>,
+    ticket: Ticket,
     input: BytesMut,
     /// How much the next read asks for. Follows the traffic, so that quiet connections stay small.
     read_bytes: usize,
@@ -51,9 +52,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(shared: Arc<Shared>, socket: Socket, thread: IoThread) -> Connection {
+    pub fn new(shared: Arc<Shared>, socket: Socket, turnstile: Arc<Turnstile>) -> Connection {
         Connection {
-            session: Session::new(shared.clone(), thread),
+            session: Session::new(shared.clone(), turnstile.thread.clone()),
+            turnstile,
+            ticket: Ticket::default(),
             shared,
             socket,
             input: BytesMut::new(),
@@ -79,7 +82,8 @@ impl Connection {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let starved = self.take_commands(cx)?;
+        let allowed = self.turnstile.enter(&mut self.ticket, cx.waker());
+        let starved = self.take_commands(cx, allowed)?;
         self.session.write_replies(cx, &mut self.output);
         let flushed = self.write(cx)?;
         // Many clients try another node only once this one hangs up.
@@ -91,7 +95,7 @@ impl Connection {
         self.account()?;
         self.check_patience(cx)?;
         // What held the commands up may have gone with the replies just written.
-        if !starved && (self.wants_commands() || self.session.can_resume()) {
+        if !starved && (allowed > 0 && self.wants_commands() || self.session.can_resume()) {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
@@ -102,21 +106,25 @@ impl Connection {
     }
 
     /// True if it stopped for lack of input.
-    fn take_commands(&mut self, cx: &mut Context) -> io::Result<bool> {
+    fn take_commands(&mut self, cx: &mut Context, allowed: usize) -> io::Result<bool> {
         self.session.resume(cx);
-        for _ in 0..COMMANDS_PER_TURN {
-            if !self.wants_commands() {
-                break;
-            }
+        // A read counts too, since it costs as much as a command.
+        let (mut steps, mut starved) = (0, false);
+        while steps < allowed && !starved && self.wants_commands() {
             match self.parser.next(&mut self.input, self.session.request_limit_bytes()) {
                 Ok(Some(request)) => self.session.handle(request),
-                Ok(None) if self.read(cx)? => {}
-                Ok(None) => return Ok(true),
+                Ok(None) => starved = !self.read(cx)?,
                 Err(error) => self.session.handle_protocol_error(error),
             }
-            self.session.resume(cx);
+            if !starved {
+                steps += 1;
+                self.session.resume(cx);
+            }
         }
-        Ok(false)
+        if steps > 0 {
+            self.turnstile.note_started(steps);
+        }
+        Ok(starved)
     }
 
     /// True if anything was read.

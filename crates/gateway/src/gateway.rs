@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use onetrip_client::Client;
 use onetrip_commands::Reply;
-use onetrip_transport::{BoxFuture, IoPool, IoThread, Security, Socket, accept_next};
+use onetrip_transport::{BoxFuture, IoPool, Security, Socket, accept_next};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
 use crate::scan::Cursors;
 use crate::scripts::Scripts;
+use crate::turnstile::Turnstile;
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -127,6 +128,7 @@ impl Gateway {
 
 async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: IoPool) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
+    let turnstiles: Vec<_> = pool.threads().iter().cloned().map(Turnstile::start).collect();
     loop {
         let (mut tcp, address) = accept_next(&listener).await;
         if shared.draining.load(Relaxed) {
@@ -138,10 +140,10 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             continue;
         }
         shared.connections.fetch_add(1, Relaxed);
-        shared.accepted.fetch_add(1, Relaxed);
-        let (shared, thread) = (shared.clone(), pool.pick().clone());
-        thread.clone().spawn(async move {
-            if let Err(error) = serve_one(&shared, tcp, thread).await {
+        let number = shared.accepted.fetch_add(1, Relaxed) as usize;
+        let (shared, turnstile) = (shared.clone(), turnstiles[number % turnstiles.len()].clone());
+        turnstile.thread.clone().spawn(async move {
+            if let Err(error) = serve_one(&shared, tcp, turnstile).await {
                 tracing::debug!(%address, %error, "a Redis connection ended badly");
             }
             shared.connections.fetch_sub(1, Relaxed);
@@ -149,12 +151,16 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
     }
 }
 
-async fn serve_one(shared: &Arc<Shared>, tcp: std::net::TcpStream, thread: IoThread) -> io::Result<()> {
+async fn serve_one(
+    shared: &Arc<Shared>,
+    tcp: std::net::TcpStream,
+    turnstile: Arc<Turnstile>,
+) -> io::Result<()> {
     let tcp = TcpStream::from_std(tcp)?;
     let socket = match &shared.security.tls {
         // Boxed, or every plain connection's task would be as large as a handshake.
         Some(tls) => Box::pin(timeout(TLS_TIMEOUT, tls.accept_redis_client(tcp))).await??,
         None => Socket::Plain(tcp),
     };
-    Connection::new(shared.clone(), socket, thread).run().await
+    Connection::new(shared.clone(), socket, turnstile).run().await
 }

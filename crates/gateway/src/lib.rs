@@ -17,5 +17,6 @@ mod resp;
 mod scan;
 mod scripts;
 mod session;
+mod turnstile;
 
 pub use gateway::{Admin, Gateway, GatewayStats, Limits};

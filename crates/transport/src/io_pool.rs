@@ -40,6 +40,10 @@ impl IoPool {
         IoPool(Arc::new(Pool { threads, next: AtomicUsize::new(0) }))
     }
 
+    pub fn threads(&self) -> &[IoThread] {
+        &self.0.threads
+    }
+
     /// Each thread in turn.
     pub fn pick(&self) -> &IoThread {
         &self.0.threads[self.0.next.fetch_add(1, Ordering::Relaxed) % self.0.threads.len()]

@@ -66,9 +66,10 @@ pub(super) fn hot_key_limit(study: &mut Study) -> Result<()> {
 
 pub(super) fn overload(study: &mut Study) -> Result<()> {
     let first = study.load(STANDARD_RATE, 10);
+    let players = first.player_count().min(Load::reference(STANDARD_RATE, 0).player_count());
     let offer = |study: &mut Study, rate: u32, seconds: u32| {
         // The same number of players throughout, or creating them would take longer than the runs.
-        let load = Load { rate, seconds, players: Some(first.player_count()), ..first.clone() };
+        let load = Load { rate, seconds, players: Some(players), ..first.clone() };
         let rig = study.rig(&[])?;
         study.bench("offered", &rig, &load)
     };
