@@ -105,6 +105,9 @@ pub struct Args {
     /// For regions-down: only this case
     #[arg(long, value_name = "REGION[,REGION]", value_delimiter = ',')]
     down: Vec<String>,
+    /// For overload: keeps the generator on this many cores, and the nodes off them
+    #[arg(long, value_name = "N")]
+    generator_cores: Option<usize>,
     /// For compare: the etcd to run
     #[arg(long, value_name = "PROGRAM", default_value = "etcd")]
     etcd: PathBuf,

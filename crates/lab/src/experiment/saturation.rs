@@ -1,9 +1,10 @@
 //! Too much for one key, and too much for the whole cluster.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::study::{STANDARD_RATE, Study, baseline_p99, percentile};
 use crate::bench::{Load, Outcome, Series, rise};
+use crate::process;
 
 /// Rates rise by this factor until the cluster stops keeping up.
 const STEP: f64 = 1.4;
@@ -71,7 +72,18 @@ pub(super) fn overload(study: &mut Study) -> Result<()> {
         // The same number of players throughout, or creating them would take longer than the runs.
         let load = Load { rate, seconds, players: Some(players), ..first.clone() };
         let rig = study.rig(&[])?;
-        study.bench("offered", &rig, &load)
+        let Some(count) = study.args.generator_cores else { return study.bench("offered", &rig, &load) };
+        // Otherwise, twice the load also takes twice the generator's share of the machine from the nodes.
+        let cores = process::allowed_cores()?;
+        ensure!((1..cores.len()).contains(&count), "--generator-cores must be from 1 to {}", cores.len() - 1);
+        let (for_generator, for_nodes) = cores.split_at(count);
+        for pid in rig.lab.cluster()?.nodes.iter().filter_map(|node| node.pid) {
+            process::confine(pid, for_nodes)?;
+        }
+        process::confine(std::process::id(), for_generator)?;
+        let outcome = study.bench("offered", &rig, &load);
+        process::confine(std::process::id(), &cores)?;
+        outcome
     };
     let mut best: f64 = 1.0;
     for rate in rising_rates(first.rate) {
