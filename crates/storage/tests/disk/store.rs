@@ -160,17 +160,21 @@ fn the_space_of_discarded_cells_comes_back_with_no_further_writes() {
 }
 
 #[test]
-fn space_that_a_crash_kept_from_coming_back_does_so_after_it() {
+fn space_that_had_not_come_back_does_so_after_a_restart() {
     let dir = tempfile::tempdir().unwrap();
-    let disk = open(dir.path());
-    let sets = stage_four(&disk);
-    let (full, ids, frozen) =
-        (disk.stats().store_bytes, sets.each_ref().map(Staged::id), freeze(&disk, sets[0].id()));
-    drop(sets);
+    let open_with = |memory_bytes| {
+        let settings = DiskSettings { memory_bytes, ..settings() };
+        Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap()
+    };
+    // To a store this large, so little is not worth a compaction.
+    let disk = open_with(1 << 30);
+    let ids = stage_four(&disk).map(|set| set.id());
+    let full = disk.stats().store_bytes;
     assert_eq!(ids.map(|cells| count(&disk, cells)), [0; 4]);
     found(&disk, 0);
-    drop((frozen, disk));
-    wait_until_store_is_below(&open(dir.path()), full / 10);
+    assert!(disk.stats().store_bytes >= full);
+    drop(disk);
+    wait_until_store_is_below(&open_with(128 << 20), full / 10);
 }
 
 #[test]
