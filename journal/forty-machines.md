@@ -26,7 +26,7 @@ Runs of 20 s at 600,000/s. Ranges are over the five regions, in ms over the floo
 |---|---|---|---|---|
 | `io_pace_us = 4000`, cubic | 41 to 52 | 182 to 413 | 19,456 | The best of the short runs. |
 | 2500, BBR | 48 to 78 | 605 to 1,426 | 125,513 | Worse: it keeps sending into a full tunnel. |
-| 600, spaced by the rate of link writes; four machines that lost most to their hosts replaced | 36 to 65 | 242 to 834 | 166,982 | Spacing kept, for real networks. Its limit of 30,000 is too high for this one. |
+| 600, spaced by the rate of link writes; four machines that lost most to their hosts replaced | 36 to 65 | 242 to 834 | 166,982 | Spacing kept, for real networks. Its limit (30,000 then, now 50,000) is too high for this one. |
 | 1200; the log on four connections; leaders on all threads | 35 to 60 | 224 to 1,208 | 110,510 | Kept; see below. Two more machines were then replaced. |
 
 **One connection can't carry the log over a lossy path.** Two leaders fell further behind every second, to 330,000 unordered writes.

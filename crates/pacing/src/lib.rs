@@ -22,7 +22,7 @@ const MOST_STRETCH: f32 = 3.0;
 /// Each link is written once a slot, and a large cluster has many. Network slots grow further, by up to
 /// this factor, to keep to this many writes a second.
 const MOST_SPACING: f32 = 10.0;
-const LINK_WRITES: f32 = 30_000.0;
+const LINK_WRITES: f32 = 50_000.0;
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
 /// One for the process, as the processor is.
@@ -109,7 +109,7 @@ mod tests {
     #[test]
     fn only_many_busy_links_are_spaced_out() {
         let settled =
-            |links: f32| (0..9).fold(5.0, |spacing, _| next_spacing(spacing, links * 3000.0 / spacing));
+            |links: f32| (0..9).fold(5.0, |spacing, _| next_spacing(spacing, links * 5000.0 / spacing));
         assert_eq!([0.0, 8.0, 80.0, 1e4].map(|links| settled(links).round()), [1.0, 1.0, 8.0, MOST_SPACING]);
     }
 }
