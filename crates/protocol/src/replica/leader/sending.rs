@@ -22,9 +22,12 @@ pub struct Sender {
 
 #[derive(Default)]
 struct Window {
-    /// Each unconfirmed message's last index and size.
-    in_flight: VecDeque<(Index, usize)>,
+    /// Each unconfirmed message's last index and size, and when it was sent.
+    in_flight: VecDeque<(Index, usize, u64)>,
     bytes: usize,
+    /// A stall shuts the window on what is in flight, and it reopens by degrees. If the whole backlog arrived at
+    /// once, witnesses' records would wait behind it for processors and the disk.
+    narrowed_to_bytes: Option<usize>,
     sent_at_us: u64,
     sent_commit: Index,
     confirmed_at_us: Option<u64>,
@@ -60,16 +63,26 @@ impl Window {
         }
         let (matched, mut next) = (progress.matched, progress.next_idx);
         // A rejection has moved `next` back, and what lies beyond it will be sent again.
-        while let Some((_, bytes)) = self.in_flight.pop_back_if(|(last, _)| *last >= next) {
+        while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(last, ..)| *last >= next) {
             self.bytes -= bytes;
         }
-        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last, _)| *last <= matched) {
+        while let Some((_, bytes, _)) = self.in_flight.pop_front_if(|(last, ..)| *last <= matched) {
             self.confirmed_at_us = Some(now.mono_us);
             self.bytes -= bytes;
+            self.narrowed_to_bytes.iter_mut().for_each(|room| *room += bytes / 8);
         }
+        self.narrowed_to_bytes.take_if(|room| *room >= settings.in_flight_bytes);
+        let is_silent = |since_us| now.mono_us > since_us + settings.election_timeout_us;
+        if self.in_flight.front().is_some_and(|&(.., sent_us)| is_silent(sent_us))
+            && self.confirmed_at_us.is_none_or(is_silent)
+        {
+            let room = self.narrowed_to_bytes.map_or(self.bytes, |room| room.min(self.bytes));
+            self.narrowed_to_bytes = Some(room.max(settings.in_flight_bytes / 8));
+        }
+        let room = self.narrowed_to_bytes.unwrap_or(usize::MAX).clamp(1, settings.in_flight_bytes);
 
         let mut is_compacted = false;
-        while next <= raft.raft_log.last_index() && self.bytes < settings.in_flight_bytes {
+        while next <= raft.raft_log.last_index() && self.bytes < room {
             let page =
                 raft.raft_log.entries(next, settings.page_bytes() as u64, GetEntriesContext::empty(true));
             is_compacted = matches!(page, Err(Error::Store(StorageError::Compacted)));
@@ -80,7 +93,7 @@ impl Window {
                 is_compacted = true;
                 break;
             }
-            self.in_flight.push_back((last, bytes));
+            self.in_flight.push_back((last, bytes, now.mono_us));
             (self.bytes, next) = (self.bytes + bytes, last + 1);
         }
         // If the last messages were lost, only another can draw the rejection that tells us so.
