@@ -23,6 +23,7 @@ fn shard(regions: usize, leader_changes: usize, writes: &[(u8, u8)]) -> Shard {
         homes: [None; 2],
         witnesses: [0; 2],
         changes: Vec::new(),
+        changes_made: 0,
         broken: None,
     }
 }
@@ -166,6 +167,11 @@ fn reads() -> Vec<Vec<Check>> {
         shard(3, 1, RIVALS).serving_to_the_end().reading().family("read", Large, &[]),
         shard(3, 1, LONE).changing(&[Change::Twin, Change::Swap]).serving_to_the_end().reading().family(
             "read, twin",
+            Large,
+            &[],
+        ),
+        Shard { changes_made: 2, ..shard(3, 1, LONE).swapping() }.serving_to_the_end().reading().family(
+            "read, end of swap",
             Large,
             &[],
         ),

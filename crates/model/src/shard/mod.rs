@@ -70,6 +70,8 @@ struct Shard {
     witnesses: [Replicas; 2],
     /// Leaders log these in this order, at any time.
     changes: Vec<Change>,
+    /// This many of them are committed from the start.
+    changes_made: usize,
     broken: Option<Break>,
 }
 

@@ -131,14 +131,15 @@ impl Shard {
         let role = |replica| set_of((0..special.len()).filter(|set| has(special[*set], replica)));
         let replicas = (0..self.regions + usize::from(has_swap))
             .map(|replica| Replica { role: role(replica), ..Replica::default() });
-        let log = smallvec![Entry::new(0, Kind::Barrier)];
+        let mut log = smallvec![Entry::new(0, Kind::Barrier)];
+        (0..self.changes_made).for_each(|_| self.log_next_change(&mut log, 0));
         // When a write was sent matters only if its session has another request on its keys.
         let sent = self.writes_where(|write| {
             self.siblings(write).count_ones() == 1
                 && self.read.is_none_or(|read| read.session != write.session)
         });
         State {
-            leaders: smallvec![Leader { log, committed: 1, ..Leader::default() }],
+            leaders: smallvec![Leader { committed: log.len() as u8, log, ..Leader::default() }],
             replicas: replicas.collect(),
             sent,
             follows: Default::default(),
