@@ -60,6 +60,7 @@ The rows for moves and first homes were run again once writes could be fast unde
 | swap: 5 replicas, 1 writes, 3 leaders | 55,703 | 0.3 |  |
 | direct acks: 3 replicas, 2 entries a term | 1,051,849 | 1.6 | yes |
 | direct acks: 5 replicas, 1 entries a term | 2,302,716 | 4.5 |  |
+| read, end of swap: 3 replicas, 1 writes, 2 leaders, all serve (on 12 threads) | 33,318,487 | 35.9 |  |
 | transactions: opposing trades | 9,153 | 0.0 | yes |
 | transactions: read-only | 7,739 | 0.0 | yes |
 | transactions: ONCE | 35,471 | 0.1 | yes |

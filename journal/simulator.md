@@ -2,7 +2,7 @@
 
 The real node, replica, client, coordinator and command code run on one thread, over a simulated network, disk and clock.
 
-    cargo run --profile sim -p onetrip-sim -- run --seeds 10000 [--first N] [--hostile]
+    cargo run --profile sim -p onetrip-sim -- run --seeds 10000 [--first N] [--hostile] [--restless]
     cargo run --profile sim -p onetrip-sim -- replay SEED        # every message, save and answer
     cargo run --profile sim -p onetrip-sim -- breaks             # each safety rule broken in turn
 
@@ -69,6 +69,33 @@ The table is for the first 200,000.
 | disks rolled back | 26,156 | 12% |
 | replicas retired by a move | 54,716 | 17% |
 | requests across shards, or queued behind one | 5,377,929 | 32% |
+
+## Restless schedules
+Once leaders passed their term on, an ordinary schedule had about one hand-over, and no clock wrong enough to expire an abort's
+record. `--restless` adds a stream of hand-overs, moves and clocks that are two hours off. It is an option, so that the ordinary
+schedules keep their calm stretches, in which writes are fast.
+
+At f1f47bf, 100,000 of them from seed 940,000,000 pass:
+
+| reached | total | in schedules |
+|---|---|---|
+| terms inherited | 652,640 | 92% |
+| by a replica that had passed the same term on | 331,457 | 50% |
+| writes served during replay | 1,871,968 | 66% |
+| views in which a twin counts | 290,254 | 83% |
+| candidates given entries | 180,138 | 62% |
+| decisions refused by the horizon | 2,180 | 0.5% |
+
+Of 150,000 earlier ones, none gave a wrong answer, and two did not settle. One was a bug ([bugs.md](bugs.md), a slow clock). The other
+is left as it is, so **about one in 250,000 may fail this way**: the log could carry 300 bytes a round trip, 450 entries were queued in
+it, and it was still draining steadily when the ending's four tries ran out.
+
+## Scenarios that lost their point
+A scenario that is timed by `wait` can go on passing after a change has moved the moment that it was about. We ran every scenario under
+every break, before and after the pause was removed, and undid by hand eight fixes that have no break. Four no longer caught
+anything, and do again: `recovery_asks_for_the_last_barriers_term` (the break missed the question that now goes with a vote),
+`replaced_voter_that_is_elected_steps_down`, `twin_is_needed_beside_the_old_voter` and `snapshot_frees_witness_records`.
+`breaks` alone did not show it, since it is content with any one catch.
 
 ## Where the simulator was wrong
 - It called a run of a million events endless. One with a write to each entry and reordered links resent its window so often that it
