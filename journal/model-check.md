@@ -52,19 +52,19 @@ The rows for moves and first homes were run again once writes could be fast unde
 | read: 3 replicas, 2 writes, 2 leaders, overlap | 440,589 | 0.9 | yes |
 | read: 3 replicas, 1 writes, 3 leaders, overlap | 1,772,124 | 4.2 |  |
 | read: 3 replicas, 2 writes, 2 leaders, all serve | 16,238,372 | 48.5 |  |
-| read, swap: 3 replicas, 1 writes, 2 leaders, all serve | 51,290,269 | 126.9 |  |
-| swap: 3 replicas, 1 writes, 3 leaders | 26,175 | 0.1 | yes |
-| swap: 5 replicas, 2 writes, 2 leaders | 9,679 | 0.0 | yes |
-| swap: 3 replicas, 1 writes, 3 leaders, overlap | 3,269,184 | 3.9 |  |
-| swap: 3 replicas, 2 writes, 3 leaders | 5,464,214 | 15.3 |  |
-| swap: 5 replicas, 1 writes, 3 leaders | 55,703 | 0.3 |  |
+| read, twin: 3 replicas, 1 writes, 2 leaders, all serve (on 10 threads) | 65,808,444 | 142.6 |  |
+| swap: 3 replicas, 1 writes, 3 leaders | 65,704 | 0.4 | yes |
+| swap: 5 replicas, 2 writes, 2 leaders | 15,901 | 0.1 | yes |
+| swap: 3 replicas, 1 writes, 3 leaders, overlap (on 24 threads) | 11,674,540 | 6.4 |  |
+| swap: 3 replicas, 2 writes, 3 leaders (on 24 threads) | 19,681,873 | 26.4 |  |
+| swap: 5 replicas, 1 writes, 3 leaders | 138,984 | 0.5 |  |
 | direct acks: 3 replicas, 2 entries a term | 1,051,849 | 1.6 | yes |
 | direct acks: 5 replicas, 1 entries a term | 2,302,716 | 4.5 |  |
 | read, end of swap: 3 replicas, 1 writes, 2 leaders, all serve (on 12 threads) | 33,318,487 | 35.9 |  |
-| transactions: opposing trades | 9,153 | 0.0 | yes |
-| transactions: read-only | 7,739 | 0.0 | yes |
-| transactions: ONCE | 35,471 | 0.1 | yes |
-| transactions: ring of three | 7,687 | 0.0 | yes |
+| transactions: opposing trades | 38,997 | 0.1 | yes |
+| transactions: read-only | 27,431 | 0.0 | yes |
+| transactions: ONCE | 191,299 | 0.3 | yes |
+| transactions: ring of three | 31,975 | 0.1 | yes |
 | transactions: ONCE, retries and a read-only | 12,724,337 | 32.9 |  |
 
 Each of these breaks of a rule yields a counterexample. All but FollowedInLaterTerm are in the quick set.

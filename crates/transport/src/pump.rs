@@ -7,6 +7,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -69,6 +70,14 @@ pub(crate) async fn run_local(link: Link, receive: impl Fn(Frame)) {
         Poll::Pending
     })
     .await
+}
+
+/// On a grid, or an idle node of a large cluster would wake once for each of its links.
+fn next_beat() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let origin = *ORIGIN;
+    let due = Instant::now() + BEAT;
+    due - Duration::from_micros(((due - origin).as_micros() % (BEAT / 4).as_micros()) as u64)
 }
 
 struct Pump {
@@ -163,7 +172,7 @@ impl Pump {
                 if !self.owes_answer && self.unanswered_beats.is_none() {
                     return Ok(());
                 }
-                beat.as_mut().reset(Instant::now() + BEAT);
+                beat.as_mut().reset(next_beat());
                 self.beating = true;
             }
             if beat.as_mut().poll(cx).is_pending() {
