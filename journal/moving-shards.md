@@ -6,8 +6,9 @@ anywhere but in the shard. The new owner makes an empty replica and knocks, so t
 interrupted move carries on by itself.
 
 **Runs, not rounds.** Each node gets a run of neighbouring shards. Dealt out in turn (`shard % nodes`), they would line up with
-the choice of worker thread (`shard % workers`), and leave half of a node's threads idle. With runs, node *i* of one region also
-shares all its shards with node *i* of the others, so batches are larger.
+the choice of worker thread (`shard % workers`), and leave half of a node's threads idle. At first node *i* of one region also
+shared all its shards with node *i* of the others, for larger batches. Now each region deals its runs differently, so that a dead
+node's load falls on many.
 
 **Heartbeats go from all to all**, twice a second. That is quadratic, but the target is forty nodes. Sixty nodes on one
 machine (`onetrip-lab up --nodes-per-region 12`, 32 shards, CPU from `/proc` over 10 idle seconds) used 1.7% of a core at the

@@ -53,7 +53,7 @@ pub struct Args {
     /// [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// A topology of three or five regions [default: five-regions]
+    /// A topology of three, five or seven regions [default: five-regions]
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
     /// [default: 1]
@@ -62,6 +62,9 @@ pub struct Args {
     /// The first of the cluster's ports; 0 picks a free range
     #[arg(long, value_name = "P", default_value_t = 0)]
     base_port: u16,
+    /// Uses TLS between nodes and for clients, and a password
+    #[arg(long)]
+    tls: bool,
     /// Overrides a server setting on every node
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -88,6 +91,8 @@ pub fn run(args: Args) -> Result<()> {
         nodes_per_region: args.nodes_per_region,
         base_port: Some(args.base_port),
         set: args.set.clone(),
+        tls: args.tls,
+        password: args.tls.then(|| format!("{:x}", rand::random::<u128>())),
         ..UpOptions::default()
     };
     let coverage = Check::start(&options, &args, seed)?.run(args.seconds * SECOND)?;

@@ -1,11 +1,11 @@
 //! Backups of a cluster that is busy with trades.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use onetrip_lab::UpOptions;
 use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually};
 
@@ -64,10 +64,10 @@ fn trade(cluster: &TestCluster, node: &str, trader: usize, stop: &AtomicBool, tr
 }
 
 /// Writes one number after another, round a ring of keys, each only once the last is acknowledged.
-fn count(cluster: &TestCluster, stop: &AtomicBool, acknowledged: &AtomicU64) {
+fn count(cluster: &TestCluster, node: &str, stop: &AtomicBool, acknowledged: &AtomicU64) {
     for next in (1u64..).take_while(|_| !stop.load(SeqCst)) {
         let (token, key) = (format!("t{next}"), format!("ring{}", next % 8));
-        assert!(cluster.insist("us-east-1", &["ONCE", &token, "SET", &key, &next.to_string()]).is_ok());
+        assert!(cluster.insist(node, &["ONCE", &token, "SET", &key, &next.to_string()]).is_ok());
         acknowledged.store(next, SeqCst);
     }
 }
@@ -102,51 +102,105 @@ fn assert_whole(restored: &TestCluster, counted_before: u64) {
     restored.assert_settles();
 }
 
-#[test]
-fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
-    // Leaders far apart, so that their cuts are too.
-    let cluster = TestCluster::with(|options| options.set("shards", 8).set("leader_regions", "us-east,asia"));
-    let nodes = cluster.names();
+/// A file, and how far the count had been acknowledged when it was begun.
+type Backup = (PathBuf, u64);
+
+/// Leaders far apart, so that their cuts are too.
+fn cluster_led_from_afar() -> TestCluster {
+    TestCluster::with(|options| options.set("shards", 8).set("leader_regions", "us-east,asia"))
+}
+
+/// Runs `take` while clients of these nodes trade and count.
+fn during_trades(
+    cluster: &TestCluster,
+    nodes: &[String],
+    take: impl FnOnce(&AtomicU64) -> Vec<Backup> + Send,
+) -> Vec<Backup> {
     let create = |player| {
         let fields: Vec<_> = (3 * player..3 * player + 3).map(|item| format!("item{item} {item}")).collect();
         [format!("SET {} {GOLD_EACH}", gold(player)), format!("HSET {} {}", items(player), fields.join(" "))]
     };
     let setup = (0..PLAYERS).flat_map(create).chain(["SET session live EX 9000".into()]);
     assert!(
-        pipeline(&cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error(""))
+        pipeline(cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error(""))
     );
 
     let (stop, trades, counted) = (&AtomicBool::new(false), &AtomicU64::new(0), &AtomicU64::new(0));
-    let backups = std::thread::scope(|scope| {
-        let (cluster, nodes) = (&cluster, &nodes);
+    std::thread::scope(|scope| {
         for trader in 0..15 {
             scope.spawn(move || trade(cluster, &nodes[trader % nodes.len()], trader, stop, trades));
         }
-        scope.spawn(move || count(cluster, stop, counted));
+        scope.spawn(move || count(cluster, &nodes[0], stop, counted));
         let taker = scope.spawn(move || {
             eventually("trades are under way", || {
                 (trades.load(SeqCst) > 10 && counted.load(SeqCst) > 9).then_some(())
             });
-            let take = |at: usize| {
-                let (file, counted_before) =
-                    (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
-                onetrip(cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
-                (file, counted_before)
-            };
-            (0..BACKUPS).map(take).collect::<Vec<_>>()
+            take(counted)
         });
         let backups = taker.join();
         stop.store(true, SeqCst);
         backups.unwrap()
-    });
+    })
+}
 
+fn assert_each_restores_whole(backups: &[Backup]) {
     for (at, (file, counted_before)) in backups.iter().enumerate() {
         let topology = Some(if at == 0 { "three-regions" } else { "single-node" }.into());
-        let restored =
-            TestCluster::with(|options| UpOptions { topology, ..options }.set("shards", 3 + 2 * at));
+        let restored = TestCluster::with(|options| {
+            UpOptions { topology, ..options }.set("shards", 3 + 2 * (at % BACKUPS))
+        });
         onetrip(&restored, &restored.names()[0], ["restore", "--from"], file).unwrap();
         assert_whole(&restored, *counted_before);
     }
+}
+
+#[test]
+fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
+    let cluster = cluster_led_from_afar();
+    let nodes = cluster.names();
+    assert_each_restores_whole(&during_trades(&cluster, &nodes, |counted| {
+        let take = |at: usize| {
+            let (file, counted_before) = (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+            onetrip(&cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
+            (file, counted_before)
+        };
+        (0..BACKUPS).map(take).collect()
+    }));
+}
+
+/// Backups follow each other without a break, so every hand-over falls into one.
+#[test]
+fn a_backup_taken_while_leaders_hand_over_is_whole_or_leaves_no_file() {
+    let cluster = cluster_led_from_afar();
+    let (restarting, staying) = (["us-east-1", "asia-1"], ["us-west-1", "eu-1", "sa-1"].map(String::from));
+    let restart = || {
+        for node in restarting {
+            eventually("the node leads", || cluster.leaders().contains(&node.into()).then_some(()));
+            cluster.apply(Fault::term([node]));
+            cluster.apply(Fault::start([node]));
+            cluster.wait_until("the node is back", |status| status.is_whole());
+        }
+        eventually("both lead again", || {
+            restarting.iter().all(|&node| cluster.leaders().contains(&node.into())).then_some(())
+        });
+    };
+    let backups = during_trades(&cluster, &staying, |counted| {
+        std::thread::scope(|scope| {
+            let restarts = scope.spawn(restart);
+            let take = |at: usize| {
+                let (file, counted_before) =
+                    (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+                let taken = onetrip(&cluster, &staying[at % staying.len()], ["backup", "--to"], &file);
+                assert_eq!(file.exists(), taken.is_ok(), "{taken:?}");
+                taken.inspect_err(|error| eprintln!("backup {at} failed: {error}")).ok()?;
+                Some((file, counted_before))
+            };
+            (0..).take_while(|_| !restarts.is_finished()).filter_map(take).collect()
+        })
+    });
+    eprintln!("{} backups were taken", backups.len());
+    assert!(!backups.is_empty(), "every backup failed");
+    assert_each_restores_whole(&backups);
 }
 
 #[test]
