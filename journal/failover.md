@@ -18,21 +18,56 @@ arrived. All figures are single runs, most on a busy machine; [docs/results.md](
 A closed link is only a hint: pre-vote still needs a majority to agree, and no promise rests on a lease. A machine that loses power
 closes nothing, and still costs the full timeout. The simulator now gives this hint after some crashes, and falsely.
 
+Then we logged the steps of a change of leader ([operating.md](../docs/operating.md#watch)), and counted round trips:
+
+| Change | What showed the need | Result |
+|---|---|---|
+| Ask for the witnesses' lists behind the requests for votes | Listing took one more round trip. | 150 to 200 ms became 10. |
+| Skip records that meet no rule, whatever their tag's home | Some 20 missing bodies, probably of guild banks, held up half the shards for a round trip. | Usually 0 to 12 are missing. Those still cost it. |
+| Votes say where the voter's log ends | After a cut, the barrier took 320 ms to commit, not 140: Raft probes first, and was refused. | 150 to 170 ms. |
+| Stand one tick sooner, and let a hang-up end the lease at once | `leader-silence`, new, in which no link closes, had a slowest write of 1.52 s. | With the next row, 1.38 s. |
+| A retry's answer says nothing of what was lost | 14,000 repeats a second reached a leader that had lost none. One retry's answer made the whole queue behind it look lost. | Not measured by itself. |
+| **Failed:** answer each write as it is replayed, to spare its client a round trip | Far regions were 300 ms behind the leader's. | 1.54 s against 1.52. Our reading is that replies wait behind reads on their connections, and those must be sent again. Removed. |
+
+## Handing over
+
+A hand-over was a pause and an election, and the slowest write took 469 to 660 ms. Swapping a voter had meanwhile learned to pass a
+term on without one ([membership.md](membership.md)), and nothing in that needs the heir to be next door. With every hand-over done
+so, the heir serves 50 ms after the old leader stops, and the slowest write took 349 to 425 ms. The pause, Raft's transfer and three
+patches to it were deleted. The price: a leader can no longer call a hand-over off, so an heir that dies just then costs an election.
+
 ## With a backlog
 
-`leader-backlog` stalls the log, kills the leader with 297,000 writes unordered, and heals.
+`leader-backlog` stalls the log, kills the leader with 297,000 writes unordered, and heals. The slowest write took 4.9 to 8.9 s, and
+17 to 25 s in `leader-twice`. Ignoring the dead leader's late entries, waiting for the last of them, and smaller rounds of fetching
+had all made no difference. We guessed that fetching overflowed its link. **That was wrong.** The log showed three causes.
 
-- **The wrong region won.** Thread times showed sa replaying, not us-west, which is nearer and holds nearly every body already.
-  Raft elects the longest log, and held entries may still be arriving when the election begins.
-- **Ignoring a dead leader's entries failed**: sa won again, and more had to be replayed (361,000 against 302,000).
-- **Waiting for the last of them** is what we kept. us-west won the next run and sa the one after, so it is no cure.
-- **sa then stayed the leader.** With the pinned region down, the penalty for not being there was counted as distance, and no gain
-  could exceed 0.5% of it. Fixed, with a test in `placement.rs`.
-- **Fetching** now uses bodies that our own witness recorded in the new term, asks for half as many a round so as to fit the link,
-  and does not list again after a round that made progress. We saw no gain; `leader-twice` went from 17 to 25 s, on a worse machine.
-- **A burst of entries is taken 512 KB for each fsync**, so that witnesses' records do not wait behind it. We could not see a gain
-  through the noise, and it is a suspect for the lower throughput under overload, when fsyncs are slow.
+**A storm of elections.** With only the log lines added, `leader-twice` took 30 s. Each leader lost its shards soon after it had
+replayed them, term after term. Its queue was meant to run in slices of 256, but every arriving request ran a slice, so one turn of
+the thread ran it all, with no heartbeats meanwhile. New requests now join the back of that queue, and only a flush takes from it.
 
-The slowest write was 4.9 to 8.9 s at 50,000/s, before and after, and 2.9 to 3.7 s at 20,000/s. Replay alone keeps six threads busy for
-about 2 s. Next to try: send the best-placed candidate the entries that it lacks; replay on more threads than serve; and trace
-the phases of recovery in `leader-twice`, whose 8 s without a write we cannot explain.
+**The wrong region won.** us-west stood first and lost, because eu had 40 more entries. eu then had to fetch 146,000 bodies that
+us-west held, and began to replay at 1.4 s. We weighed letting the winner hand over at once, which by our count costs over a second. Instead a voter now
+answers a pre-vote with the entries that the candidate lacks (`sponsoring.rs`), which costs no round trip. us-west has won every
+first election since, and replays from 0.4 to 0.7 s.
+
+**Replay takes 2.2 s of all six threads**, about 40 µs a write. A profile had 35% in the store's reads and nothing else large, so more
+threads or a warmer cache would have bought little, and a larger backlog would have undone it. But writes on different keys commute.
+A new request now waits only for the records on its own keys (`backlog.rs`), and completes by the ordered path. The model check and
+four new breaks cover the rules that this needs. With data in memory, not on the disk:
+
+| | Writes resumed after | Slowest write |
+|---|---|---|
+| Before | about 3 s | 4.3 s |
+| Serving during replay | 1.2 s | 5.6 s |
+| and clients shed no load until the barrier, and replay gives way to requests | 1.0 s | 2.7 s |
+
+The middle row was worse because the queue looked like overload, and refused writes were repeated late. Writes still wait 1 to 1.5 s
+for about four seconds: the busiest players come back first, and they have the most records, so the work is put off less than we hoped.
+Giving replay only one step in 128 was too little. On a saturated machine six shards took 20 s to reach their barrier, so it gets eight.
+
+**What it broke.** A restore's writes do not name the keys that they fill, so requests could pass them ([bugs.md](bugs.md)). Any new
+command that touches cells beyond its keys needs the same care.
+
+**What is left.** The new leader needs about twice its usual processor time for some seconds. When other jobs took the machine, the
+slowest write was 3.0 s, 4.5 s and once 8.3 s, though writes resumed as soon as ever.
