@@ -43,24 +43,24 @@ patches to it were deleted. The price: a leader can no longer call a hand-over o
 had all made no difference. We guessed that fetching overflowed its link. **That was wrong.** The log showed three causes.
 
 **A storm of elections.** With only the log lines added, `leader-twice` took 30 s. Each leader lost its shards soon after it had
-replayed them, term after term. Its queue was meant to run in slices of 256, but every arriving request ran a slice, so one turn of
+replayed them, for eleven terms. Its queue was meant to run in slices of 256, but every arriving request ran a slice, so one turn of
 the thread ran it all, with no heartbeats meanwhile. New requests now join the back of that queue, and only a flush takes from it.
 
 **The wrong region won.** us-west stood first and lost, because eu had 40 more entries. eu then had to fetch 146,000 bodies that
 us-west held, and began to replay at 1.4 s. We weighed letting the winner hand over at once, which by our count costs over a second. Instead a voter now
 answers a pre-vote with the entries that the candidate lacks (`sponsoring.rs`), which costs no round trip. us-west has won every
-first election since, and replays from 0.4 to 0.7 s.
+first election since, and begins to replay after 0.4 to 0.7 s.
 
 **Replay takes 2.2 s of all six threads**, about 40 µs a write. A profile had 35% in the store's reads and nothing else large, so more
 threads or a warmer cache would have bought little, and a larger backlog would have undone it. But writes on different keys commute.
 A new request now waits only for the records on its own keys (`backlog.rs`), and completes by the ordered path. The model check and
 four new breaks cover the rules that this needs. With data in memory, not on the disk:
 
-| | Writes resumed after | Slowest write |
+| | Writes completed in the second and third seconds | Slowest write |
 |---|---|---|
-| Before | about 3 s | 4.3 s |
-| Serving during replay | 1.2 s | 5.6 s |
-| and clients shed no load until the barrier, and replay gives way to requests | 1.0 s | 2.7 s |
+| Before | 201 and 8,192 | 4.3 s |
+| With sponsoring, and serving during replay | 23,707 and 45,366 | 5.6 s |
+| and clients shed no load until the barrier, and replay gives way to requests | 41,329 and 46,930 | 2.7 s |
 
 The middle row was worse because the queue looked like overload, and refused writes were repeated late. Writes still wait 1 to 1.5 s
 for about four seconds: the busiest players come back first, and they have the most records, so the work is put off less than we hoped.
@@ -69,5 +69,7 @@ Giving replay only one step in 128 was too little. On a saturated machine six sh
 **What it broke.** A restore's writes do not name the keys that they fill, so requests could pass them ([bugs.md](bugs.md)). Any new
 command that touches cells beyond its keys needs the same care.
 
-**What is left.** The new leader needs about twice its usual processor time for some seconds. When other jobs took the machine, the
-slowest write was 3.0 s, 4.5 s and once 8.3 s, though writes resumed as soon as ever.
+**What is left.** Writes resume within a second in every run, but the slowest still depends on the backlog and on the new leader's
+threads, which are full for several seconds. With 275,000 to replay it took 2.2 s. Later changes to the links leave fewer of the dead
+leader's entries on their way, so the same experiment now replays 360,000 to 385,000, and the slowest took 3.0 and 3.3 s. Two runs before
+the retries were mended took 4.5 s and, beside a compiler, 8.3 s. Next to try: spread a large recovery over several regions' processors.

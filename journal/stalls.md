@@ -10,7 +10,7 @@ We had two suspects, and separated them by running `stall` with no player moving
 |---|---|---|---|---|---|
 | No moves | 115 | 104 | 144 | 155 | 179 |
 | The reference workload, one write in 500 a move | 121 | 110 | 166 | 163 | 186 |
-| The same in second 5 of a longer stall | 117 | 111 | 203 | 222 | 202 |
+| The same in second 6 of a longer stall | 117 | 111 | 203 | 222 | 222 |
 
 (Nothing explains the first figure; the second before, it was 96.)
 
@@ -54,6 +54,6 @@ Through a 60 s stall with 2,048 MiB allowed, the leader had peaked at 1,984, and
 
 **The refusals long after the heal are not the heal's.** The backlog is gone in two seconds. But with 2 GB the leader's cells no longer
 fit in its caches, a few thousand requests a second go to the disk, and a hiccup makes clients shed load for a moment. One run did so
-before the stall too. The last refusal came 3, 11 and 24 s after the heal in three runs. In a fourth, 14 s after a clean recovery, the
+before the stall too. In three runs, p99 stayed under 1 s from 3, 11 and 24 s after the heal. In a fourth, 14 s after a clean recovery, the
 leader stalled for long enough to lose elections, and had not recovered 15 s later. The generator stalled too, and other jobs were
 using the machine; we have no trace of it, and it did not recur.
