@@ -58,6 +58,8 @@ The rows for moves and first homes were run again once writes could be fast unde
 | swap: 3 replicas, 1 writes, 3 leaders, overlap (on 24 threads) | 11,674,540 | 6.4 |  |
 | swap: 3 replicas, 2 writes, 3 leaders (on 24 threads) | 19,681,873 | 26.4 |  |
 | swap: 5 replicas, 1 writes, 3 leaders | 138,984 | 0.5 |  |
+| hand-overs: 3 replicas, 2 writes, 3 leaders | 2,847,860 | 5.8 |  |
+| serving during replay: 3 replicas, 3 writes, 3 leaders, named witnesses | 10,742,777 | 38.4 |  |
 | direct acks: 3 replicas, 2 entries a term | 1,051,849 | 1.6 | yes |
 | direct acks: 5 replicas, 1 entries a term | 2,302,716 | 4.5 |  |
 | read, end of swap: 3 replicas, 1 writes, 2 leaders, all serve (on 12 threads) | 33,318,487 | 35.9 |  |

@@ -39,7 +39,7 @@ The last row's machine was quieter than the others', so part of its gain may be 
 
 A record cost 253 B beyond its key and value. By our count a quarter of that was the allocator rounding an 830 B body up to 896. Sharing
 each saved batch's buffer would have been rounded just as much. Bodies now lie back to back in pages of 64 KB, and a record is 16 B
-instead of 24: **189 B**.
+instead of 24: **189 B**, and 194 in a later run.
 
 ## A leader's memory
 
