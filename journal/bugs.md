@@ -41,3 +41,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A new leader ran its whole queue of waiting requests in one turn of its thread, with no heartbeats meanwhile. Found by reading; see [failover.md](failover.md). There is no test, since the simulator charges nothing for computing; `onetrip-lab experiment leader-twice` measures it.
 - A full link dropped a gateway's short answers along with its long ones. Found by reading, in search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`
 - A client with a slow clock could still be refused several times running, with UNKNOWN: the horizon that it was told could be long out of date, and then leap past its new session. It is now told the leader's time at the least. Found by the simulator (1 restless schedule in 150,000). `crates/sim/scenarios/slow_clock_is_refused_once_though_the_horizon_leaps.txt`
+- Under overload, thousands of Redis connections starved the links on their threads: heartbeats were lost, and leaders with them. Found by `experiment overload`. Test `endless_input_on_many_connections_leaves_short_passes_and_starves_none`

@@ -11,8 +11,10 @@ shared all its shards with node *i* of the others, for larger batches. Now each 
 node's load falls on many.
 
 **Heartbeats go from all to all**, twice a second. That is quadratic, but the target is forty nodes. Sixty nodes on one
-machine (`onetrip-lab up --nodes-per-region 12`, 32 shards, CPU from `/proc` over 10 idle seconds) used 1.7% of a core at the
-median and 2.4% at most. `status` and `verify` ride the same links rather than dialling each node, and took 0.2 s and 1.0 s there.
+machine (`onetrip-lab up --nodes-per-region 12`, CPU from `/proc` over 10 idle seconds) first used 1.7% of a core at the
+median and 2.4% at most, and now use 3.2 and 4.7%. Two thirds of that is the network thread's wake-ups, and 32 shards instead of 96 made no difference.
+Putting the links' timers on a grid was followed by a slightly better run, but we could not see it in the number of wake-ups. Fewer heartbeats between
+nodes that share no shard would be the next thing to try. `status` and `verify` ride the same links rather than dialling each node, and took 0.2 s and 1.0 s there.
 
 ## How fast to move
 

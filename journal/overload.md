@@ -3,7 +3,7 @@
 Offered twice its best, the cluster completed 76% of it, and refusals took 366 ms.
 [leader-under-load.md](leader-under-load.md) has how the client came to measure the leader's delay and keep a window.
 
-## The cause
+## The first cause
 
 We suspected the store's rate limit, and the taking of log entries in pieces. But the leader's shard threads were only half busy,
 and its `dropped_batches` counter was rising. At 280,000 writes/s offered, 14,772 batches of requests were dropped from its inboxes and 107,000
@@ -39,6 +39,21 @@ On the real cluster, with data on the disk and other jobs on the machine, single
 | all four | 260,000 | 122,000, and 139,000 until a stall in the twelfth second | 0 |
 
 The store and the threads changed between the first two rows and the rest, so these do not separate the remedies.
+
+## A second collapse, on the network threads
+
+At 280,000/s on a quiet machine the cluster still fell to 13,500/s, and this time nodes lost each other's heartbeats and held elections. Some 13,000
+Redis connections share their threads with the links between nodes, and a runtime runs whatever is ready in order. Our reading is that once a thread
+is saturated, each pass takes in all that arrived during the last, so passes grow to seconds; we did not time them.
+
+- *Threads of their own for links.* More wake-ups at every load. Not built.
+- **Connections share an allowance of 1,024 commands a pass**, and queue beyond it (`gateway/src/turnstile.rs`). The same load then
+  completed 110,000/s, with no heartbeat missed, no batch dropped and no write sent twice.
+
+## The generator's share
+
+What is left on one machine is mostly arithmetic: twice the load takes the generator from 4 cores to 7, of the 25 or so that the scheduler keeps
+busy. With all cores shared the cluster completes 78% of its best; with the generator kept to eight of its own, 97%.
 
 ## How prompt a refusal can be
 
