@@ -1,4 +1,4 @@
-//! Reads and writes of any size, past the page cache. That halves what an fsync costs.
+//! Reads and writes of any size, past the page cache. Once files are reused, that halves what an fsync costs.
 
 use std::fs::File;
 use std::io;

@@ -16,20 +16,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
-use super::spare::Spare;
 use crate::error::Alarm;
 use crate::{StorageError, folder};
 
 pub struct Files {
     /// The newest file of each of raft-engine's two queues, as found on opening.
     newest: Vec<PathBuf>,
-    spare: Arc<Spare>,
-    has_begun: AtomicBool,
     alarm: Arc<Alarm>,
 }
 
 impl Files {
-    pub fn scan(dir: &Path, spare: Arc<Spare>, alarm: Arc<Alarm>) -> io::Result<Files> {
+    pub fn scan(dir: &Path, alarm: Arc<Alarm>) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
         let paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         let newest_of =
@@ -41,7 +38,7 @@ impl Files {
             File::open(path)?.sync_data()?;
         }
         folder::sync_dir(dir)?;
-        Ok(Files { has_begun: AtomicBool::new(!newest.is_empty()), newest, spare, alarm })
+        Ok(Files { newest, alarm })
     }
 
     pub fn found_none(&self) -> bool {
@@ -72,10 +69,6 @@ impl FileSystem for Files {
     type Writer = Pen;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        // The first file is no sign of a busy log.
-        if is_appended_to(path.as_ref()) && self.has_begun.swap(true, Ordering::Relaxed) {
-            self.spare.take(path.as_ref());
-        }
         self.handle(path.as_ref(), File::options().read(true).write(true).create(true).truncate(false))
     }
 
@@ -252,7 +245,7 @@ mod tests {
         let path = dir.path().join("1.rewrite");
         fs::write(&path, [1; 100]).unwrap();
         let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
-        let files = Files::scan(dir.path(), Spare::start(dir.path(), 0, 1).0, alarm).unwrap();
+        let files = Files::scan(dir.path(), alarm).unwrap();
         let handle = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
         let read = || files.new_reader(handle.clone()).unwrap().read(&mut [0; 100]).ok();
 

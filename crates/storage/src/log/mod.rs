@@ -2,13 +2,12 @@
 //!
 //! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is gone.
 //! - [`writer`]: turns changes into synced batches.
-//! - [`files`]: raft-engine's way to the disk, through [`direct`], with a [`spare`] file ready.
+//! - [`files`]: raft-engine's way to the disk, through [`direct`].
 //! - [`stamp`]: how far the log is known to have got.
 
 mod catalog;
 mod direct;
 mod files;
-mod spare;
 mod stamp;
 mod writer;
 
@@ -27,7 +26,6 @@ use raft_engine::{Config, MessageExt, ReadableSize};
 
 use self::catalog::{Catalog, ReplicaRecord};
 use self::files::Files;
-use self::spare::Spare;
 use self::stamp::StampFloor;
 use self::writer::Writer;
 use crate::chore::{Chore, Rest};
@@ -98,7 +96,7 @@ pub(crate) struct Log {
     shared: Arc<Shared>,
     unused_cells: CellsId,
     writer: Option<JoinHandle<()>>,
-    _chores: [Chore; 2],
+    _purging: Chore,
 }
 
 impl Log {
@@ -108,17 +106,15 @@ impl Log {
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
     ) -> Result<Log, StorageError> {
-        let file_bytes = settings.log_bytes / 32;
-        let (spare, making_spares) = Spare::start(dir, file_bytes, settings.store_bytes_per_s);
-        let files = Files::scan(dir, spare, alarm.clone())
-            .map_err(|error| StorageError::io("opening the log", &error))?;
+        let files =
+            Files::scan(dir, alarm.clone()).map_err(|error| StorageError::io("opening the log", &error))?;
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(file_bytes),
+            target_file_size: ReadableSize(settings.log_bytes / 32),
             purge_threshold: ReadableSize(settings.log_bytes),
             recovery_threads: 2,
             ..Config::default()
@@ -143,8 +139,8 @@ impl Log {
         let (purged, sync_gap) = (shared.clone(), settings.sync_gap);
         let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run(sync_gap));
         let writer = Some(writer.expect("the system can start a thread"));
-        let purging = Chore::start("log-purge", move |rest| purge(&purged, rest));
-        Ok(Log { shared, unused_cells, writer, _chores: [purging, making_spares] })
+        let _purging = Chore::start("log-purge", move |rest| purge(&purged, rest));
+        Ok(Log { shared, unused_cells, writer, _purging })
     }
 
     pub fn stamp(&self) -> u64 {

@@ -112,7 +112,7 @@ fn a_write_torn_by_a_crash_is_no_damage() {
 }
 
 #[test]
-fn a_spare_file_that_a_crash_left_with_a_name_and_no_header_is_no_damage() {
+fn a_file_that_a_crash_left_with_a_name_and_no_header_is_no_damage() {
     let dir = written_folder();
     let newest = files(&dir.path().join("log"), "raftlog").pop().unwrap();
     let number: u64 = newest.file_stem().unwrap().to_str().unwrap().parse().unwrap();
