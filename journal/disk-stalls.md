@@ -36,12 +36,22 @@ meanwhile. A compaction ends by deleting several such files.
 In a block trace of 20 s at 100,000 writes/s afterwards, with 2 GB discarded, the slowest request took 10 ms. Of one node's 14,388
 fsyncs, 3 took over 10 ms. It brought one bug: raft-engine may still be reading a file that it has deleted ([bugs.md](bugs.md)).
 
-## A cheaper fsync
+## A cheaper fsync, and what it cost
 
-The same table shows that direct IO pays only on blocks that were written before, and then halves both the wait and the processor
-time. So the log is now written that way, and a thread fills its next file with zeros until there are old ones to reuse. We had
-[rejected that](write-ahead-log.md) as 0.15 ms for twice the bytes, from a test with one log on an idle disk. With five, and stores
-beside them, the median write at 50,000/s came 0.7 ms sooner.
+The same table shows that direct IO pays most on blocks that were written before, and then halves both the wait and the processor
+time. An old log reuses its files, so it has that. For a young one we built a thread that filled the next file with zeros (8b9e9fb),
+and on the development machine the median write came 0.7 ms sooner, with p99 within 7 ms of the floor.
 
-What it costs: a young log writes twice (at the store's rate at most, and does without if it falls behind), and a follower that is
-far behind is served from the disk rather than the page cache.
+Then we ran it on fresh machines of another kind, and p99 was 100 to 900 ms over in most runs. Four alternate runs of each there, at
+50,000/s for 12 s, in ms over the floor in the worst region:
+
+| | p50 | p99 | MB/s to the disk |
+|---|---|---|---|
+| direct IO, files filled in advance | 9.6, 6.0, 4.6, 4.8 | 384, 13, 35, 143 | 350 to 720 |
+| **direct IO alone** | 5.8, 5.4, 5.3, 4.9 | 15, 12, 14, 12 | 230 to 560 |
+| through the page cache | 7.2, 7.2, 5.3, 5.1 | 20, 40, 11, 17 | 230 to 510 |
+
+That disk takes 2.4 GB/s for a second, but stalls after some seconds of half a gigabyte. The number that matters is p99, so the filling
+was removed (d170d30), and with it our best medians. Our [first judgement](write-ahead-log.md) of it had been right.
+
+Direct IO has a price too: a follower that is far behind is served from the disk rather than the page cache.

@@ -2,7 +2,8 @@
 
 Eight machines of 8 cores and 32 GB in each of five regions, 128 shards, `leader_regions = "us-east,us-west"`. Each machine also ran
 a fortieth of the generator, against its own gateway. [docs/results.md](../docs/results.md) has the figures, and
-[docs/forty-machines/](../docs/forty-machines) each second of each run. All are single runs.
+[docs/forty-machines/](../docs/forty-machines) each second of each run. All are single runs, of builds that still
+[filled log files in advance](disk-stalls.md).
 
 **The rate is carried; the latency is not.** These machines' network is a tunnel in software, which takes 1.7 to 2 of each one's cores
 and falls behind at about 25,000 packets or 130 MB a second. Their hosts took away up to 4 more cores. To tell that from our own

@@ -34,8 +34,8 @@ power cut that also loses the unsynced number. That case is left to the peers.
 | space reserved with `fallocate` | 301, 305 | 466, 467 | 119, 119 |
 | blocks already written | 134, 164 | 259, 284 | 46, 69 |
 
-So old files are reused. At first they were not filled with zeros in advance: that doubles what a young node writes,
-to save 0.15 ms of a 90 ms round trip. [disk-stalls.md](disk-stalls.md) says why they now are.
+So old files are reused. They are not filled with zeros in advance: that doubles what a young node writes,
+to save 0.15 ms of a 90 ms round trip. [disk-stalls.md](disk-stalls.md) has a later trial of it.
 
 At 50 to 120 µs each, syncing as fast as the disk allows would spend a third of a core on fsyncs alone.
 A busy log therefore starts one every 500 µs at most, and an idle one at once.
