@@ -24,6 +24,8 @@ pub struct Followers {
     mark_at_us: u64,
     /// The entry with the newest change of members.
     pub changed_at: Index,
+    /// An entry that was logged after a change had committed, and so tells whoever saves it of that.
+    told_at: Index,
     /// Those that were sent a snapshot, and have yet to catch up from it.
     restoring: BTreeSet<ReplicaId>,
     now_us: u64,
@@ -38,6 +40,7 @@ impl Followers {
             marks: [core.committed.index; 2],
             mark_at_us: now.mono_us,
             changed_at: changes.last().map_or(0, |entry| entry.index),
+            told_at: 0,
             restoring: BTreeSet::new(),
             now_us: now.mono_us,
         }
@@ -77,6 +80,12 @@ impl Followers {
         }
     }
 
+    /// Whether a majority has saved that the last change of members is committed. Until then they would
+    /// need the replaced voter to elect our successor, so it must not go, and the shard is not whole.
+    fn know_members(&self, core: &Core) -> bool {
+        (self.changed_at..=core.committed.index).contains(&self.told_at)
+    }
+
     fn silence_us(&self, id: ReplicaId) -> u64 {
         self.heard_us.get(&id).map_or(0, |&heard_us| self.now_us.saturating_sub(heard_us))
     }
@@ -111,7 +120,10 @@ impl Leader {
             return;
         }
         if !is_owner(cx, from) {
-            return core.tell_peer(cx, from, PeerBody::NotMember { index: core.committed.index });
+            if self.followers.know_members(core) {
+                core.tell_peer(cx, from, PeerBody::NotMember { index: core.committed.index });
+            }
+            return;
         }
         if members.outgoing.is_empty() {
             let rivals = members.learners.iter().filter(|learner| learner.region() == from.region());
@@ -152,7 +164,22 @@ impl Leader {
         if matches!(self.phase, Phase::Serving) {
             let is_steady = self.steer_members(core, cx);
             let keeps_witnesses = self.steer_witnesses(core, cx);
-            self.settled = is_steady && self.steer_leader(core, cx) && keeps_witnesses;
+            self.tell_of_change(core, cx.now);
+            let is_known = self.followers.know_members(core);
+            self.settled = is_steady && self.steer_leader(core, cx) && keeps_witnesses && is_known;
+        }
+    }
+
+    /// Logs an empty entry once a change of members is over, for [`Followers::know_members`].
+    fn tell_of_change(&mut self, core: &mut Core, now: Now) {
+        let Followers { changed_at, told_at, .. } = self.followers;
+        let members = &core.committed.members;
+        let is_over =
+            changed_at <= core.committed.index && members.outgoing.is_empty() && members.learners.is_empty();
+        if told_at < changed_at && is_over && matches!(self.phase, Phase::Serving) {
+            self.tail.close(core, now);
+            self.followers.told_at = self.tail.open_index(core);
+            core.raft.propose(Vec::new(), Vec::new()).expect("a serving leader can propose");
         }
     }
 

@@ -76,6 +76,12 @@ pub enum Blocker {
     LongScript,
 }
 
+impl Blocker {
+    pub fn ends_by_itself(&self) -> bool {
+        *self == Blocker::Follower || *self >= Blocker::Reads
+    }
+}
+
 #[derive(Default)]
 pub struct Parked {
     work: BTreeMap<WorkId, Work>,

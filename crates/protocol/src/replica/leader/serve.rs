@@ -71,7 +71,9 @@ impl Leader {
     }
 
     fn park(&mut self, core: &mut Core, cx: &mut Context, work: Work, blocker: Blocker) {
-        if self.parked.bytes() > core.settings.tail_bytes / 2 {
+        // The room may be full of writes that follow this one, so a wait that ends by itself always has a place.
+        let has_own_place = blocker.ends_by_itself() && !self.parked.waits_for(&blocker);
+        if self.parked.bytes() > core.settings.tail_bytes / 2 && !has_own_place {
             return match blocker {
                 // Everything else may be waiting for this one.
                 Blocker::Disk(_) => self.attempt(core, cx, work, Licence::ReadDisk),
