@@ -1,4 +1,4 @@
-# The baseline, and one comparison with it
+# The baseline, and two comparisons with it
 
 The baseline is `4e8a07c73c0d60cfc947f0d1371e5ff3e38f5dc4`, the first commit with both a serving cluster and the load
 generator. On a fresh machine, install `libclang1-14` before building it: its install script fails to. "After" is `3929ca6`,
@@ -29,3 +29,23 @@ it at times, hence the `nice`. These are all the runs of the comparison, in orde
 - **Missed:** p50 is 2.9 to 3.2 ms over the floor at 10,000/s and 3.7 to 5.1 at 50,000/s, against 3. At 100,000/s a write
   costs 186 µs against 150 (156 to 175 in earlier runs), and p99 is hundreds of milliseconds over, against 25: in that run
   257 of one follower's 15,032 fsyncs took over 25 ms.
+
+## The second comparison
+
+d170d30 against the baseline, alternately, on a fresh 32-core machine that ran nothing else. Its cores are slower than those above,
+and its disk stalls under long writing. Runs of 15 s, in order; ranges are over the five regions, in ms over the floor.
+
+| | offered/s | refused | µs a write | p50 | p99 |
+|---|---|---|---|---|---|
+| baseline | 50,000 | 322,345 | 361 | 5.5 to 59 | failed |
+| now | 50,000 | 0 | 316 | 4.3 to 4.9 | 176 to 198 |
+| now | 100,000 | 6,039 | 179 | 8.2 to 23 | 118 to 216 |
+| baseline | 50,000 | 338,018 | 353 | 4.8 to 58 | failed |
+| now | 50,000 | 0 | 315 | 4.6 to 5.5 | 11 to 13 |
+| now | 100,000 | 719,679 | 210 | 96 to 179 | failed |
+| baseline | 50,000 | 465,829 | 377 | 7.9 to 72 | failed |
+| now | 50,000 | 0 | 316 | 4.7 to 5.5 | 10 to 13 |
+| now | 100,000 | 88,515 | 180 | 11 to 55 | failed |
+
+That machine does not hold 100,000/s. The faster one did at 161 µs with none refused, and p99 13 to 76 over. In most of its
+seconds p99 was within 15 ms; we did not find what spoils the others, which hit asia hardest.
