@@ -103,10 +103,19 @@ down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more
 | `a_read_that_may_not_wait_is_either_right_or_a_miss`, run twice | Sound. With the page cache off it is the old test, and must still miss; with it on, every read must again be right or a miss. No test covers the switch from one to the other, which affects only speed. |
 | The test of pacing, rewritten with its rule | Sound: the code that it tested is gone. It shows only the limits of the stretch. |
 | The simulator closes links at some crashes and pauses | Stricter. |
+| Restless schedules, and the two statistics that only they reach | Stricter. Ordinary schedules must reach all that they had to before. Nothing requires `DecisionsTooOld` to be reached, but a scenario tells that story. |
+| `twin_is_needed_beside_the_old_voter`, `recovery_asks_for_the_last_barriers_term`, `candidate_asks_early_only_for_the_right_term` | Sound: each was run with its break, and fails. |
+| `replaced_voter_that_is_elected_steps_down`, `snapshot_frees_witness_records`, timed anew | Sound: the same outputs are expected. The first one's trace shows the replaced voter elected. The second was only read. |
+| The model's "read, swap", cut into "read, twin" and "read, end of swap" | Weaker than the whole, which did not finish: no one search has a read through all of a swap. Likewise, only the small transaction models let aborts expire. |
+| The links' fuzz test | Stricter: it has a twin again, and two more kinds of message. |
+| `carries_everything` checks order within each of the log's connections | Sound: a shard keeps to one connection, and nothing may be lost or come twice. |
+| The test of a finished restore | New. It fails with its fix undone. |
+| A storage test that lost "spare" from its name | Only the name changed. |
+| `schedules_that_once_wedged_a_shard_settle` | New. All ten seeds fail before the fix, and seven with only its two conditions undone. But [a seed names a schedule for one commit](simulator.md), so it will lose its point unnoticed. The two bugs still need scenarios. |
 
-## The last runs, at f833036
+## Runs at f833036
 
-Made after the last change to the code, by someone who wrote none of it. Each is `onetrip-lab check`, with 2,000 unrecorded
+Made by someone who wrote none of the code. Each is `onetrip-lab check`, with 2,000 unrecorded
 writes a second on top, on a machine shared with other checks. Each was run once, and **every promise held in all four**.
 
 | Options | Minutes | Requests | Episodes (kinds, of 21) | Acknowledged in stalls | Settled by ONCE | Sends to a minority |
@@ -125,3 +134,45 @@ Reading the judges showed these limits:
   faults are reported as `Linearizable`.
 - The load is light, so backlogs are small. Large ones are left to the `leader-backlog` and `leader-twice` experiments.
 - The simulator never draws seven regions, which is why seed 34 was added.
+
+## The last runs, at d170d30 and 10e14da
+
+Since f833036, leaders pass their term on, voters are swapped with the fast path open, a new leader serves while it replays, and
+the log uses direct IO. So the runs were made again, by someone who wrote none of that, with data on the disk and, for much of the time, the
+simulator on every spare core. It found two ways to wedge a shard ([bugs.md](bugs.md)), which **these runs did not meet**; 10e14da is d170d30 with
+those fixed. Each was run once. Every promise held in eight, and **the ninth found a bug**.
+
+| Commit | Options | Requests | Episodes (kinds, of 21) | Acknowledged in stalls | Settled by ONCE | Sends to a minority |
+|---|---|---|---|---|---|---|
+| d170d30 | `--seed 7101 --seconds 1800` | 874,864 | 160 (21, each 7 times or more) | 23,897 | 5,248 | 2,795 |
+| | `--seed 7102 --seconds 240 --nodes-per-region 2 --tls` | 121,777 | 22 (21) | 2,815 | 652 | 294 |
+| | `--seed 7103 --seconds 240 --background 20000` | 114,559 | 22 (21) | 3,390 | 681 | 356 |
+| | `--seed 7104 --seconds 240 --nodes-per-region 2 --background 5000 --episodes terminate,resize,replace,storm,stall-then-kill-two-leaders-in-turn` | 128,640 | 16 (6) | 3,477 | 452 | 0 |
+| | `--seed 7105 --seconds 200 --topology three-regions --nodes-per-region 3 --background 6000` | 135,571 | 22 (21) | 3,929 | 670 | 446 |
+| | `--seed 7106 --seconds 200`, seven regions 70 to 220 ms apart | 92,563 | 16 (16) | 2,626 | 448 | 77 |
+| | `--seed 7107 --seconds 300 --background 20000 --episodes stall-then-kill-leaders,stall-then-kill-two-leaders-in-turn,stall-then-cut-leaders,stall-then-wipe,terminate` | 130,834 | 26 (5) | 8,762 | 743 | 47 |
+| 10e14da | `--seed 7109 --seconds 600 --nodes-per-region 2` | 283,425 | 47 (21) | 5,548 | 1,673 | 616 |
+| | `--seed 7108 --seconds 900`: **failed**, `Progress` | | 75 (21) | | | |
+
+**The failure.** Three of the five founders had been replaced or removed in earlier episodes, and the last episode wiped the other two. A founder with no map sends
+heartbeats only to the founders in its config (`Node::targets`), and takes a map only from a peer that echoes one. So the two waited for the three
+that were gone, and never asked the four nodes that had joined since. The other three regions went on serving and no answer was wrong, but the cluster
+did not become whole. One wiped founder would do, once all the others are gone. It was not run again.
+
+At d170d30 `scripts/break-real-cluster` caught all seven of its breaks, `ReadWithoutQuorum` this time as `Linearizable`.
+
+**Backups during hand-overs** had only been reasoned about. `a_backup_taken_while_leaders_hand_over_is_whole_or_leaves_no_file` takes one
+after another during trades, while the two leading nodes get SIGTERM in turn and take their shards back. At d170d30 it ran 25 times, and once
+more with 30 restarts at random intervals. All 137 backups succeeded, and restored with gold, items and the order of writes intact.
+
+**Read again, with no fault found:**
+- A read that passes another connection's shadows (`client/following.rs`) still follows the newest real write, and counts as begun before them.
+- A transaction that locks behind a plain command decides only after it. Two gateways can then each hold the lock that the other's plain
+  command needs. That ends when an attempt's patience does, after about half a second, and its second attempt waits before it locks.
+- A backup's cut is logged only once the leader's barrier has committed, so serving during replay can't leave an acknowledged write out of it.
+
+**Still not covered**, beside the limits above:
+- A term that leaves a node and comes back within one backup's cut. Restarts are too slow to do that, and the simulator has no backups.
+- Power loss with direct IO: killing a process loses nothing that it wrote.
+- The background writes are not judged, except that replicas must agree on them. Their rate is what was offered, and falls during faults.
+- The check's clients speak the Redis protocol, and none is the Rust client.
