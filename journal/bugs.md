@@ -44,4 +44,5 @@ One line each: what went wrong, what found it, and its regression test.
 - Under overload, thousands of Redis connections starved the links on their threads: heartbeats were lost, and leaders with them. Found by `experiment overload`. Test `endless_input_on_many_connections_leaves_short_passes_and_starves_none`
 - A shard could be left with no leader for good after losing one disk. Its leader had ended a swap, and told the replaced voter to delete itself (or called the shard settled), before any follower had saved that the end was committed; they still needed that voter to elect another. Both now wait for an entry logged afterwards. It came in when swaps stopped pausing, and was found by the simulator, in 5 schedules of a million. `schedules_that_once_wedged_a_shard_settle`
 - A shard could refuse writes for good: its room for waiting requests was full of writes that followed a long script, which itself had to wait there for its turn. Such a wait now always has one place. Found by the simulator, in 5 schedules of a million, once its workload had long scripts. The same test
-- **Open:** a founder with an empty disk never rejoins if no other founder that knows the cluster is left, since it asks only those in `[[nodes]]`. Found by `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)). No test yet
+- A founder with an empty disk never rejoined if no other founder that knew the cluster was left: it had no address at which to answer the members that dialled it. Found by `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)), and fixed as [old-disks.md](old-disks.md#outliving-the-founders) tells. `emptied_nodes_are_found_when_all_that_their_configs_name_are_gone`, `crates/sim/scenarios/emptied_founder_is_found_by_those_who_came_later.txt`
+- The same befell an emptied node that had been added, and one that came back with a map of nodes that had all been replaced. And founders that were all empty, the removed ones included, founded a second cluster beside the live one. Found by reading, after the last. `crates/protocol/src/node/tests/contacts.rs`

@@ -157,7 +157,8 @@ those fixed. Each was run once. Every promise held in eight, and **the ninth fou
 **The failure.** Three of the five founders had been replaced or removed in earlier episodes, and the last episode wiped the other two. A founder with no map sends
 heartbeats only to the founders in its config (`Node::targets`), and takes a map only from a peer that echoes one. So the two waited for the three
 that were gone, and never asked the four nodes that had joined since. The other three regions went on serving and no answer was wrong, but the cluster
-did not become whole. One wiped founder would do, once all the others are gone. It was not run again.
+did not become whole. One wiped founder would do, once all the others are gone. It was not run again on that code;
+[old-disks.md](old-disks.md#outliving-the-founders) has the fix.
 
 At d170d30 `scripts/break-real-cluster` caught all seven of its breaks, `ReadWithoutQuorum` this time as `Linearizable`.
 

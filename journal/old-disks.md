@@ -21,6 +21,22 @@ Two holes showed up while thinking through the steps:
 2. A fault that makes every node set its data aside (a bug in reading the log, say) would leave all of them empty, and they
    would found a cluster and report every wallet as missing. So a node with a copy set aside never takes part in founding.
 
+## Outliving the founders
+
+A long fault check replaced three founders and wiped the other two, which then never rejoined. The members dialled them and were heard.
+But links go one way, and an empty node had only the founders' addresses to answer at. The simulator and the node tests could not
+see it, since they delivered a heartbeat to any id. Both now drop what is sent to a node that is not in `Node::contacts`.
+
+- *Let founders ask at `join`.* Those addresses die too, and somebody has to have written them.
+- *Put the dialer's address in its hello.* That changes the wire, and puts the rule in the transport, where no simulator sees it.
+- **Chosen:** a heartbeat to a peer that has been silent for 2.5 s carries the map. A node with an older map takes it, as ever. One with none
+  takes only the addresses, and still believes no map but one that answers its own heartbeat. Members have no link to a removed node, so it gets
+  no answer. A node that has yet to learn its id listens for such a heartbeat too, and looks for its name in the map.
+
+Empty founders also founded a second cluster if the removed ones were started again. Now each listens for a second before it agrees to one, and
+does not agree while a peer speaks of a cluster, or if it has `join` set. That adds a second to a cluster's first start; a lone founder does not wait.
+What is left can't be told from a first start: every founder is empty, none has `join`, and no member reaches any of them in that second.
+
 ## Old copies
 
 Each log has a stamp that rises with every fsync. Peers remember the highest that they have heard for each disk, and a

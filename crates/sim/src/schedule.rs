@@ -32,10 +32,11 @@ pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile, restle
     let mut dice = Dice::new(seed);
     let setup = Setup::random(&mut dice);
     // Mostly, the cluster is given the time to found itself and to elect.
-    let founded_us = setup.replica.election_timeout_us * 3;
-    let first_fault_us = if dice.chance(0.1) { 0 } else { founded_us + dice.between(0..=500_000) };
+    let (founding_us, electing_us) = (setup.listen_us, setup.replica.election_timeout_us * 3);
+    let first_fault_us =
+        if dice.chance(0.1) { 0 } else { founding_us + electing_us + dice.between(0..=500_000) };
     let heal_us = first_fault_us + dice.between(2_000_000..=7_000_000);
-    let mut workload = Workload::new(&setup, dice.fork(), founded_us / 2);
+    let mut workload = Workload::new(&setup, dice.fork(), founding_us + electing_us / 2);
     let mut faults = Faults::new(dice.fork(), first_fault_us);
     if hostile {
         faults.let_intruder_in();

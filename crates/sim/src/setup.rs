@@ -29,6 +29,7 @@ pub struct Setup {
     pub replica: ReplicaSettings,
     pub client: ClientSettings,
     pub start_grace_us: u64,
+    pub listen_us: u64,
     /// How far a monotonic clock's speed may be off, in thousandths.
     pub clock_drift: u64,
     pub clock_skew_ms: u64,
@@ -111,6 +112,7 @@ impl Setup {
             replica: ReplicaSettings::new(regions),
             client: ClientSettings { hint_slots: 256, ..ClientSettings::default() },
             start_grace_us: 1_000_000,
+            listen_us: 0,
             clock_drift: 0,
             clock_skew_ms: 0,
             weather: Weather::CALM,
@@ -133,6 +135,7 @@ impl Setup {
         setup.gateways = (0..dice.between(2..=5)).map(|_| region(dice)).collect();
         setup.players = dice.pick(&[1, 2, 4, 4, 8, 16]);
         setup.start_grace_us = dice.pick(&[50_000, 200_000, 1_000_000]);
+        setup.listen_us = setup.start_grace_us;
         setup.clock_drift = dice.pick(&[0, 0, 10, 200]);
         setup.clock_skew_ms = dice.pick(&[0, 0, 20, 2_000]);
         setup.weather = Weather::random(dice);
@@ -197,6 +200,7 @@ impl Setup {
     }
 
     pub fn node_settings(&self, id: NodeId, region: Region) -> NodeSettings {
-        NodeSettings { grace_us: self.start_grace_us, ..NodeSettings::new(id, region, self.charter()) }
+        let (grace_us, listen_us) = (self.start_grace_us, self.listen_us);
+        NodeSettings { grace_us, listen_us, ..NodeSettings::new(id, region, self.charter()) }
     }
 }

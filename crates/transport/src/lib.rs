@@ -18,6 +18,7 @@ mod hello;
 mod io_pool;
 mod link;
 mod listen;
+mod overhear;
 mod pump;
 mod security;
 mod socket;
@@ -31,6 +32,7 @@ pub use frame::{Batch, Frame, NODE_CHANNEL};
 pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use link::Link;
+pub use overhear::overhear;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,

@@ -16,15 +16,15 @@ use tokio::time::timeout;
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::security::Screen;
-use crate::traffic::Meter;
+use crate::traffic::{Meter, Traffic};
 use crate::{
-    Access, Caller, Endpoint, Error, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Socket, Stream,
-    WIRE_VERSION, Welcome, accept_next, pump,
+    Access, Caller, Endpoint, Error, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Security, Socket,
+    Stream, WIRE_VERSION, Welcome, accept_next, pump,
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to say who they are. Beyond this, new ones wait in the kernel's backlog.
-const MAX_HANDSHAKES: usize = 1024;
+pub(crate) const MAX_HANDSHAKES: usize = 1024;
 /// Clients other than the cluster's own gateways.
 const MAX_CLIENTS: usize = 4096;
 const MAX_USER_FRAME_BYTES: usize = 16 << 20;
@@ -70,18 +70,36 @@ pub(crate) async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListen
     }
 }
 
-async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Stream, Purpose), Error> {
+/// What a dialer says before it is answered.
+pub(crate) struct Greeting {
+    pub preamble: Preamble,
+    /// Not decoded, since it may be of another version.
+    pub hello: Bytes,
+    /// Its certificate is a node's.
+    pub certified: bool,
+}
+
+pub(crate) async fn greet(
+    tcp: std::net::TcpStream,
+    security: &Security,
+    traffic: Arc<Traffic>,
+) -> Result<(Stream, Greeting), Error> {
     let mut tcp = TcpStream::from_std(tcp)?;
     let mut preamble = [0; Preamble::BYTES];
     tcp.read_exact(&mut preamble).await?;
     let preamble = Preamble::decode(preamble)?;
-    let (socket, certified) = match &endpoint.0.security.tls {
+    let (socket, certified) = match &security.tls {
         Some(tls) => tls.accept_peer(tcp).await?,
         None => (Socket::Plain(tcp), false),
     };
-    let traffic = endpoint.dialer().traffic;
     let mut stream = Stream::new(socket, Meter { traffic, lane: preamble.lane, region: preamble.region });
     let hello = stream.recv().await?;
+    Ok((stream, Greeting { preamble, hello, certified }))
+}
+
+async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Stream, Purpose), Error> {
+    let (mut stream, Greeting { preamble, hello, certified }) =
+        greet(tcp, &endpoint.0.security, endpoint.dialer().traffic).await?;
     let purpose = match preamble.version {
         WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?, certified).await,
         offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),

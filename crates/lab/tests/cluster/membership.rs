@@ -58,6 +58,40 @@ fn a_node_is_added_another_removed_and_a_dead_one_replaced_under_load() {
 }
 
 #[test]
+fn emptied_nodes_are_found_when_all_that_their_configs_name_are_gone() {
+    let cluster = TestCluster::on("three-regions");
+    let founders = ["us-east-1", "us-west-1", "eu-1"];
+    cluster.insist("eu-1", &["SET", "gold", "7"]);
+    let replace = |region: &str| {
+        let (old, new) = (format!("{region}-1"), format!("{region}-2"));
+        cluster.apply(Fault::Add { region: region.into() });
+        change(&cluster, &["replace", &old, "--with", &new, "--peer", &cluster.node(&new).peer]);
+        cluster.apply(Fault::kill([old]));
+    };
+    ["us-west", "eu"].into_iter().for_each(replace);
+    let assert_found = |name| {
+        assert_eq!(cluster.insist(name, &["INCRBY", "gold", "0"]).int(), Some(7));
+        eventually("it has all its shards", || held_by(&cluster, name).filter(|&shards| shards == 4));
+    };
+
+    // The last founder, alone and then with the removed ones, who would make a cluster of their own.
+    for emptied in [&founders[..1], &founders[..]] {
+        cluster.apply(Fault::wipe(emptied.iter().copied()));
+        cluster.apply(Fault::start(emptied.iter().copied()));
+        assert_found("us-east-1");
+    }
+    assert_eq!(held_by(&cluster, "eu-1"), None);
+
+    // A node that was added, with no founder left to ask for its id.
+    cluster.apply(Fault::kill(founders));
+    cluster.apply(Fault::wipe(["eu-2"]));
+    cluster.apply(Fault::start(["eu-2"]));
+    eventually("it runs", || fs::exists(cluster.node("eu-2").data.join("node")).unwrap().then_some(()));
+    cluster.apply(Fault::start(["us-east-1"]));
+    assert_found("eu-2");
+}
+
+#[test]
 fn the_folder_of_the_same_node_in_another_cluster_is_refused() {
     let [ours, theirs] = [(); 2].map(|()| TestCluster::on("three-regions"));
     let name = &ours.names()[2];

@@ -4,6 +4,9 @@
 //! process that it knows of no cluster; then it saves a [`Genesis`] that lists their disks, and spreads
 //! it. Only those disks ever create the founding replicas. A founder that is wiped at any point has a
 //! new disk id, and so joins like any other new node.
+//!
+//! The founders may all be empty while nodes that were added later carry on. So a founder says that it
+//! knows of no cluster only after listening for a while, and not while any peer speaks of one.
 
 use serde::{Deserialize, Serialize};
 

@@ -15,6 +15,8 @@ pub struct NodeSettings {
     /// It has set data aside, so a cluster exists. Even if every node did that at once, they must not
     /// found an empty one and answer from it.
     pub has_lost_data: bool,
+    /// The operator has said that there is a cluster, so it founds none.
+    pub only_joins: bool,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
     /// The least time between two heartbeats that are sent because the log advanced, and between two
@@ -24,6 +26,8 @@ pub struct NodeSettings {
     pub down_after_us: u64,
     /// How long a starting node waits for silent peers before it makes do with those that vouch for it.
     pub grace_us: u64,
+    /// How long an empty founder listens for a cluster before it agrees to a new one.
+    pub listen_us: u64,
     /// How many shards it takes over from live nodes at a time.
     pub moves_at_once: usize,
     /// How many it rebuilds at a time when their voter in this region is gone.
@@ -37,10 +41,12 @@ impl NodeSettings {
             region,
             charter,
             has_lost_data: false,
+            only_joins: false,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
             grace_us: 1_000_000,
+            listen_us: 1_000_000,
             moves_at_once: 1,
             repairs_at_once: 16,
         }
@@ -127,12 +133,19 @@ pub struct Heartbeat {
     pub(super) charter: u64,
     /// Its cluster, and the version of its map.
     pub(super) knows: Option<(ClusterId, u64)>,
-    /// Only for a receiver that is behind.
+    /// Only for a receiver that is behind, or silent.
     pub(super) formed: Option<Box<Formed>>,
     /// From its region to each; zero if unknown.
     pub(super) rtts_us: Vec<u32>,
     /// The shards that it is a voter of. Only for receivers in its region.
     pub(super) voter_of: Vec<ShardId>,
+}
+
+impl Heartbeat {
+    /// The sender's map, if it thought that the receiver may need it.
+    pub fn into_map(self) -> Option<ClusterMap> {
+        self.formed.map(|formed| formed.map)
+    }
 }
 
 /// The answer to the receiver's latest heartbeat.

@@ -14,7 +14,7 @@ use onetrip_gateway::Limits;
 use onetrip_protocol::ids::{NodeId, Region, Regions};
 use onetrip_protocol::node::{Charter, ClusterMap, Member, MemberState, NodeSettings};
 use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, WritePath};
-use onetrip_transport::{Peer, Secret, User};
+use onetrip_transport::{Secret, User};
 pub use resources::Resources;
 use serde::{Deserialize, Serialize};
 pub use validate::{check_address, check_name};
@@ -211,16 +211,6 @@ impl Config {
         Charter { regions: self.regions.clone(), shards: self.shards(), founders }
     }
 
-    pub fn founders_as_peers(&self) -> Vec<Peer> {
-        let peer = |node: Member| Peer {
-            node: node.id,
-            region: node.region,
-            address: node.address,
-            shares_shards: false,
-        };
-        self.charter().founders.into_iter().map(peer).collect()
-    }
-
     /// The file's addresses win over the map's, so that founders can be moved by editing it.
     pub fn with_listed_addresses(&self, map: &ClusterMap) -> ClusterMap {
         let mut map = map.clone();
@@ -234,6 +224,7 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         NodeSettings {
             moves_at_once: self.moves_at_once,
+            only_joins: comma_list(&self.join).next().is_some(),
             ..NodeSettings::new(id, self.region(), self.charter())
         }
     }

@@ -5,8 +5,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Action, ClusterMap, Heartbeat, Holding, Node, Phase};
+use onetrip_protocol::node::{Action, ClusterMap, Heartbeat, Holding, Member, Node, Phase};
 use onetrip_storage::StorageError;
+use onetrip_transport::Peer;
 
 use super::folder::DataFolder;
 use super::switchboard::NodeMessage;
@@ -151,6 +152,15 @@ impl Driver {
     /// Tells the rest of the process of whatever has changed.
     fn publish(&self) {
         let Driver { server, node, .. } = self;
+        if node.map().is_none() {
+            let peer = |node: &Member| Peer {
+                node: node.id,
+                region: node.region,
+                address: node.address.clone(),
+                shares_shards: false,
+            };
+            server.endpoint.set_peers(&node.contacts().into_iter().map(peer).collect::<Vec<_>>());
+        }
         let old = server.outlook();
         let now_us = self.micros(Instant::now());
         let map_is_new = old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);

@@ -109,25 +109,25 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     announce(&config, &resources);
     process::fit_allocators_to(resources.memory_bytes);
     onetrip_pacing::follow_load()?;
-    let (id, contacts) = match config.founder_id().or(saved_id) {
+    let (id, hearsay) = match config.founder_id().or(saved_id) {
         Some(id) => (id, None),
-        None => newcomer::learn_id(&config, security).await.map(|(id, map)| (id, Some(map)))?,
+        None => newcomer::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?,
     };
 
     let disk = open_disk(&resources, &folder, &fate);
     let settings =
         NodeSettings { has_lost_data: !folder.copies_aside()?.is_empty(), ..config.node_settings(id) };
     let mut actions = Vec::new();
-    let node = Node::open(settings, saved, disk.stamp(), rand::random(), 0, &mut actions);
+    let mut node = Node::open(settings, saved, disk.stamp(), rand::random(), 0, &mut actions);
 
     let cluster = node.map().map(|map| map.cluster);
     let membership = Membership { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, Duration::from_micros(config.io_pace_us))?;
     let endpoint = Endpoint::new(membership, security.clone(), pool, resources.link_bytes);
-    match contacts {
-        Some(map) => endpoint.set_map(&map),
-        None if cluster.is_none() => endpoint.set_peers(&config.founders_as_peers()),
-        None => {}
+    if let Some(map) = hearsay {
+        // The id means nothing in another cluster, so the endpoint must admit only this one.
+        endpoint.set_map(&map);
+        node.handle_map(0, map, &mut actions);
     }
     let shards = start_shards(&config, &resources, &disk, &endpoint, fate.clone());
     let (events, waiting_events) = mpsc::sync_channel(MOST_WAITING_EVENTS);

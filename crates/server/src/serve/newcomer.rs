@@ -1,14 +1,17 @@
 //! How a node that is not a founder learns its id.
 
+use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::ensure;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{ClusterMap, MemberState};
-use onetrip_transport::{Dialer, Security};
+use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_transport::{Dialer, Security, overhear};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::NodeMessage;
 use crate::config::Config;
 
 /// What the Redis and HTTP ports say meanwhile.
@@ -18,27 +21,51 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASKS_BETWEEN_HINTS: u32 = 40;
 
-/// Waits until an operator has put this node in the cluster map.
-pub async fn learn_id(config: &Config, security: &Security) -> anyhow::Result<(NodeId, ClusterMap)> {
+/// Waits until an operator has put this node in the cluster map. It asks for the map, and also listens for
+/// it on the peer port, since every node that its config names may be gone.
+pub async fn learn_id(
+    config: &Config,
+    security: &Security,
+    peer: &TcpListener,
+) -> anyhow::Result<(NodeId, ClusterMap)> {
+    let (overheard, mut maps) = mpsc::channel(1);
+    let name = config.name.clone();
+    let hear = move |message: &[u8]| {
+        if let Ok(NodeMessage::Heartbeat(heartbeat)) = codec::decode(message)
+            && let Some(map) = heartbeat.into_map().filter(|map| listed(map, &name).is_some())
+        {
+            let _ = overheard.try_send(map);
+        }
+    };
+    let map = tokio::select! {
+        map = ask_until_listed(config, security) => map,
+        Some(map) = maps.recv() => map,
+        error = overhear(peer, config.region(), security, hear) => return Err(error.into()),
+    };
+    let node = listed(&map, &config.name).expect("only such a map is taken");
+    ensure!(
+        map.regions == config.regions && map.shards() == config.shards() && node.region == config.region(),
+        "the cluster has regions = {:?}, shards = {} and {} in {}; make this config agree",
+        map.regions,
+        map.shards(),
+        node.name,
+        map.regions[usize::from(node.region)]
+    );
+    Ok((node.id, map))
+}
+
+/// By name: those who dial this address may mean a node that had it before.
+fn listed<'a>(map: &'a ClusterMap, name: &str) -> Option<&'a Member> {
+    map.present().find(|node| node.name == name)
+}
+
+async fn ask_until_listed(config: &Config, security: &Security) -> ClusterMap {
     let dialer = Dialer::member(None, None, config.region(), security);
     let (name, region) = (&config.name, config.region_name());
     let mut asks = 0;
     loop {
-        let map = first_map(&dialer, config.seeds()).await;
-        let listed = map.as_ref().and_then(|map| map.node_named(name).zip(Some(map)));
-        if let Some((node, map)) = listed.filter(|(node, _)| node.state != MemberState::Removed) {
-            ensure!(
-                map.regions == config.regions
-                    && map.shards() == config.shards()
-                    && node.region == config.region(),
-                "the cluster has regions = {:?}, shards = {} and {name} in {}; make this config agree",
-                map.regions,
-                map.shards(),
-                map.regions[usize::from(node.region)]
-            );
-            return Ok((node.id, map.clone()));
-        }
-        match map {
+        match first_map(&dialer, config.seeds()).await {
+            Some(map) if listed(&map, name).is_some() => return map,
             _ if asks % ASKS_BETWEEN_HINTS != 0 => {}
             Some(_) => {
                 tracing::info!("waiting for `onetrip node add {name} --region {region} --peer HOST:PORT`")

@@ -161,6 +161,7 @@ impl<'a> Stage<'a> {
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
             "wipe" => world.replace_disk(node, None),
+            "destroy" => world.destroy(node),
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
             "replace" | "move-back" => {

@@ -245,6 +245,7 @@ impl Machine {
             let is_rare = matches!(action, Action::Run | Action::Found(_) | Action::Join(_))
                 || matches!(action, Action::Save(_)) && process.node.phase() != Phase::Running;
             match action {
+                Action::Send(to, _) if !process.node.contacts().iter().any(|node| node.id == to) => {}
                 Action::Send(to, heartbeat) => {
                     let progress = (process.node.boot().disk, process.told_stamp);
                     let progress = (process.node.phase() == Phase::Running).then_some(progress);

@@ -185,6 +185,12 @@ impl<'a> World<'a> {
         machine.disk = copy.unwrap_or_default();
     }
 
+    /// The node never starts again.
+    pub fn destroy(&mut self, node: NodeId) {
+        self.replace_disk(node, None);
+        self.machines[usize::from(node)].destroyed = true;
+    }
+
     /// What SIGTERM does.
     pub fn ask_to_stop(&mut self, node: NodeId) {
         let machine = &mut self.machines[usize::from(node)];

@@ -62,7 +62,8 @@ impl Node {
             {
                 self.form(*formed, out);
             }
-            _ => {}
+            Some(formed) => self.note_hearsay(formed.map),
+            None => {}
         }
         self.advance(now_us, out);
         if heartbeat.wants_answer || is_new_boot {
@@ -85,15 +86,6 @@ impl Node {
         last.is_none_or(|last| last.boot != boot)
     }
 
-    /// The peers that get heartbeats unasked.
-    pub(super) fn targets(&self) -> Vec<NodeId> {
-        let members: Vec<_> = match self.map() {
-            Some(map) => map.present().collect(),
-            None => self.settings.charter.founders.iter().collect(),
-        };
-        members.into_iter().map(|node| node.id).filter(|&id| id != self.settings.id).collect()
-    }
-
     pub(super) fn broadcast(&mut self, now_us: u64, out: &mut Vec<Action>) {
         let interval_us =
             if self.phase == Phase::Running { self.settings.heartbeat_us } else { STARTING_HEARTBEAT_US };
@@ -109,7 +101,7 @@ impl Node {
             return;
         }
         let peer = self.peers.get(&to);
-        let is_behind = |formed: &&Formed| peer.is_some_and(|peer| peer.map_version < formed.map.version);
+        let is_needed = |formed: &&Formed| self.may_need(now_us, to, &formed.map);
         let is_neighbour =
             self.map().and_then(|map| map.node(to)).is_some_and(|node| node.region == self.settings.region);
         let heartbeat = Heartbeat {
@@ -117,7 +109,7 @@ impl Node {
             region: self.settings.region,
             boot: self.boot,
             phase: self.phase,
-            may_found: self.may_found(),
+            may_found: self.may_found(now_us),
             stamp: self.stamp,
             leaving: self.leaving,
             sent_us: now_us,
@@ -125,7 +117,7 @@ impl Node {
             wants_answer: peer.is_none_or(|peer| !peer.has_answered),
             charter: self.charter_hash,
             knows: self.map().map(|map| (map.cluster, map.version)),
-            formed: self.record.formed.as_ref().filter(is_behind).cloned().map(Box::new),
+            formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
             rtts_us: self.distances.own_us(self.regions()),
             voter_of: self
                 .held

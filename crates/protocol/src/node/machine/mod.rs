@@ -1,5 +1,6 @@
 //! The node's state machine: what it holds, and what its host calls.
 
+mod contacts;
 mod heartbeats;
 mod starting;
 
@@ -22,6 +23,8 @@ pub struct Node {
     fresh: bool,
     started_us: u64,
     record: Record,
+    /// A map that it was shown while it had none.
+    hearsay: Option<ClusterMap>,
     phase: Phase,
     check: Check,
     stamp: u64,
@@ -65,6 +68,7 @@ impl Node {
             started_us: now_us,
             phase: if record.formed.is_some() { Phase::Checking } else { Phase::Unformed },
             record,
+            hearsay: None,
             check: Check::default(),
             stamp,
             leaving: false,
@@ -175,9 +179,11 @@ impl Node {
         }
     }
 
-    /// Takes up a map that was read from the store, if it is newer.
+    /// Takes up a map that was read from the store, if it is newer. A node that has none takes only its addresses.
     pub fn handle_map(&mut self, now_us: u64, map: ClusterMap, out: &mut Vec<Action>) {
-        if self.adopt_newer(map, out) {
+        if self.phase == Phase::Unformed {
+            self.note_hearsay(map);
+        } else if self.adopt_newer(map, out) {
             self.broadcast(now_us, out);
         }
     }

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::ids::NodeId;
 use crate::node::founding::{Charter, Genesis};
-use crate::node::io::{Action, Formed, Phase};
+use crate::node::io::{Action, Formed, NodeSettings, Phase};
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
@@ -13,24 +13,29 @@ impl Node {
         if matches!(self.phase, Phase::Running | Phase::Stopped) {
             return None;
         }
-        let targets = self.targets();
         let names = |wanted: &dyn Fn(Option<&Peer>) -> bool| {
-            let members = self.map().map_or(&self.settings.charter.founders, |map| &map.nodes);
-            let others = members.iter().filter(|node| targets.contains(&node.id));
+            let others = self.contacts().into_iter().filter(|node| node.id != self.settings.id);
             let found: Vec<_> =
                 others.filter(|node| wanted(self.peers.get(&node.id))).map(|node| &*node.name).collect();
             found.join(", ")
         };
         let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));
         let differing = names(&|peer| peer.is_some_and(|peer| peer.charter != self.charter_hash));
-        let lost = names(&|peer| peer.is_some_and(|peer| peer.phase == Phase::Unformed && !peer.may_found));
+        let unwilling =
+            names(&|peer| peer.is_some_and(|peer| peer.phase == Phase::Unformed && !peer.may_found));
         Some(if self.phase == Phase::Checking {
             format!("peers must confirm that this disk is current; no answer from: {silent}")
         } else if !differing.is_empty() {
             format!("`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}")
-        } else if self.settings.has_lost_data || !lost.is_empty() {
+        } else if self.has_heard_of_cluster() {
+            format!("there is a cluster, but none of its nodes answers; no answer from: {silent}")
+        } else if self.settings.only_joins {
+            "`join` is set, so this is no new cluster, yet no node that knows the old one answers".into()
+        } else if self.settings.has_lost_data {
             "data has been set aside, so this is no new cluster, yet no node that knows the old one answers"
                 .into()
+        } else if silent.is_empty() && !unwilling.is_empty() {
+            format!("these are not ready to found a cluster; if that lasts, their logs say why: {unwilling}")
         } else {
             format!(
                 "it knows of no cluster, and a new one needs every founding node; no answer from: {silent}"
@@ -50,16 +55,27 @@ impl Node {
         }
     }
 
-    pub(super) fn may_found(&self) -> bool {
-        self.phase == Phase::Unformed && !self.settings.has_lost_data
+    /// By what each peer said last, so that a founding that died with its disks holds up no other.
+    fn has_heard_of_cluster(&self) -> bool {
+        self.peers.values().any(|peer| peer.map_version > 0)
+    }
+
+    pub(super) fn may_found(&self, now_us: u64) -> bool {
+        let NodeSettings { has_lost_data, only_joins, listen_us, .. } = self.settings;
+        // A lone founder means one region, which is not meant to survive the loss of a disk.
+        let has_listened = now_us >= self.started_us + listen_us || self.settings.charter.founders.len() == 1;
+        self.phase == Phase::Unformed
+            && has_listened
+            && !(has_lost_data || only_joins || self.has_heard_of_cluster())
     }
 
     /// Moves on to the next phase, if it can.
     pub(super) fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        if self.may_found() && self.settings.id == Charter::FIRST {
+        if self.may_found(now_us) && self.settings.id == Charter::FIRST {
             let ready =
                 |peer: &&Peer| peer.has_answered && peer.may_found && peer.charter == self.charter_hash;
-            let others = self.targets().into_iter().map(|id| self.peers.get(&id).filter(ready));
+            let others =
+                self.settings.charter.founders[1..].iter().map(|node| self.peers.get(&node.id).filter(ready));
             let disks = std::iter::once(Some(self.boot.disk)).chain(others.map(|peer| Some(peer?.boot.disk)));
             if let Some(disks) = disks.collect() {
                 let map = self.settings.charter.map(self.boot.id);
@@ -84,6 +100,7 @@ impl Node {
             }
         }
         self.record.formed = Some(formed);
+        self.hearsay = None;
         self.phase = Phase::Checking;
         self.has_news = true;
         self.save(out);

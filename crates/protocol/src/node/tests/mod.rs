@@ -1,5 +1,6 @@
 //! Nodes on a small simulated network, with no shards behind them.
 
+mod contacts;
 mod disks;
 mod founding;
 mod maps;
@@ -40,6 +41,8 @@ struct Host {
     has_run: bool,
     refused: bool,
     saves: usize,
+    region: Region,
+    only_joins: bool,
 }
 
 struct World {
@@ -50,13 +53,16 @@ struct World {
     in_flight: Vec<(u64, NodeId, Heartbeat)>,
     /// Each message takes up to this much longer than its distance.
     jitter_us: u64,
+    /// Off at first, so that a story about the founding need not begin with a wait.
+    founders_listen: bool,
     /// No replica may ever be founded twice.
     founded: BTreeSet<(ShardId, ReplicaId)>,
 }
 
 impl World {
     fn new(charter: Charter, seed: u64) -> World {
-        let hosts = charter.founders.iter().map(|_| Host::default()).collect();
+        let hosts =
+            charter.founders.iter().map(|node| Host { region: node.region, ..Host::default() }).collect();
         World {
             charter,
             hosts,
@@ -64,6 +70,7 @@ impl World {
             random: seed,
             in_flight: Vec::new(),
             jitter_us: 0,
+            founders_listen: false,
             founded: BTreeSet::new(),
         }
     }
@@ -88,9 +95,14 @@ impl World {
 
     fn start(&mut self, id: usize) {
         let (random, disk) = ([self.draw(), self.draw()], self.hosts[id].disk.clone());
-        let settings =
-            NodeSettings::new(id as NodeId, self.charter.founders[id].region, self.charter.clone());
-        let settings = NodeSettings { has_lost_data: disk.has_lost_data, ..settings };
+        let settings = NodeSettings::new(id as NodeId, self.hosts[id].region, self.charter.clone());
+        let listen_us = if self.founders_listen { settings.listen_us } else { 0 };
+        let settings = NodeSettings {
+            listen_us,
+            has_lost_data: disk.has_lost_data,
+            only_joins: self.hosts[id].only_joins,
+            ..settings
+        };
         let mut actions = Vec::new();
         self.hosts[id].node =
             Some(Node::open(settings, disk.record, disk.stamp, random, self.now_us, &mut actions));
@@ -120,8 +132,10 @@ impl World {
             let jitter_us = self.draw() % (self.jitter_us + 1);
             let host = &mut self.hosts[id];
             match action {
+                Action::Send(to, _)
+                    if !host.node.iter().flat_map(Node::contacts).any(|node| node.id == to) => {}
                 Action::Send(to, heartbeat) => {
-                    let apart = heartbeat.region.abs_diff(self.charter.founders[usize::from(to)].region);
+                    let apart = heartbeat.region.abs_diff(self.hosts[usize::from(to)].region);
                     self.in_flight.push((self.now_us + u64::from(apart) * 20_000 + jitter_us, to, heartbeat));
                 }
                 Action::Save(record) => (host.disk.record, host.saves) = (Some(record), host.saves + 1),
@@ -129,7 +143,7 @@ impl World {
                 Action::Found(replicas) => {
                     host.disk.stamp += 1;
                     for (shard, voters) in replicas {
-                        let own = voters[usize::from(self.charter.founders[id].region)];
+                        let own = voters[usize::from(host.region)];
                         assert!(self.founded.insert((shard, own)), "{own:?} was founded twice");
                         host.disk.holdings.push(Holding { shard, is_voter: true });
                     }
