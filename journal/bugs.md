@@ -42,7 +42,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A full link dropped a gateway's short answers along with its long ones. Found by reading, in search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`
 - A client with a slow clock could still be refused several times running, with UNKNOWN: the horizon that it was told could be long out of date, and then leap past its new session. It is now told the leader's time at the least. Found by the simulator (1 restless schedule in 150,000). `crates/sim/scenarios/slow_clock_is_refused_once_though_the_horizon_leaps.txt`
 - Under overload, thousands of Redis connections starved the links on their threads: heartbeats were lost, and leaders with them. Found by `experiment overload`. Test `endless_input_on_many_connections_leaves_short_passes_and_starves_none`
-- A shard could be left with no leader for good after losing one disk. Its leader had ended a swap, and told the replaced voter to delete itself (or called the shard settled), before any follower had saved that the end was committed; they still needed that voter to elect another. Both now wait for an entry logged afterwards. It came in when swaps stopped pausing, and was found by the simulator, in 5 schedules of a million. `schedules_that_once_wedged_a_shard_settle`
-- A shard could refuse writes for good: its room for waiting requests was full of writes that followed a long script, which itself had to wait there for its turn. Such a wait now always has one place. Found by the simulator, in 5 schedules of a million, once its workload had long scripts. The same test
+- A shard could be left with no leader for good after losing one disk. Its leader had ended a swap, and told the replaced voter to delete itself (or called the shard settled), before any follower had saved that the end was committed; they still needed that voter to elect another. Both now wait for an entry logged afterwards. It came in when swaps stopped pausing, and was found by the simulator, in 5 schedules of a million. `crates/sim/scenarios/replaced_voter_stays_until_a_majority_knows.txt`
+- A shard could refuse writes for good: its room for waiting requests was full of writes that followed a long script, which itself had to wait there for its turn. Such a wait now always has one place. Found by the simulator, in 5 schedules of a million, once its workload had long scripts. `crates/sim/scenarios/long_script_finds_room_among_its_followers.txt`
 - A founder with an empty disk never rejoined if no other founder that knew the cluster was left: it had no address at which to answer the members that dialled it. Found by `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)), and fixed as [old-disks.md](old-disks.md#outliving-the-founders) tells. `emptied_nodes_are_found_when_all_that_their_configs_name_are_gone`, `crates/sim/scenarios/emptied_founder_is_found_by_those_who_came_later.txt`
 - The same befell an emptied node that had been added, and one that came back with a map of nodes that had all been replaced. And founders that were all empty, the removed ones included, founded a second cluster beside the live one. Found by reading, after the last. `crates/protocol/src/node/tests/contacts.rs`

@@ -10,6 +10,7 @@
 
 pub mod client;
 pub mod codec;
+mod dealing;
 pub mod entry;
 pub mod geography;
 pub mod ids;

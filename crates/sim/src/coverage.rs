@@ -24,7 +24,7 @@ stats! {
     Events SimulatedMs
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
     Scripts Transactions OnceRepeats WatchesFailed
-    Crashes GracefulStops ClientDeaths DisksWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
+    Crashes GracefulStops ClientDeaths DisksWiped LastFoundersWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
     HostileMessages
     Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers Sponsorships TermsInherited Forwarded
     TermsReturned ServedDuringReplay TwinsCounted AbortsExpired DecisionsTooOld

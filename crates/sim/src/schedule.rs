@@ -12,6 +12,10 @@ use crate::setup::Setup;
 use crate::workload::Workload;
 use crate::world::{Notice, World};
 
+const TURNOVER_CHANCE: f64 = 0.04;
+/// How much longer such a schedule is.
+const TURNOVER_US: u64 = 12_000_000;
+
 pub struct Report {
     pub verdict: Result<(), Violation>,
     pub coverage: Coverage,
@@ -35,7 +39,7 @@ pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile, restle
     let (founding_us, electing_us) = (setup.listen_us, setup.replica.election_timeout_us * 3);
     let first_fault_us =
         if dice.chance(0.1) { 0 } else { founding_us + electing_us + dice.between(0..=500_000) };
-    let heal_us = first_fault_us + dice.between(2_000_000..=7_000_000);
+    let mut heal_us = first_fault_us + dice.between(2_000_000..=7_000_000);
     let mut workload = Workload::new(&setup, dice.fork(), founding_us + electing_us / 2);
     let mut faults = Faults::new(dice.fork(), first_fault_us);
     if hostile {
@@ -43,6 +47,11 @@ pub fn run(seed: u64, executor: &mut Executor, Options { traced, hostile, restle
     }
     if restless {
         faults.begin_unrest(first_fault_us);
+    }
+    // From dice of its own, so that the other schedules do not depend on it.
+    if Dice::new(!seed).chance(TURNOVER_CHANCE) {
+        faults.begin_turnover(first_fault_us, setup.founders.len());
+        heal_us += TURNOVER_US;
     }
     let mut world = World::new(&setup, dice, executor, traced);
     world.env.note(format_args!("{setup:?}"));

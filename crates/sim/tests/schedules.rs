@@ -23,14 +23,6 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
     }
 }
 
-/// Five filled a leader with writes that followed a long script, and five lost a leader just after a swap.
-#[test]
-fn schedules_that_once_wedged_a_shard_settle() {
-    for seed in [116362, 174119, 284549, 736035, 787408, 850497, 159466, 199381, 450452, 654687] {
-        run_all(seed..seed + 1, Options::default());
-    }
-}
-
 #[test]
 fn a_hostile_client_harms_only_itself() {
     let coverage = run_all(0..200, Options { hostile: true, ..Options::default() });

@@ -24,8 +24,11 @@ pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 /// One lost packet slows a connection for seconds, so on a long and lossy path one can't carry a busy
 /// log. The shards are spread over several.
 const LOG_STRANDS: usize = 4;
-const PEER_LANES: [Lane; 2 + LOG_STRANDS] =
-    [Lane::Control, Lane::Recovery, Lane::Log, Lane::Log, Lane::Log, Lane::Log];
+const PEER_LANES: [Lane; 2 + LOG_STRANDS] = {
+    let mut lanes = [Lane::Log; _];
+    (lanes[0], lanes[1]) = (Lane::Control, Lane::Recovery);
+    lanes
+};
 
 /// Which of a lane's connections carries the shard's messages, and so keeps them in order.
 pub fn strand(lane: Lane, shard: ShardId) -> usize {

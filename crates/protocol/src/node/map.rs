@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::dealing;
 use crate::ids::{NodeId, Region, ShardId};
 
 /// Drawn at random when a cluster is founded.
@@ -97,7 +98,7 @@ impl ClusterMap {
             (0..map.regions.len()).map(|region| map.active_in(region as Region)).collect();
         let owners_of = |shard| {
             let deal = |(region, nodes): (usize, &Vec<NodeId>)| {
-                nodes[dealt(shard, shards.into(), region, nodes.len())]
+                nodes[dealing::founder(shard, shards.into(), region, nodes.len())]
             };
             by_region.iter().enumerate().map(deal).collect()
         };
@@ -235,13 +236,4 @@ impl ClusterMap {
             }
         }
     }
-}
-
-/// Which of a region's `nodes` founds the shard. Each region deals differently, so that what a dead node
-/// led falls on many others and not on one. Shards go in pairs, for two leading regions to take one each.
-fn dealt(shard: usize, shards: usize, region: usize, nodes: usize) -> usize {
-    let width = (shards / nodes).max(1);
-    let (row, column) = (shard / width, shard % width);
-    let row = if row < nodes { (row + region * (column / 2)) % nodes } else { row };
-    (row * width + column) * nodes / shards
 }

@@ -278,3 +278,8 @@ impl Replica {
         status
     }
 }
+
+/// Widens a hash that is kept in 32 bits for a `HashTable`, which looks at both ends of its 64.
+fn spread(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}

@@ -49,16 +49,17 @@ fn forgetful_regions(world: &World) -> Option<Regions> {
 }
 
 impl Faults {
-    /// The node comes back empty, or never, and then another takes its place.
-    pub(super) fn wipe(&mut self, world: &mut World, victim: NodeId, end_us: u64) {
+    /// The node comes back empty, or never, and then another takes its place. False if the cluster can't afford it.
+    pub(super) fn wipe(&mut self, world: &mut World, victim: NodeId, end_us: u64) -> bool {
         if !self.disks.claim(world, victim) {
-            return;
+            return false;
         }
         world.replace_disk(victim, None);
         if self.dice.chance(0.2) && self.replace(world, victim) {
             world.machines[usize::from(victim)].destroyed = true;
         }
         self.agenda.plan(end_us, Plan::Start(victim));
+        true
     }
 
     /// Puts a backup back, or takes one and tries again later. A backup so new that not all peers have
@@ -117,7 +118,7 @@ impl Faults {
         drained.map(|node| node.name.clone()).or_else(|| has_room.then(|| format!("n{}", nodes.len())))
     }
 
-    fn change_map(&mut self, world: &mut World, change: MapChange) -> bool {
+    pub(super) fn change_map(&mut self, world: &mut World, change: MapChange) -> bool {
         let changed = world.change_map(&change);
         if changed {
             world.env.note(format_args!("MAP {change:?}"));

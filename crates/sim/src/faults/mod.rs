@@ -6,6 +6,7 @@
 mod disks;
 mod intruder;
 mod links;
+mod turnover;
 mod unrest;
 
 use onetrip_protocol::ids::NodeId;
@@ -112,6 +113,10 @@ enum Plan {
     Intrude,
     /// Also plans the next one, at most this much later.
     Unsettle(u64),
+    /// Also plans the next step.
+    TurnOver {
+        last: NodeId,
+    },
 }
 
 pub struct Faults {
@@ -180,6 +185,7 @@ impl Faults {
                     self.unsettle(world, longest_gap_us);
                     struck = true;
                 }
+                Plan::TurnOver { last } => self.turn_over(world, last),
                 Plan::ShowMap => {
                     world.show_map(self.dice.below(world.machines.len()) as NodeId);
                     self.agenda.plan(now_us + 200_000, Plan::ShowMap);
@@ -254,7 +260,7 @@ impl Faults {
                 world.set_wall_error(self.dice.pick(&[Host::Node(victim), gateway]), error_ms);
             }
             Fault::KillClient => self.kill_client(world),
-            Fault::Wipe => self.wipe(world, victim, end_us),
+            Fault::Wipe => _ = self.wipe(world, victim, end_us),
             Fault::RollBack => self.roll_back(world, victim, end_us),
             Fault::Verify => world.request_digests(victim),
             Fault::MoveShards => self.move_shards(world, victim),

@@ -79,6 +79,13 @@ impl<'a> Stage<'a> {
                 let time = words.word();
                 self.run(words.duration_us(time), |_| false)?;
             }
+            "until" if words.line.ends_with("settled") => {
+                if !self
+                    .run(PATIENCE_US, |world| world.leader(0).is_some_and(|(_, status)| status.settled))?
+                {
+                    self.print(format!("waited in vain: {}", words.line));
+                }
+            }
             "until" => {
                 self.world.env.awaited.push(match words.line.split_whitespace().nth(1) {
                     Some("members-change") => Cue::VotersChanging,

@@ -12,6 +12,8 @@ use bytes::Bytes;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 
+use crate::replica::spread;
+
 /// The table's slot, its spare room, and the allocator's rounding.
 const OVERHEAD: usize = 72;
 /// Larger values would push out many small ones, and their reads are dominated by copying anyway.
@@ -41,10 +43,6 @@ impl Slot {
     fn bytes(&self) -> usize {
         self.cell_then_value.len() + OVERHEAD
     }
-}
-
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Cache {

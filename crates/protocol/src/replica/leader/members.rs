@@ -177,9 +177,7 @@ impl Leader {
         let is_over =
             changed_at <= core.committed.index && members.outgoing.is_empty() && members.learners.is_empty();
         if told_at < changed_at && is_over && matches!(self.phase, Phase::Serving) {
-            self.tail.close(core, now);
-            self.followers.told_at = self.tail.open_index(core);
-            core.raft.propose(Vec::new(), Vec::new()).expect("a serving leader can propose");
+            self.followers.told_at = self.tail.log_empty_entry(core, now);
         }
     }
 

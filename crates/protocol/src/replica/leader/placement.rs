@@ -1,5 +1,6 @@
 //! Where the leader and each home's witnesses should be. Wrong choices cost time, never safety.
 
+use crate::dealing;
 use crate::ids::{MAX_REGIONS, Region, Regions, majority};
 use crate::replica::{Context, Core};
 
@@ -37,12 +38,7 @@ impl Traffic {
 /// The regions of `up` with their costs as the leader's place, best first.
 pub fn rank(core: &Core, cx: &Context, up: Regions, share: impl Fn(Region) -> f64) -> Vec<(Region, f64)> {
     let pinned = core.settings.leader_regions;
-    // Shards take the pinned regions in turn. The turn shifts after every few, or it would keep in step
-    // with the shards' threads and leave some of those leading nothing.
-    let turn = std::iter::successors(Some(usize::from(core.shard % 16)), |&rest| {
-        (rest > 0).then_some(rest / pinned.len().max(2))
-    });
-    let own_turn = pinned.iter().nth(turn.sum::<usize>() % pinned.len().max(1));
+    let own_turn = dealing::leading_region(core.shard, pinned);
     let cost = |region| {
         let misplaced = u8::from(own_turn.is_some_and(|turn| turn != region))
             + u8::from(own_turn.is_some() && !pinned.contains(region));

@@ -126,6 +126,14 @@ impl Tail {
         }
     }
 
+    /// Closes the open entry, and adds one with nothing in it. Returns that one's index.
+    pub fn log_empty_entry(&mut self, core: &mut Core, now: Now) -> Index {
+        self.close(core, now);
+        let index = self.open_index(core);
+        core.raft.propose(Vec::new(), Vec::new()).expect("a leader can propose");
+        index
+    }
+
     /// A long tail is held in the entries, in `cells` and in the cache, and its bound counts the values once.
     /// So the cache gives way to it, and while the log lags `cells` points into each entry as it is closed.
     fn save_memory(&mut self, core: &Core, now: Now) {

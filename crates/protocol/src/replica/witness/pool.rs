@@ -14,6 +14,7 @@ use super::shelf::{Shelf, Spot};
 use crate::codec;
 use crate::ids::{RequestId, Seq, SessionId};
 use crate::message::Request;
+use crate::replica::spread;
 
 #[derive(Clone, Copy)]
 pub struct Record {
@@ -44,10 +45,6 @@ struct Claim {
     /// Two of the record's keys have one hash, so nothing tells which this stands for. It stays with its
     /// record instead of passing to a newer one.
     is_pinned: bool,
-}
-
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 #[derive(Default)]

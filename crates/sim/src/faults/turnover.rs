@@ -1,0 +1,48 @@
+//! Replaces all founders but one, and then wipes that one, so that its config names nobody who lives.
+//!
+//! Random moves and wipes would take far longer than a schedule to get there.
+
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::{MapChange, MemberState};
+
+use super::{Faults, Plan};
+use crate::coverage::Stat;
+use crate::world::World;
+
+const STEP_US: u64 = 200_000;
+
+impl Faults {
+    pub fn begin_turnover(&mut self, start_us: u64, founders: usize) {
+        self.agenda.plan(start_us, Plan::TurnOver { last: self.dice.below(founders) as NodeId });
+    }
+
+    pub(super) fn turn_over(&mut self, world: &mut World, last: NodeId) {
+        let others = || (0..world.env.setup.founders.len() as NodeId).filter(|&node| node != last);
+        let remaining: Vec<_> = others()
+            .filter(|&node| world.map.nodes[usize::from(node)].state != MemberState::Removed)
+            .collect();
+        let next_us = world.env.now_us + STEP_US;
+        if remaining.is_empty() && self.wipe(world, last, next_us) {
+            return world.env.coverage.count(Stat::LastFoundersWiped);
+        }
+        for node in remaining {
+            let old = format!("n{node}");
+            if world.map.nodes[usize::from(node)].state == MemberState::Active {
+                let name = format!("n{}", world.machines.len());
+                self.change_map(world, MapChange::Replace { old, address: name.clone(), name });
+            } else if is_done_with(world, node) && self.change_map(world, MapChange::Remove { name: old }) {
+                world.destroy(node);
+            }
+        }
+        self.agenda.plan(next_us, Plan::TurnOver { last });
+    }
+}
+
+/// What `onetrip node remove` waits for.
+fn is_done_with(world: &World, node: NodeId) -> bool {
+    (0..world.env.setup.shards).all(|shard| {
+        world.leader(shard).is_some_and(|(_, status)| {
+            status.settled && status.voters.iter().chain(&status.learners).all(|id| id.node() != node)
+        })
+    })
+}
