@@ -31,7 +31,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`
 - A follower that needed a snapshot under heavy load could need one after another, because the leader dropped the entries logged during each transfer. It now keeps eight times as much log for such a follower. Found on real machines during a bulk preload. `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`
 - While the region in `leader_regions` was down, a badly placed leader never moved. Found by `onetrip-lab experiment leader-backlog`. `distance_still_counts_while_the_pinned_region_is_down`
-- A backup could have sealed its cut although another leader had answered clients meanwhile, if a term was passed on and came back within the cut. Found by reading, before any check met it; there is no test, since it needs two hand-overs within one cut.
+- A backup could have sealed its cut although another leader had answered clients meanwhile, if a term was passed on and came back within the cut. Found by reading, before any check met it. `a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back`
 - Keys or strings made to collide in Lua's tables held a shard's thread for over a second, through a script's own loop, its arguments, JSON or source. Found by review. `crates/commands/tests/collisions.rs`
 - Histograms on `/metrics` had no `+Inf` bucket, so Prometheus gave no quantiles, and two alerts could never fire. Found by comparing the inputs of the rules' test with a real node. `every_metric_that_alerts_and_the_guide_name_exists`
 - A starting node turned TLS clients away in plain text, and one that waited to be added never answered on its HTTP port. Found by following the guide. `a_cluster_made_by_init_lets_in_only_its_own`

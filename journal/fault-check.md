@@ -111,7 +111,7 @@ down from 7 s to 6 s, at which the waits behind the patrol's bug (6.1 s and more
 | `carries_everything` checks order within each of the log's connections | Sound: a shard keeps to one connection, and nothing may be lost or come twice. |
 | The test of a finished restore | New. It fails with its fix undone. |
 | A storage test that lost "spare" from its name | Only the name changed. |
-| `schedules_that_once_wedged_a_shard_settle` | New. All ten seeds fail before the fix, and seven with only its two conditions undone. But [a seed names a schedule for one commit](simulator.md), so it will lose its point unnoticed. The two bugs still need scenarios. |
+| `schedules_that_once_wedged_a_shard_settle` | New. All ten seeds fail before the fix, and seven with only its two conditions undone. But [a seed names a schedule for one commit](simulator.md), so it will lose its point unnoticed. The two bugs have since got scenarios, which replace it. |
 
 ## Runs at f833036
 
@@ -173,7 +173,7 @@ more with 30 restarts at random intervals. All 137 backups succeeded, and restor
 - A backup's cut is logged only once the leader's barrier has committed, so serving during replay can't leave an acknowledged write out of it.
 
 **Still not covered**, beside the limits above:
-- A term that leaves a node and comes back within one backup's cut. Restarts are too slow to do that, and the simulator has no backups.
+- A term that leaves a node and comes back within one backup's cut, under load. Only `a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back` does that, on an idle shard.
 - Power loss with direct IO: killing a process loses nothing that it wrote.
 - The background writes are not judged, except that replicas must agree on them. Their rate is what was offered, and falls during faults.
 - The check's clients speak the Redis protocol, and none is the Rust client.

@@ -1,11 +1,12 @@
-//! One shard on one node, with a real disk and real threads, and a client that speaks in raw frames.
+//! One shard on one node or three, with real disks and real threads, and a client that speaks in raw frames.
 
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
 use onetrip_protocol::message::{ClientBody, ToClient, ToReplica};
 use onetrip_storage::DiskSettings;
-use onetrip_transport::{Batch, IoPool, LinkEvents, Membership, Security};
+use onetrip_transport::{Batch, Caller, Handler, IoPool, LinkEvents, Membership, Peer, Security};
 
 use super::*;
 
@@ -26,28 +27,87 @@ impl LinkEvents for Probes {
     }
 }
 
-fn start(dir: &std::path::Path) -> (Arc<Shards>, Receiver<u64>) {
+/// Only what replicas say to each other gets through.
+struct Peers(Arc<Shards>);
+
+impl Handler for Peers {
+    fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
+        self.0.peer_frame(from, lane, frame);
+    }
+
+    fn client_frame(&self, _: ClientId, _: Frame) {}
+
+    fn client_connected(&self, _: ClientId) {}
+
+    fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
+        self.0.stream(from, stream)
+    }
+
+    fn call(&self, _: Caller, _: Bytes) -> BoxFuture<Bytes> {
+        Box::pin(async { Bytes::new() })
+    }
+}
+
+/// Founds the shard's replica on `node`, which is the only one of its region.
+fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
     let disk = Disk::open(dir, DiskSettings::new(8 << 20), Arc::new(|error| panic!("{error}"))).unwrap();
-    let membership = Membership { cluster: Some(1), node: 0, region: 0, boot: 1 };
+    let region = node as Region;
+    let membership = Membership { cluster: Some(1), node, region, boot: 1 };
     let endpoint =
         Endpoint::new(membership, Security::default(), IoPool::start(1, Duration::ZERO).unwrap(), 1 << 20);
-    let (tell, probed) = mpsc::channel();
-    endpoint.local_link(CLIENT, Arc::new(Probes(tell)));
     let settings = ShardsSettings {
-        node: 0,
-        region: 0,
+        node,
+        region,
         shards: 1,
         workers: 1,
         slot: Duration::ZERO,
-        replica: ReplicaSettings::new(1),
+        replica: ReplicaSettings::new(nodes.into()),
         inbox_bytes: 1 << 20,
         snapshot_bytes_per_s: 1 << 30,
     };
     let shards = Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")));
-    shards.set_surroundings(Geography::default(), vec![vec![0]], Vec::new());
-    shards.found(vec![(0, vec![ReplicaId::new(0, 0, 1)])]).unwrap();
-    eventually(|| shards.statuses().iter().any(|replica| replica.status.serving));
+    shards.set_surroundings(Geography::default(), vec![(0..nodes).collect()], Vec::new());
+    let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
+    shards.found(vec![(0, voters.collect())]).unwrap();
+    shards
+}
+
+fn start(dir: &Path) -> (Arc<Shards>, Receiver<u64>) {
+    let shards = start_node(dir, 0, 1);
+    let (tell, probed) = mpsc::channel();
+    shards.host.endpoint.local_link(CLIENT, Arc::new(Probes(tell)));
+    eventually(|| serves(&shards));
     (shards, probed)
+}
+
+fn start_three(dir: &Path) -> [Arc<Shards>; 3] {
+    let nodes = [0, 1, 2].map(|node| {
+        let dir = dir.join(node.to_string());
+        std::fs::create_dir(&dir).unwrap();
+        start_node(&dir, node, 3)
+    });
+    let listen = |(node, shards): (NodeId, &Arc<Shards>)| {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        shards.host.endpoint.serve(listener, Arc::new(Peers(shards.clone()))).unwrap();
+        Peer { node, region: node as Region, address, shares_shards: true }
+    };
+    let peers: Vec<_> = (0..).zip(&nodes).map(listen).collect();
+    nodes.iter().for_each(|shards| shards.host.endpoint.set_peers(&peers));
+    nodes
+}
+
+fn serves(shards: &Shards) -> bool {
+    shards.statuses().iter().any(|replica| replica.status.serving)
+}
+
+/// By telling all that the other two are leaving.
+fn hand_over(nodes: &[Arc<Shards>; 3], to: NodeId) {
+    for shards in nodes {
+        let leaving = (0..3).filter(|&node| node != to).collect();
+        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], leaving);
+    }
+    eventually(|| (0..).zip(nodes).all(|(node, shards)| serves(shards) == (node == to)));
 }
 
 fn eventually(mut holds: impl FnMut() -> bool) {
@@ -95,4 +155,27 @@ async fn a_cut_is_sealed_only_if_its_leader_kept_silent_until_told() {
     assert!(shards.read_cut(2, 0, Bytes::new()).await.is_ok());
     assert!(shards.read_cut(1, 0, Bytes::new()).await.is_err(), "a broken silence was sealed");
     shards.stop();
+}
+
+/// On a machine too slow for two hand-overs within the longest silence, the cut fails for that reason.
+#[tokio::test]
+async fn a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let nodes = start_three(dir.path());
+    let shards = &nodes[0];
+    let cut = async |id| {
+        assert!(shards.await_cut(id, &[0]) && shards.cut(id, &[0]).await);
+    };
+    hand_over(&nodes, 0);
+
+    cut(1).await;
+    hand_over(&nodes, 1);
+    hand_over(&nodes, 0);
+    shards.end_silence(1, true);
+
+    cut(2).await;
+    shards.end_silence(2, true);
+    eventually(|| !shards.sealed_shards(2).is_empty());
+    assert!(shards.sealed_shards(1).is_empty(), "another leader may have answered during that cut");
+    nodes.iter().for_each(|shards| shards.stop());
 }

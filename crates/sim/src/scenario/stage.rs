@@ -40,6 +40,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
             ("checkpoint_delay", _) => setup.replica.checkpoint_delay_us = words.duration_us(value),
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
+            ("give_up", _) => setup.client.give_up_after_us = words.duration_us(value),
             ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
             _ => words.reject(name),

@@ -45,6 +45,8 @@ fn a_node_is_found_after_all_the_others_in_its_map_were_replaced() {
     let mut world = World::running(3, 1, 1);
     world.kill(0);
     world.replace(&[1, 2]);
+    // Until the last heartbeats of the dead have been lost.
+    world.run_ms(1000);
     world.start(0);
     world.run_ms(5000);
     world.assert_runs_with_the_newest_map(0);
