@@ -7,7 +7,7 @@ use onetrip_protocol::node::{MapChange, MemberState};
 
 use super::{Faults, Plan};
 use crate::coverage::Stat;
-use crate::world::World;
+use crate::world::{Host, World};
 
 const STEP_US: u64 = 200_000;
 
@@ -28,7 +28,7 @@ impl Faults {
         for node in remaining {
             let old = format!("n{node}");
             if world.map.nodes[usize::from(node)].state == MemberState::Active {
-                let name = format!("n{}", world.machines.len());
+                let Some(name) = heir(world, node) else { return };
                 self.change_map(world, MapChange::Replace { old, address: name.clone(), name });
             } else if is_done_with(world, node) && self.change_map(world, MapChange::Remove { name: old }) {
                 world.destroy(node);
@@ -36,6 +36,15 @@ impl Faults {
         }
         self.agenda.plan(next_us, Plan::TurnOver { last });
     }
+}
+
+/// A node of that region that was added, since other faults may have moved the shards back, or else a new one.
+fn heir(world: &World, founder: NodeId) -> Option<String> {
+    let (machines, region) = (&world.machines, world.machines[usize::from(founder)].region);
+    let mut added = world.env.setup.founders.len()..machines.len();
+    let id =
+        added.find(|&id| machines[id].region == region && !machines[id].destroyed).unwrap_or(machines.len());
+    (id < Host::MAX).then(|| format!("n{id}"))
 }
 
 /// What `onetrip node remove` waits for.
