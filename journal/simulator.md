@@ -98,8 +98,8 @@ So a try no longer counts if, for each request that failed, its shard was still 
 now have 60 s. `crates/sim/tests/ending.rs` has a backlog that fails the old rule and passes this one, and a longer one that fails both.
 
 ## Schedules that outlive their founders
-One schedule in 25 replaces and destroys all founders but one, among its other faults, and then wipes that one. Of 6,000 schedules, 104 got that far.
-With the [fix](old-disks.md#outliving-the-founders) undone, 21 of the first 1,698 fail to settle.
+One schedule in 25 replaces and destroys all founders but one, among its other faults, and then wipes that one. Of 40,000 schedules, 743 got that far.
+With the [fix](old-disks.md#outliving-the-founders) undone, 16 of the first 1,000 fail to settle.
 
 ## Scenarios that lost their point
 A scenario that is timed by `wait` can go on passing after a change has moved the moment that it was about. We ran every scenario under
