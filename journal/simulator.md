@@ -87,15 +87,14 @@ At f1f47bf, 100,000 of them from seed 940,000,000 pass:
 | decisions refused by the horizon | 2,180 | 0.5% |
 
 Of 150,000 earlier ones, none gave a wrong answer, and two did not settle. One was a bug ([bugs.md](bugs.md), a slow clock). The other
-was the ending's mistake: the log could carry 300 bytes a round trip, 450 entries were queued in it, and it was still draining steadily
-when the four tries ran out, long before the 60 s that a stage of settling is given.
+is left as it is, so **about one in 250,000 may fail this way**: the log could carry 300 bytes a round trip, 450 entries were queued in
+it, and it was still draining steadily when the ending's four tries ran out.
 
-We looked for a fault in the system first. A server's window is at least 512 KB, so it never carries so little. It can hold a tail of a hundred
+We looked for a fault in the system. A server's window is at least 512 KB, so it never carries so little. It can hold a tail of a hundred
 windows or more, and is then as slow to drain, which PROMISES.md allows for. Tying the two together would have meant either more in flight
 than the link has room for, or refusing writes early in a stall, which is when the fast path is worth most. Neither was built.
 
-So a try no longer counts if, for each request that failed, its shard was still committing entries from before the first try. All tries together
-now have 60 s. `crates/sim/tests/ending.rs` has a backlog that fails the old rule and passes this one, and a longer one that fails both.
+For a while (aea9aef) a try did not count while the backlog was shrinking. That made the check more lenient, so we took it back.
 
 ## Schedules that outlive their founders
 One schedule in 25 replaces and destroys all founders but one, among its other faults, and then wipes that one. Of 40,000 schedules, 743 got that far.

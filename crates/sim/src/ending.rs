@@ -2,11 +2,10 @@
 
 use onetrip_commands::transaction::is_ledger;
 use onetrip_commands::{Key, shard_of_tag};
-use onetrip_protocol::ids::{Index, NodeId, ShardId};
-use onetrip_protocol::replica::Status;
+use onetrip_protocol::ids::{NodeId, ShardId};
 
 use crate::check::{self, Promise, Violation};
-use crate::history::{Action, KeyId, KeyKind, KeySpec, Step};
+use crate::history::{Action, KeyKind, KeySpec, Step};
 use crate::recorder::{Caller, Recorder};
 use crate::redis::Form;
 use crate::world::{Notice, World};
@@ -75,31 +74,18 @@ impl Ending<'_, '_> {
         blocks
     }
 
-    fn shard_of(&self, key: KeyId) -> ShardId {
-        Key::user(self.recorder.history.keys[key].name.as_bytes()).shard(self.world.env.setup.shards)
-    }
-
-    /// `None` for a shard with no leader.
-    fn by_shard(&self, index: impl Fn(&Status) -> Index) -> Vec<Option<Index>> {
-        (0..self.world.env.setup.shards).map(|shard| Some(index(&self.world.leader(shard)?.1))).collect()
-    }
-
     fn final_reads(&self) -> Blocks {
         let shards = self.world.env.setup.shards;
         let mut blocks = vec![(0, Vec::new()); shards.into()];
-        for key in 0..self.recorder.history.keys.len() {
-            blocks[usize::from(self.shard_of(key))].1.push(Step { key, action: Action::Read });
+        for (key, spec) in self.recorder.history.keys.iter().enumerate() {
+            let shard = Key::user(spec.name.as_bytes()).shard(shards);
+            blocks[usize::from(shard)].1.push(Step { key, action: Action::Read });
         }
         blocks
     }
 
-    /// Until the log that is there now has been committed, a request may time out behind it. So a try does
-    /// not count if that backlog shrank meanwhile, though the stage's time is bounded like any other's.
     fn insist(&mut self, mut blocks: Blocks) -> Result<(), Violation> {
-        let (deadline_us, mut tries) = (self.world.env.now_us + PATIENCE_US, 0);
-        let log_ends = self.by_shard(|leader| leader.last_index);
-        while tries < TRIES && self.world.env.now_us < deadline_us {
-            let committed_before = self.by_shard(|leader| leader.committed);
+        for _ in 0..TRIES {
             let first = self.recorder.history.operations.len();
             for (gateway, steps) in &blocks {
                 let operation = self.recorder.add_operation(steps.clone(), Form::Block, false, None);
@@ -116,13 +102,6 @@ impl Ending<'_, '_> {
             if blocks.is_empty() {
                 return Ok(());
             }
-            let committed = self.by_shard(|leader| leader.committed);
-            let is_draining = |(_, steps): &(usize, Vec<Step>)| {
-                let shard = usize::from(self.shard_of(steps[0].key));
-                let (before, now) = (committed_before[shard], committed[shard]);
-                before.is_some() && before < log_ends[shard] && before < now
-            };
-            tries += usize::from(!blocks.iter().all(is_draining));
             let again_us = self.world.env.now_us + BETWEEN_TRIES_US;
             self.wait_for(|world, _| (world.env.now_us < again_us).then(String::new))?;
         }
