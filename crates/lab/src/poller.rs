@@ -72,6 +72,7 @@ impl Poller {
 
 /// Asks the kernel to wake the calling thread on time: no timer slack, and, if we may, priority.
 pub fn make_punctual() {
+    onetrip_pacing::leave_core_to_interrupts();
     // SAFETY: both take only integers. Without privilege the second fails, and we carry on.
     unsafe {
         libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong);

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 use crate::foreman::{self, Foreman, Look};
+use crate::seat::Seat;
 
 /// Rounds begin once this many wake-ups have come at more than one in two slots.
 const WAKE_UPS_JUDGED: u32 = 32;
@@ -106,11 +107,12 @@ impl Crew {
 impl Roster {
     fn work<D: Desk>(&self, number: usize, desks: &[Mutex<D>]) {
         crate::prefer_short_turns();
-        let mut tools = D::tools();
+        let (mut tools, mut seat) = (D::tools(), Seat::of_this_thread());
         let (mut wake_ups, mut counted_since) = (0, Instant::now());
         while !self.stopping.load(Relaxed) {
             match self.on_rounds.load(Relaxed) {
                 0 => {
+                    seat.leave();
                     desks[number].lock().wait(&mut tools);
                     wake_ups += 1;
                     if wake_ups == WAKE_UPS_JUDGED {
@@ -121,9 +123,13 @@ impl Roster {
                     }
                 }
                 hands if number < hands => {
+                    seat.keep(Instant::now());
                     self.make_round(&self.tallies[number], desks[number..].iter().step_by(hands), &mut tools);
                 }
-                _ => self.sleep_while(|hands| (1..=number).contains(&hands)),
+                _ => {
+                    seat.leave();
+                    self.sleep_while(|hands| (1..=number).contains(&hands));
+                }
             }
         }
     }

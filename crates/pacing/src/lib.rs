@@ -4,14 +4,17 @@
 //! processor time and short ones save latency. Which matters more depends on the load, so all slots
 //! stretch together as it rises. `journal/cpu.md` has the measurements.
 
+mod cores;
 mod crew;
 mod foreman;
+mod seat;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+pub use self::cores::{Claim, allow_claims, leave_core_to_interrupts, run_anywhere};
 pub use self::crew::{Crew, Desk, Visit};
 
 /// Slots keep their configured length until the node stores this many cells a second,

@@ -113,7 +113,12 @@ struct IoDesk {
 impl IoDesk {
     fn new() -> io::Result<IoDesk> {
         // Tokio looks at its sockets after this many tasks, which is a system call.
-        let runtime = Builder::new_current_thread().enable_all().event_interval(1024).build()?;
+        let mut builder = Builder::new_current_thread();
+        let runtime = builder
+            .enable_all()
+            .event_interval(1024)
+            .on_thread_start(onetrip_pacing::run_anywhere)
+            .build()?;
         Ok(IoDesk { runtime, bell: Arc::default() })
     }
 

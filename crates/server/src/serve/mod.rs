@@ -10,6 +10,7 @@
 mod driver;
 mod fate;
 mod folder;
+mod heap;
 mod newcomer;
 mod process;
 mod server;
@@ -107,7 +108,8 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     };
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
-    process::fit_allocators_to(resources.memory_bytes);
+    process::choose_cores(&config);
+    heap::fit_to(resources.memory_bytes)?;
     onetrip_pacing::follow_load()?;
     let (id, hearsay) = match config.founder_id().or(saved_id) {
         Some(id) => (id, None),

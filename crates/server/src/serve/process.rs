@@ -62,15 +62,11 @@ impl Usage {
     }
 }
 
-/// Huge pages and an arena for each thread are faster, but waste about 100 MB: too much of a small budget.
-pub fn fit_allocators_to(memory_bytes: usize) {
-    if memory_bytes < 1 << 30 {
-        // SAFETY: both only set a number.
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        unsafe {
-            libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0);
-            // RocksDB allocates from the C library.
-            libc::mallopt(libc::M_ARENA_MAX, 2);
-        }
+/// Before any thread that serves requests is started.
+pub fn choose_cores(config: &Config) {
+    if config.pin_threads {
+        onetrip_pacing::leave_core_to_interrupts()
+            .inspect(|core| tracing::info!(core, "leaving a core to interrupts"));
+        onetrip_pacing::allow_claims();
     }
 }

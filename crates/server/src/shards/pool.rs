@@ -43,7 +43,11 @@ impl<S: Default + 'static> Pool<S> {
             let shared = self.shared.clone();
             // Scripts recurse on the thread's own stack.
             let builder = thread::Builder::new().name(self.name.into()).stack_size(8 << 20);
-            builder.spawn(move || serve(&shared.0, &shared.1)).expect("the system can start a thread");
+            let start = move || {
+                onetrip_pacing::run_anywhere();
+                serve(&shared.0, &shared.1)
+            };
+            builder.spawn(start).expect("the system can start a thread");
         }
     }
 }

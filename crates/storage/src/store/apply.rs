@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use onetrip_pacing::Claim;
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::replica::Checkpoint;
 use parking_lot::{Condvar, Mutex};
@@ -13,6 +14,9 @@ use rust_rocksdb::{FlushOptions, WriteBatch};
 
 use super::{CellsId, Frozen, Store};
 use crate::{DiskSettings, StorageError};
+
+/// Storing this much log takes about a millisecond.
+const LONG_JOB_BYTES: usize = 256 << 10;
 
 /// What became of the checkpoint with this index, and so of all before it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,11 +76,12 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
             batch.clear();
             match job {
                 Job::Checkpoint(checkpoint, watcher) => {
+                    // Overwritten values count too: what matters is how much log waits for the flush.
+                    let logged: usize = checkpoint.entries.iter().map(|entry| entry.len()).sum();
+                    let _core = (logged >= LONG_JOB_BYTES).then(Claim::take);
                     fill(&mut batch, cells, checkpoint.writes());
                     store.write(&batch)?;
                     watcher(Progress::Stored(checkpoint.index));
-                    // Overwritten values count too: what matters is how much log waits for the flush.
-                    let logged: usize = checkpoint.entries.iter().map(|entry| entry.len()).sum();
                     let bytes = logged.max(batch.size_in_bytes());
                     store.flusher.note(bytes, Some((cells, checkpoint.index, watcher)));
                 }

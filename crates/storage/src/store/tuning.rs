@@ -1,8 +1,10 @@
 //! RocksDB's options. `journal/store-tuning.md` has the measurements behind them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use onetrip_pacing::Claim;
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
@@ -35,6 +37,7 @@ pub fn options(
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_enable_write_thread_adaptive_yield(false);
     options.add_event_listener(CountWrites(written));
+    options.add_event_listener(FlushOnOwnCore);
     Ok(options)
 }
 
@@ -104,6 +107,24 @@ fn table_options(cache: &Cache) -> BlockBasedOptions {
     table.set_pin_top_level_index_and_filter(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
     table
+}
+
+/// Compactions need no core of their own, since they give way to everything.
+struct FlushOnOwnCore;
+
+thread_local! {
+    static FLUSH_CORE: Cell<Option<Claim>> = const { Cell::new(None) };
+}
+
+/// RocksDB calls both on the thread that flushes.
+impl EventListener for FlushOnOwnCore {
+    fn on_flush_begin(&self, _: &FlushJobInfo) {
+        FLUSH_CORE.set(FLUSH_CORE.take().or_else(Claim::take));
+    }
+
+    fn on_flush_completed(&self, _: &FlushJobInfo) {
+        FLUSH_CORE.set(None);
+    }
 }
 
 struct CountWrites(Arc<AtomicU64>);
