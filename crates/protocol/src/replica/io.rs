@@ -23,6 +23,10 @@ pub trait Store: Cells {
 pub trait LogReader: Send {
     /// Entries from `from`, short of `until`, up to about `max_bytes` but at least one.
     fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry>;
+
+    /// The same for committed entries, but without waiting for the disk: none, until they have been fetched.
+    /// Those that follow are then fetched unasked.
+    fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry>;
 }
 
 /// What every step of a replica is handed.

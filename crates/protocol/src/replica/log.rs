@@ -23,6 +23,9 @@ pub struct Log {
     compacted: (Index, Term),
     /// The last entry whose effects are in the store.
     stored: (Index, Term),
+    /// Where each term begins in the entries up to `stored`, as far back as we have seen them. To find where a
+    /// follower's log parts from ours, Raft asks for one term after another, and must not wait for the disk.
+    term_starts: VecDeque<(Index, Term)>,
     /// Every entry after `stored`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
@@ -34,8 +37,7 @@ pub struct Log {
     retained_bytes: u64,
     /// A snapshot from before the latest change of members might not name its receiver, who would refuse it.
     members_changed_at: Index,
-    /// Bytes that may still be read from disk this tick. Catching a follower up must neither hold the
-    /// shard's thread for long nor flood the link.
+    /// Bytes that may still be read from disk this tick, so that catching a follower up does not flood the link.
     read_budget: Cell<i64>,
     read_budget_per_tick: i64,
 }
@@ -73,6 +75,7 @@ impl Log {
             disk,
             compacted: stored,
             stored,
+            term_starts: VecDeque::from([stored]),
             tail: VecDeque::new(),
             tail_bytes: 0,
             recent: VecDeque::new(),
@@ -139,6 +142,9 @@ impl Log {
         let mut bytes = 0;
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= index) {
             bytes += size(&entry);
+            if entry.term != self.stored.1 {
+                self.term_starts.push_back((entry.index, entry.term));
+            }
             self.stored = (entry.index, entry.term);
             self.recent.push_back(entry);
         }
@@ -186,12 +192,16 @@ impl Log {
             self.retained_bytes -= oldest.bytes;
             self.compacted = oldest.last;
         }
+        while self.term_starts.get(1).is_some_and(|&(start, _)| start <= self.compacted.0) {
+            self.term_starts.pop_front();
+        }
         // The last compacted entry stays, so that its term is known after a restart.
         (self.compacted != before).then_some(self.compacted.0)
     }
 
     pub fn restart_after_snapshot(&mut self, index: Index, term: Term) {
         (self.compacted, self.stored) = ((index, term), (index, term));
+        self.term_starts = VecDeque::from([self.stored]);
         (self.tail, self.tail_bytes) = (VecDeque::new(), 0);
         (self.recent, self.recent_bytes) = (VecDeque::new(), 0);
         (self.retained, self.retained_bytes) = (VecDeque::new(), 0);
@@ -216,7 +226,7 @@ impl Storage for Log {
         low: Index,
         high: Index,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
         if low <= self.compacted.0 {
@@ -224,8 +234,11 @@ impl Storage for Log {
         }
         // Only a lagging follower needs these. Its next response makes Raft ask again.
         if self.in_memory(low).is_none() {
+            let in_memory_from = self.recent.front().map_or(self.stored.0 + 1, |entry| entry.index);
+            let until = high.min(in_memory_from);
             let entries = match self.read_budget.get() {
-                1.. => self.disk.entries(low, high.min(self.stored.0 + 1), max_bytes),
+                1.. if context.can_async() => self.disk.entries_if_ready(low, until, max_bytes),
+                1.. => self.disk.entries(low, until, max_bytes),
                 _ => Vec::new(),
             };
             self.read_budget.update(|left| left - entries.iter().map(size).sum::<usize>() as i64);
@@ -250,9 +263,13 @@ impl Storage for Log {
             _ if index > self.stored.0 || self.in_memory(index).is_some() => {
                 self.in_memory(index).map(|entry| entry.term)
             }
-            _ if index == self.stored.0 => Some(self.stored.1),
+            _ if index >= self.term_starts[0].0 => {
+                self.term_starts.iter().rfind(|&&(start, _)| start <= index).map(|&(_, term)| term)
+            }
             // Terms never fall, so equal ends spare us the disk.
-            _ if index == self.compacted.0 || self.compacted.1 == self.stored.1 => Some(self.compacted.1),
+            _ if index == self.compacted.0 || self.compacted.1 == self.term_starts[0].1 => {
+                Some(self.compacted.1)
+            }
             _ => self.disk.entries(index, index + 1, 1).first().map(|entry| entry.term),
         };
         term.ok_or(Error::Store(StorageError::Unavailable))

@@ -1,6 +1,6 @@
 //! A node's data folder: one write-ahead log for all its replicas, and a store for each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
@@ -162,7 +162,7 @@ impl ReplicaFiles {
     fn copy(&self, luck: Option<&mut Dice>) -> ReplicaFiles {
         ReplicaFiles {
             id: self.id,
-            log: Log(Arc::new(Mutex::new(self.log.0.lock().clone()))),
+            log: Log(Arc::new(Mutex::new(self.log.0.lock().clone())), Arc::default()),
             hard_state: self.hard_state.clone(),
             records: self.records.clone(),
             stores: VecDeque::from([self.stores[0].after_crash(luck)]),
@@ -171,9 +171,9 @@ impl ReplicaFiles {
     }
 }
 
-/// The synced entries, shared with the replica that reads them back.
+/// The synced entries, shared with the replica that reads them back, and where the pages begin that it has had fetched.
 #[derive(Clone, Default)]
-pub struct Log(Arc<Mutex<VecDeque<Entry>>>);
+pub struct Log(Arc<Mutex<VecDeque<Entry>>>, Arc<Mutex<BTreeSet<Index>>>);
 
 impl LogReader for Log {
     fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
@@ -191,6 +191,13 @@ impl LogReader for Log {
             entry.index == from || bytes <= max_bytes
         });
         fitting.cloned().collect()
+    }
+
+    fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+        let mut fetched = self.1.lock();
+        let found = if fetched.remove(&from) { self.entries(from, until, max_bytes) } else { Vec::new() };
+        fetched.insert(from + found.len() as Index);
+        found
     }
 }
 

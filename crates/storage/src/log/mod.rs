@@ -2,12 +2,14 @@
 //!
 //! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is gone.
 //! - [`writer`]: turns changes into synced batches.
+//! - [`reader`]: reads entries back for followers that are behind.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
 //! - [`stamp`]: how far the log is known to have got.
 
 mod catalog;
 mod direct;
 mod files;
+mod reader;
 mod stamp;
 mod writer;
 
@@ -18,7 +20,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
+use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::{LogReader, Save};
 use parking_lot::{Condvar, Mutex};
 use raft::eraftpb::Entry;
@@ -26,6 +28,7 @@ use raft_engine::{Config, MessageExt, ReadableSize};
 
 use self::catalog::{Catalog, ReplicaRecord};
 use self::files::Files;
+use self::reader::{Fetchers, Reader};
 use self::stamp::StampFloor;
 use self::writer::Writer;
 use crate::chore::{Chore, Rest};
@@ -96,6 +99,7 @@ pub(crate) struct Log {
     shared: Arc<Shared>,
     unused_cells: CellsId,
     writer: Option<JoinHandle<()>>,
+    fetchers: Fetchers,
     _purging: Chore,
 }
 
@@ -140,7 +144,7 @@ impl Log {
         let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run(sync_gap));
         let writer = Some(writer.expect("the system can start a thread"));
         let _purging = Chore::start("log-purge", move |rest| purge(&purged, rest));
-        Ok(Log { shared, unused_cells, writer, _purging })
+        Ok(Log { fetchers: Fetchers::start(&shared), shared, unused_cells, writer, _purging })
     }
 
     pub fn stamp(&self) -> u64 {
@@ -165,14 +169,19 @@ impl Log {
     }
 
     pub fn witness_batches(&self, record: &ReplicaRecord) -> Result<Vec<(u64, Bytes)>, StorageError> {
-        let entries =
-            read(&self.shared.engine, record.witness_group, record.witness.first, record.witness.next, None)?;
+        let entries = read(
+            &self.shared.engine,
+            record.witness_group,
+            record.witness.first,
+            record.witness.next,
+            u64::MAX,
+        )?;
         let numbers = record.first_witness_number..;
         Ok(numbers.zip(entries.into_iter().map(|entry| entry.data)).collect())
     }
 
     pub fn reader(&self, shard: ShardId) -> Box<dyn LogReader> {
-        Box::new(Reader { shared: self.shared.clone(), shard })
+        Box::new(Reader::new(self.shared.clone(), shard, self.fetchers.clone()))
     }
 
     /// Each shard's save is atomic, and so is a list of other changes. If saving fails, `synced` is
@@ -225,14 +234,14 @@ fn purge(shared: &Shared, rest: &Rest) -> Option<()> {
 
 /// raft-engine looks an entry up and reads it in two steps, and a purge may move it in between
 /// (its issue 370). A lock against purges would stall the shard, so a failed read looks again.
-/// Compaction can't race with a read: a replica reads only what it has not asked to compact.
 fn read(
     engine: &Engine,
     group: u64,
     from: u64,
     until: u64,
-    limit: Option<usize>,
+    max_bytes: u64,
 ) -> Result<Vec<Entry>, StorageError> {
+    let limit = usize::try_from(max_bytes).ok();
     let attempt = || {
         let mut entries = Vec::new();
         if from < until {
@@ -241,18 +250,4 @@ fn read(
         Ok::<_, raft_engine::Error>(entries)
     };
     Ok(attempt().or_else(|_| attempt()).or_else(|_| attempt())?)
-}
-
-struct Reader {
-    shared: Arc<Shared>,
-    shard: ShardId,
-}
-
-impl LogReader for Reader {
-    fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
-        let Shared { engine, alarm, .. } = &*self.shared;
-        let record = catalog::read_replica(engine, self.shard).expect("a replica is removed after it stops");
-        let limit = usize::try_from(max_bytes).unwrap_or(usize::MAX);
-        read(engine, record.entry_group(), from, until, Some(limit)).unwrap_or_else(|error| alarm.halt(error))
-    }
 }

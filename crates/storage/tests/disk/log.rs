@@ -33,6 +33,29 @@ fn what_was_synced_is_there_after_a_restart() {
 }
 
 #[test]
+fn entries_for_a_follower_are_fetched_while_the_replica_carries_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    save(&disk, 0, Save { entries: entries(1..=400, 1), ..Save::default() });
+    let log = disk.load(0).unwrap().unwrap().log;
+    assert_eq!(log.entries_if_ready(1, 301, 5000), [], "the caller itself must not read the disk");
+
+    let (mut all, began) = (Vec::new(), Instant::now());
+    while all.len() < 300 {
+        all.extend(log.entries_if_ready(all.len() as u64 + 1, 301, 5000));
+        assert!(began.elapsed() < Duration::from_secs(60));
+    }
+    assert_eq!(all, entries(1..=300, 1));
+
+    // A compaction that overtakes a fetch is not damage, which would end the process.
+    for below in 302..400 {
+        log.entries_if_ready(below - 1, 401, u64::MAX);
+        save(&disk, 0, Save { compact_log_below: Some(below), ..Save::default() });
+    }
+}
+
+#[test]
 fn a_witness_that_holds_nothing_may_number_its_batches_afresh() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());

@@ -1,0 +1,123 @@
+//! Reads old entries back. For a follower that has fallen behind, other threads do it.
+//!
+//! A shard's entries lie scattered among those of all others, so a page of small ones takes hundreds of
+//! reads. A leader that waited for those would go silent, and be deposed.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::replica::LogReader;
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+
+use super::{Shared, catalog, read};
+
+const THREADS: usize = 4;
+/// For each replica: one for every follower that it can have.
+const MOST_PAGES: usize = 8;
+/// A page that is not collected in this time was for a follower that has gone.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// Empty if its entries were compacted before they could be read.
+type Page = OnceLock<(Vec<Entry>, Instant)>;
+
+struct Order {
+    shard: ShardId,
+    from: Index,
+    until: Index,
+    max_bytes: u64,
+    page: Weak<Page>,
+}
+
+/// The threads end with the last clone of this. Each replica has at most [`MOST_PAGES`] orders waiting.
+#[derive(Clone)]
+pub struct Fetchers(mpsc::Sender<Order>);
+
+impl Fetchers {
+    pub fn start(shared: &Arc<Shared>) -> Fetchers {
+        let (orders, waiting) = mpsc::channel::<Order>();
+        let waiting = Arc::new(Mutex::new(waiting));
+        for _ in 0..THREADS {
+            let (shared, waiting) = (Arc::downgrade(shared), waiting.clone());
+            let next_order = move || waiting.lock().recv();
+            let serve = move || {
+                while let Ok(order) = next_order() {
+                    if let Some((page, shared)) = order.page.upgrade().zip(shared.upgrade()) {
+                        let entries = fetch(&shared, &order);
+                        page.get_or_init(|| (entries, Instant::now()));
+                    }
+                }
+            };
+            thread::Builder::new()
+                .name("log-read".into())
+                .spawn(serve)
+                .expect("the system can start a thread");
+        }
+        Fetchers(orders)
+    }
+}
+
+/// The replica carries on meanwhile, so a failure is damage only if the log still claims the entries.
+fn fetch(shared: &Shared, order: &Order) -> Vec<Entry> {
+    let group_that_has_them = || {
+        let record = catalog::read_replica(&shared.engine, order.shard)?;
+        (record.entries.first <= order.from && order.until <= record.entries.next)
+            .then(|| record.entry_group())
+    };
+    let Some(group) = group_that_has_them() else { return Vec::new() };
+    read(&shared.engine, group, order.from, order.until, order.max_bytes).unwrap_or_else(|error| {
+        // A batch's changes take effect one by one, so its record may come just after its compaction.
+        thread::sleep(KEPT_FOR / 10);
+        if group_that_has_them() == Some(group) { shared.alarm.halt(error) } else { Vec::new() }
+    })
+}
+
+pub struct Reader {
+    shared: Arc<Shared>,
+    shard: ShardId,
+    fetchers: Fetchers,
+    /// Each with its first index. Only committed entries are asked for, so a page is never out of date.
+    pages: Mutex<VecDeque<(Index, Arc<Page>)>>,
+}
+
+impl Reader {
+    pub fn new(shared: Arc<Shared>, shard: ShardId, fetchers: Fetchers) -> Reader {
+        Reader { shared, shard, fetchers, pages: Mutex::default() }
+    }
+}
+
+impl LogReader for Reader {
+    fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+        let Shared { engine, alarm, .. } = &*self.shared;
+        let record = catalog::read_replica(engine, self.shard).expect("a replica is removed after it stops");
+        read(engine, record.entry_group(), from, until, max_bytes).unwrap_or_else(|error| alarm.halt(error))
+    }
+
+    fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+        let mut pages = self.pages.lock();
+        pages.retain(|(first, page)| {
+            *first == from || page.get().is_none_or(|(_, at)| at.elapsed() < KEPT_FOR)
+        });
+        let ready = pages.iter().position(|(first, page)| *first == from && page.get().is_some());
+        let (_, page) = ready.and_then(|at| pages.remove(at)).unwrap_or_default();
+        let found = page
+            .get()
+            .iter()
+            .flat_map(|(entries, _)| entries)
+            .take_while(|entry| entry.index < until)
+            .cloned()
+            .collect::<Vec<_>>();
+
+        let from = from + found.len() as Index;
+        if from < until && pages.len() < MOST_PAGES && pages.iter().all(|(first, _)| *first != from) {
+            let page = Arc::default();
+            let order = Order { shard: self.shard, from, until, max_bytes, page: Arc::downgrade(&page) };
+            self.fetchers.0.send(order).expect("the threads outlive their senders");
+            pages.push_back((from, page));
+        }
+        found
+    }
+}
