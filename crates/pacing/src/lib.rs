@@ -16,6 +16,7 @@ use std::{io, thread};
 
 pub use self::cores::{Claim, allow_claims, leave_core_to_interrupts, run_anywhere};
 pub use self::crew::{Crew, Desk, Visit};
+pub use self::seat::Seat;
 
 /// Slots keep their configured length until the node stores this many cells a second,
 const LIGHT: f32 = 85_000.0;

@@ -14,24 +14,20 @@ use crate::cores::Claim;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A thread may wait for its core for this share of the time,
-const TOLERATED: f32 = 0.1;
+const TOLERATED: f32 = 0.2;
 /// and moves once it has waited this much more.
 const PATIENCE: Duration = Duration::from_millis(4);
-/// After this many short stays in a row, the machine has no quiet core to give.
-const SHORT_STAYS: u32 = 6;
-const SHORT_STAY: Duration = Duration::from_millis(200);
-const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// When every core is claimed.
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Seat {
     /// Where the kernel counts this thread's waits for a core.
     counts: Option<File>,
     taken: Option<(Claim, Stay)>,
     next_look: Instant,
-    short_stays: u32,
 }
 
 struct Stay {
-    began: Instant,
     looked: Instant,
     /// By the thread in all, at that look.
     waited: Duration,
@@ -40,7 +36,7 @@ struct Stay {
 
 impl Stay {
     fn begin(now: Instant, waited: Duration) -> Stay {
-        Stay { began: now, looked: now, waited, annoyance: Duration::ZERO }
+        Stay { looked: now, waited, annoyance: Duration::ZERO }
     }
 
     fn is_bearable(&mut self, now: Instant, waited: Duration) -> bool {
@@ -54,7 +50,7 @@ impl Stay {
 impl Seat {
     pub fn of_this_thread() -> Seat {
         let counts = File::open("/proc/thread-self/schedstat").ok();
-        Seat { counts, taken: None, next_look: Instant::now(), short_stays: 0 }
+        Seat { counts, taken: None, next_look: Instant::now() }
     }
 
     /// To be called often while the thread is busy.
@@ -64,19 +60,16 @@ impl Seat {
         }
         self.next_look = now + LOOK_EVERY;
         let Some(waited) = self.waited() else { return };
-        if let Some((_, stay)) = &mut self.taken {
-            if stay.is_bearable(now, waited) {
-                return;
-            }
-            self.short_stays = if now - stay.began < SHORT_STAY { self.short_stays + 1 } else { 0 };
+        if self.taken.as_mut().is_some_and(|(_, stay)| stay.is_bearable(now, waited)) {
+            return;
         }
         let claim = match self.taken.take() {
-            Some((claim, _)) => (self.short_stays < SHORT_STAYS).then(|| claim.exchange()).flatten(),
+            Some((claim, _)) => claim.exchange(),
             None => Claim::take(),
         };
         match claim {
             Some(claim) => self.taken = Some((claim, Stay::begin(now, self.waited().unwrap_or(waited)))),
-            None => (self.short_stays, self.next_look) = (0, now + TRY_AGAIN_AFTER),
+            None => self.next_look = now + TRY_AGAIN_AFTER,
         }
     }
 
@@ -100,6 +93,6 @@ mod tests {
         let (began, ms) = (Instant::now(), Duration::from_millis);
         let mut stay = Stay::begin(began, ms(500));
         assert!((1..=100).all(|look| stay.is_bearable(began + ms(10 * look), ms(500 + look))));
-        assert!(!stay.is_bearable(began + ms(1010), ms(606)));
+        assert!(!stay.is_bearable(began + ms(1010), ms(607)));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use onetrip_pacing::Seat;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch};
 
@@ -17,6 +18,8 @@ use crate::StorageError;
 /// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large commit
 /// is written as several batches of about this size, and only the last is synced.
 const BATCH_BYTES: usize = 128 << 10;
+/// With no work for this long, the thread gives up its core.
+const IDLE_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Writer {
     shared: Arc<Shared>,
@@ -33,21 +36,29 @@ impl Writer {
     pub fn run(mut self, sync_gap: Duration) {
         let (mut changes, mut waiters) = (Vec::new(), Vec::new());
         onetrip_pacing::prefer_short_turns();
-        while self.take_work(&mut changes, &mut waiters) {
+        let mut seat = Seat::of_this_thread();
+        while self.take_work(&mut changes, &mut waiters, &mut seat) {
             let started = Instant::now();
             if let Err(error) = self.commit(&mut changes) {
                 self.shared.alarm.raise(error);
                 return;
             }
             waiters.drain(..).for_each(|synced| synced());
+            seat.keep(started);
             std::thread::sleep(onetrip_pacing::slot(sync_gap).saturating_sub(started.elapsed()));
         }
     }
 
-    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
+    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>, seat: &mut Seat) -> bool {
         let mut queue = self.shared.queue.lock();
         while queue.waiters.is_empty() && !queue.closed {
-            self.shared.has_work.wait(&mut queue);
+            if self.shared.has_work.wait_for(&mut queue, IDLE_AFTER).timed_out()
+                && queue.waiters.is_empty()
+                && !queue.closed
+            {
+                seat.leave();
+                self.shared.has_work.wait(&mut queue);
+            }
         }
         mem::swap(changes, &mut queue.changes);
         mem::swap(waiters, &mut queue.waiters);
