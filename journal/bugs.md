@@ -46,3 +46,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A shard could refuse writes for good: its room for waiting requests was full of writes that followed a long script, which itself had to wait there for its turn. Such a wait now always has one place. Found by the simulator, in 5 schedules of a million, once its workload had long scripts. `crates/sim/scenarios/long_script_finds_room_among_its_followers.txt`
 - A founder with an empty disk never rejoined if no other founder that knew the cluster was left: it had no address at which to answer the members that dialled it. Found by `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)), and fixed as [old-disks.md](old-disks.md#outliving-the-founders) tells. `emptied_nodes_are_found_when_all_that_their_configs_name_are_gone`, `crates/sim/scenarios/emptied_founder_is_found_by_those_who_came_later.txt`
 - The same befell an emptied node that had been added, and one that came back with a map of nodes that had all been replaced. And founders that were all empty, the removed ones included, founded a second cluster beside the live one. Found by reading, after the last. `crates/protocol/src/node/tests/contacts.rs`
+- Wrong answers: empty founders founded a second cluster, and answered from it, if no member reached them within a second; a lone founder did not even wait. Found by an independent check with real processes, and fixed as [old-disks.md](old-disks.md#no-second-cluster) tells. `a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster`, `emptied_founders_start_no_second_cluster_while_the_members_are_paused`, `emptied_founders_wait_for_their_cluster_however_long_it_is_silent`
+- Founders with a changed charter that had once heard a node of the old cluster founded nothing until they were restarted. Found by the same check. `founders_with_a_new_charter_start_once_the_old_cluster_has_gone`

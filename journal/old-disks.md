@@ -33,9 +33,26 @@ see it, since they delivered a heartbeat to any id. Both now drop what is sent t
   takes only the addresses, and still believes no map but one that answers its own heartbeat. Members have no link to a removed node, so it gets
   no answer. A node that has yet to learn its id listens for such a heartbeat too, and looks for its name in the map.
 
-Empty founders also founded a second cluster if the removed ones were started again. Now each listens for a second before it agrees to one, and
-does not agree while a peer speaks of a cluster, or if it has `join` set. That adds a second to a cluster's first start; a lone founder does not wait.
-What is left can't be told from a first start: every founder is empty, none has `join`, and no member reaches any of them in that second.
+## No second cluster
+
+Empty founders also founded a second cluster if the removed ones were started again. The first remedy had each listen for a second, a lone
+founder excepted, and refuse while a peer spoke of a cluster. That made a right answer rest on a timer, and an independent check got wrong ones
+twice with real processes: from a lone founder that was drained and wiped, and from three founders wiped while the members were paused for 3 s.
+The fact that is missing can't be in the folder that was lost, and can't be had from nodes that are silent. Weighed by argument:
+
+- *A permit that founding uses up*: a flag, or a file from `onetrip init`. It needs no assumption, but a config and an empty folder would no longer
+  start a cluster, and a flag gets left in a service file.
+- *A note beside the config, as soon as the node is in a cluster.* A first founder that is wiped before it has spread its genesis would block
+  the founding for good, and deleting a laptop's data folder would no longer give a fresh start.
+- **Chosen:** the same note, but only once the map has a node that is no founder. Until then, empty founders mean that no copy is left. The
+  note is synced before the map is saved or sent, the first added node can have the map only from a founder, and a founding needs every founder.
+  So before any data can live outside the founders, one of them refuses for good. The one that lets that node in refuses to if it can't write the note.
+
+The second of listening stays, now for a lone founder too, since it is all that guards founders whose machines were rebuilt from their first configs.
+That case can't be told from a first start. `PROMISES.md` states it, and `join` removes it.
+
+The same check found that founders with a changed charter, having once heard a node of the old cluster, waited for it until they were restarted.
+A peer with another charter now counts only while it is heard. One with the same charter still counts by its last word.
 
 ## Old copies
 

@@ -1,5 +1,6 @@
 //! The owner of a lab's processes, which carries out faults.
 
+use std::fs;
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -63,6 +64,7 @@ impl Supervisor {
         let server = process::binary("onetrip")?;
         let members = (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
         let mut members = members.collect::<Result<Vec<_>>>()?;
+        allow_founding_if_nothing_is_left(&members);
         members.iter_mut().try_for_each(|member| member.start(&server, env.iter()))?;
         let state =
             State { layout, members, rules: Rules::default(), login, published: false, stopping: false };
@@ -190,6 +192,10 @@ impl Supervisor {
 
     fn start(&self, names: &[String], env: &[String]) -> Result<()> {
         env.iter().try_for_each(|pair| config::split_assignment(pair).map(drop))?;
+        self.update(|state| {
+            allow_founding_if_nothing_is_left(&state.members);
+            Ok(())
+        })?;
         self.for_each(names, |member| member.start(&self.server, self.env.iter().chain(env)))?;
         self.wait_until(names, |member| match member.node.pid {
             Some(_) => {
@@ -226,7 +232,7 @@ impl Supervisor {
     pub fn stop(&self) {
         let state = &mut *self.state.lock();
         (state.published, state.stopping) = (false, true);
-        _ = std::fs::remove_file(self.dir.join(cluster::FILE_NAME));
+        _ = fs::remove_file(self.dir.join(cluster::FILE_NAME));
         state.members.iter_mut().for_each(|member| member.signal(libc::SIGTERM));
         _ = wait_for(GRACE, || {
             state.members.retain_mut(|member| !member.reap() && member.node.pid.is_some());
@@ -237,11 +243,22 @@ impl Supervisor {
     }
 }
 
+/// Founders can't know that the nodes added to their cluster are gone, but the lab can.
+fn allow_founding_if_nothing_is_left(members: &[Member]) {
+    let has_data =
+        |member: &Member| fs::read_dir(&member.node.data).is_ok_and(|mut files| files.next().is_some());
+    if members.iter().all(|member| member.node.pid.is_none() && !has_data(member)) {
+        members
+            .iter()
+            .for_each(|member| _ = fs::remove_file(member.node.config.with_extension("toml.grown")));
+    }
+}
+
 fn wipe(member: &mut Member) -> Result<()> {
     let data = &member.node.data;
     ensure!(member.node.pid.is_none(), "{} was started again before it could be wiped", member.node.name);
     if data.exists() {
-        std::fs::remove_dir_all(data)?;
+        fs::remove_dir_all(data)?;
     }
-    Ok(std::fs::create_dir(data)?)
+    Ok(fs::create_dir(data)?)
 }

@@ -91,6 +91,62 @@ fn emptied_nodes_are_found_when_all_that_their_configs_name_are_gone() {
     assert_found("eu-2");
 }
 
+/// Adds a node to that region, and returns its name and peer address.
+fn start_second(cluster: &TestCluster, region: &str) -> (String, String) {
+    cluster.apply(Fault::Add { region: region.into() });
+    let node = cluster.node(&format!("{region}-2"));
+    (node.name, node.peer)
+}
+
+/// Empties the founders while the added nodes are paused. The first founder must still be a member.
+fn assert_founders_wait(cluster: &TestCluster, founders: &[&str], added: &[&str]) {
+    cluster.apply(Fault::pause(added.iter().copied()));
+    cluster.apply(Fault::wipe(founders.iter().copied()));
+    cluster.apply(Fault::start(founders.iter().copied()));
+    for founder in founders {
+        let reply = eventually("it replies", || cluster.connect(founder).ok()?.call(&["GET", "gold"]).ok());
+        assert!(reply.is_error("TRYAGAIN"), "{founder} answered {reply}");
+    }
+    cluster.apply(Fault::resume(added.iter().copied()));
+    assert_eq!(cluster.insist(founders[0], &["INCRBY", "gold", "0"]).int(), Some(7));
+}
+
+#[test]
+fn a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster() {
+    let cluster = TestCluster::on("single-node");
+    cluster.insist("local-1", &["SET", "gold", "7"]);
+    let (new, peer) = start_second(&cluster, "local");
+    let node = |args: &[&str]| cluster.onetrip("local-1", &[&["node"], args].concat()).unwrap();
+    let add = ["add", &new, "--region", "local", "--peer", &peer];
+
+    // Where its note can't be kept, the cluster does not grow.
+    let note = cluster.node("local-1").config.with_extension("toml.grown");
+    std::os::unix::fs::symlink("no/such/folder", &note).unwrap();
+    assert!(String::from_utf8_lossy(&node(&add).stderr).contains("cannot write"));
+    fs::remove_file(note).unwrap();
+
+    assert!(node(&add).status.success() && node(&["remove", "local-1", "--no-wait"]).status.success());
+    let log = || fs::read_to_string(cluster.node("local-1").log).unwrap();
+    eventually("it has no replica left", || (log().matches("deleting a replica").count() == 4).then_some(()));
+    assert_founders_wait(&cluster, &["local-1"], &[&new]);
+
+    // The lab knows when nothing is left, and begins anew.
+    cluster.apply(Fault::wipe(["local-1", &new]));
+    cluster.apply(Fault::start(["local-1"]));
+    assert_eq!(cluster.insist("local-1", &["INCRBY", "gold", "0"]).int(), Some(0));
+}
+
+#[test]
+fn emptied_founders_start_no_second_cluster_while_the_members_are_paused() {
+    let cluster = TestCluster::on("three-regions");
+    cluster.insist("eu-1", &["SET", "gold", "7"]);
+    for region in ["us-west", "eu"] {
+        let (new, peer) = start_second(&cluster, region);
+        change(&cluster, &["replace", &format!("{region}-1"), "--with", &new, "--peer", &peer]);
+    }
+    assert_founders_wait(&cluster, &["us-east-1", "us-west-1", "eu-1"], &["us-west-2", "eu-2"]);
+}
+
 #[test]
 fn the_folder_of_the_same_node_in_another_cluster_is_refused() {
     let [ours, theirs] = [(); 2].map(|()| TestCluster::on("three-regions"));

@@ -5,8 +5,12 @@
 //! it. Only those disks ever create the founding replicas. A founder that is wiped at any point has a
 //! new disk id, and so joins like any other new node.
 //!
-//! The founders may all be empty while nodes that were added later carry on. So a founder says that it
-//! knows of no cluster only after listening for a while, and not while any peer speaks of one.
+//! The founders may all be empty while nodes that were added later carry on. So a founder that sees such a
+//! node in a map notes that outside its disk, before it tells anyone, and never again says that it knows of
+//! no cluster. The first added node can have the map only from a founder, and a founding needs every founder.
+//!
+//! In case the notes are lost with their machines, a founder also listens for a while before it says so,
+//! and does not while a peer speaks of a cluster.
 
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +35,13 @@ impl Charter {
         ClusterMap::founding(cluster, self.regions.clone(), self.shards, self.founders.clone())
     }
 
+    /// That cluster has had other nodes than these, so it may live on when they are all empty.
+    pub fn is_outgrown_by(&self, map: &ClusterMap) -> bool {
+        map.nodes.len() > self.founders.len()
+    }
+
     /// FNV-1a, since it must be the same in every build. Addresses may differ by where one stands.
-    pub(super) fn hash(&self) -> u64 {
+    pub fn hash(&self) -> u64 {
         let founders: Vec<_> = self.founders.iter().map(|node| (&node.name, node.region)).collect();
         let bytes = crate::codec::encode(&(&self.regions, self.shards, founders));
         bytes

@@ -15,6 +15,8 @@ pub struct NodeSettings {
     /// It has set data aside, so a cluster exists. Even if every node did that at once, they must not
     /// found an empty one and answer from it.
     pub has_lost_data: bool,
+    /// It has carried out [`Action::NoteGrowth`], on this disk or an earlier one, so it founds no cluster.
+    pub has_seen_growth: bool,
     /// The operator has said that there is a cluster, so it founds none.
     pub only_joins: bool,
     /// Between heartbeats when there is no news.
@@ -41,6 +43,7 @@ impl NodeSettings {
             region,
             charter,
             has_lost_data: false,
+            has_seen_growth: false,
             only_joins: false,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
@@ -88,6 +91,8 @@ pub enum Action {
     Send(NodeId, Heartbeat),
     /// Make this durable in place of the last one, atomically.
     Save(Record),
+    /// Make `has_seen_growth` true for every later start, somewhere that outlasts the disk's contents.
+    NoteGrowth,
     /// The disk is fit for use: open the replicas on it. Until now the log's stamp must not advance.
     Run,
     /// Create these replicas from `State::founding(voters)`. This node's id is the one of its region.

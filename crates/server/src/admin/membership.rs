@@ -8,7 +8,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::node::{ClusterMap, MapChange};
 
 use super::ClusterStatus;
-use crate::serve::Server;
+use crate::serve::{Server, growth};
 
 const MAP_KEY: &str = "cluster map";
 const MOST_ATTEMPTS: usize = 8;
@@ -31,6 +31,11 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
         let current = stored.map(codec::decode::<ClusterMap>).transpose()?;
         let current = current.as_ref().filter(|map| map.cluster == known.cluster).unwrap_or(&known);
         let next = server.config.with_listed_addresses(current).changed(&change)?;
+        let charter = server.config.charter();
+        if charter.is_outgrown_by(&next) && !charter.is_outgrown_by(current) {
+            let config = server.config.clone();
+            tokio::task::spawn_blocking(move || growth::note(&config)).await??;
+        }
         let outcome = server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next))).await?;
         if outcome == Reply::OK {
             tracing::info!(?change, version = next.version, "changed the cluster map");

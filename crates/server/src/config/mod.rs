@@ -66,6 +66,10 @@ pub struct Config {
 
     pub log_level: String,
     pub log_format: LogFormat,
+
+    /// Where this was read from.
+    #[serde(skip)]
+    pub file: PathBuf,
 }
 
 /// One of the nodes that the cluster began with.
@@ -128,6 +132,7 @@ impl Default for Config {
             snapshot_mb_per_s: 64,
             log_level: "info".into(),
             log_format: LogFormat::Text,
+            file: PathBuf::new(),
         }
     }
 }
@@ -155,6 +160,7 @@ impl Config {
         for relative in tls_files.chain([&mut config.data_dir]) {
             *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
         }
+        config.file = path.into();
         Ok(config)
     }
 
@@ -196,6 +202,11 @@ impl Config {
         self.region_named(self.region_name()).expect("validated")
     }
 
+    /// It founds no cluster, whatever it finds.
+    pub fn only_joins(&self) -> bool {
+        self.founder_id().is_none() || comma_list(&self.join).next().is_some()
+    }
+
     /// Where a node that was added later asks for the cluster map.
     pub fn seeds(&self) -> Vec<String> {
         comma_list(&self.join).chain(self.nodes.iter().map(|node| &*node.peer)).map(Into::into).collect()
@@ -226,7 +237,7 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         NodeSettings {
             moves_at_once: self.moves_at_once,
-            only_joins: comma_list(&self.join).next().is_some(),
+            only_joins: self.only_joins(),
             ..NodeSettings::new(id, self.region(), self.charter())
         }
     }

@@ -11,7 +11,7 @@ use onetrip_transport::Peer;
 
 use super::folder::DataFolder;
 use super::switchboard::NodeMessage;
-use super::{Fate, Outlook, Server};
+use super::{Fate, Outlook, Server, growth};
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
 const TICK: Duration = Duration::from_millis(20);
@@ -60,7 +60,7 @@ impl Driver {
                 }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
-                    self.node.waiting_for().inspect(|why| tracing::warn!("not running yet: {why}"));
+                    self.node.waiting_for(now_us).inspect(|why| tracing::warn!("not running yet: {why}"));
                 }
                 self.publish();
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
@@ -107,6 +107,8 @@ impl Driver {
                 // A new map may name nodes that the next actions send to.
                 self.publish();
             }
+            // One founder's note is enough, and the one that lets a node in refuses to without it.
+            Action::NoteGrowth => _ = growth::note(&self.server.config).inspect_err(|error| tracing::error!("{error:#}")),
             Action::Run => {
                 self.publish();
                 self.server.shards.open_saved()?;
@@ -166,7 +168,7 @@ impl Driver {
         let map_is_new = old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
         let new = Outlook {
             phase: node.phase(),
-            waiting_for: node.waiting_for(),
+            waiting_for: node.waiting_for(now_us),
             map: match node.map() {
                 Some(map) if map_is_new => Some(Arc::new(server.config.with_listed_addresses(map))),
                 _ => old.map.clone(),

@@ -10,6 +10,7 @@
 mod driver;
 mod fate;
 mod folder;
+pub mod growth;
 mod heap;
 mod newcomer;
 mod process;
@@ -117,8 +118,11 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     };
 
     let disk = open_disk(&resources, &folder, &fate);
-    let settings =
-        NodeSettings { has_lost_data: !folder.copies_aside()?.is_empty(), ..config.node_settings(id) };
+    let settings = NodeSettings {
+        has_lost_data: !folder.copies_aside()?.is_empty(),
+        has_seen_growth: growth::is_noted(&config)?,
+        ..config.node_settings(id)
+    };
     let mut actions = Vec::new();
     let mut node = Node::open(settings, saved, disk.stamp(), rand::random(), 0, &mut actions);
 

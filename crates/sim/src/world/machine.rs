@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
-use onetrip_protocol::node::{Action, ClusterMap, Holding, Node, Phase};
+use onetrip_protocol::node::{Action, ClusterMap, Holding, Node, NodeSettings, Phase};
 use onetrip_protocol::replica::{Status, Surroundings};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
@@ -37,6 +37,8 @@ pub struct Machine {
     pub disk: Disk,
     /// The disk is an old copy, so the node is right to give it up.
     pub rolled_back: bool,
+    /// Outlasts the disk.
+    has_seen_growth: bool,
     /// It will never start again.
     pub destroyed: bool,
     pub process: Option<Process>,
@@ -74,6 +76,7 @@ impl Machine {
             clock,
             disk: Disk::default(),
             rolled_back: false,
+            has_seen_growth: false,
             destroyed: false,
             process: None,
             life: 0,
@@ -92,7 +95,10 @@ impl Machine {
         self.life += 1;
         self.clock.started_us = env.now_us;
         let mut actions = Vec::new();
-        let settings = env.setup.node_settings(self.id, self.region);
+        let settings = NodeSettings {
+            has_seen_growth: self.has_seen_growth,
+            ..env.setup.node_settings(self.id, self.region)
+        };
         let random = [env.dice.bits(), env.dice.bits()];
         self.process = Some(Process {
             node: Node::open(settings, self.disk.record.clone(), self.disk.stamp, random, 0, &mut actions),
@@ -255,6 +261,7 @@ impl Machine {
                     self.disk.record = Some(record);
                     self.disk.heard.clone_from(&process.heard);
                 }
+                Action::NoteGrowth => self.has_seen_growth = true,
                 Action::Run => self.run(env),
                 Action::Found(replicas) => {
                     for (shard, voters) in replicas {

@@ -219,6 +219,13 @@ impl Node {
 
     fn save(&mut self, out: &mut Vec<Action>) {
         self.marks_unsaved = false;
+        let NodeSettings { id, charter, has_seen_growth, .. } = &mut self.settings;
+        let is_founder = usize::from(*id) < charter.founders.len();
+        if is_founder && !*has_seen_growth && self.record.map().is_some_and(|map| charter.is_outgrown_by(map))
+        {
+            *has_seen_growth = true;
+            out.push(Action::NoteGrowth);
+        }
         out.push(Action::Save(self.record.clone()));
     }
 }

@@ -9,7 +9,7 @@ use crate::sabotage::{Break, broken};
 
 impl Node {
     /// Why the node is not running yet, for the operator.
-    pub fn waiting_for(&self) -> Option<String> {
+    pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         if matches!(self.phase, Phase::Running | Phase::Stopped) {
             return None;
         }
@@ -27,10 +27,14 @@ impl Node {
             format!("peers must confirm that this disk is current; no answer from: {silent}")
         } else if !differing.is_empty() {
             format!("`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}")
-        } else if self.has_heard_of_cluster() {
+        } else if self.has_heard_of_cluster(now_us) {
             format!("there is a cluster, but none of its nodes answers; no answer from: {silent}")
         } else if self.settings.only_joins {
             "`join` is set, so this is no new cluster, yet no node that knows the old one answers".into()
+        } else if self.settings.has_seen_growth {
+            "its cluster has added nodes, which may be alive, yet none answers; if they are gone for good and you \
+             want a new, empty cluster, delete the `.grown` file beside each founder's config, and restart them"
+                .into()
         } else if self.settings.has_lost_data {
             "data has been set aside, so this is no new cluster, yet no node that knows the old one answers"
                 .into()
@@ -55,18 +59,19 @@ impl Node {
         }
     }
 
-    /// By what each peer said last, so that a founding that died with its disks holds up no other.
-    fn has_heard_of_cluster(&self) -> bool {
-        self.peers.values().any(|peer| peer.map_version > 0)
+    /// By what each peer said last, so that a founding that died with its disks holds up no other. A cluster
+    /// of another charter is not the one that this config means, and counts only while it is heard.
+    fn has_heard_of_cluster(&self, now_us: u64) -> bool {
+        self.peers.iter().any(|(&id, peer)| {
+            peer.map_version > 0 && (peer.charter == self.charter_hash || self.is_up(id, now_us))
+        })
     }
 
     pub(super) fn may_found(&self, now_us: u64) -> bool {
-        let NodeSettings { has_lost_data, only_joins, listen_us, .. } = self.settings;
-        // A lone founder means one region, which is not meant to survive the loss of a disk.
-        let has_listened = now_us >= self.started_us + listen_us || self.settings.charter.founders.len() == 1;
+        let NodeSettings { has_lost_data, has_seen_growth, only_joins, listen_us, .. } = self.settings;
         self.phase == Phase::Unformed
-            && has_listened
-            && !(has_lost_data || only_joins || self.has_heard_of_cluster())
+            && now_us >= self.started_us + listen_us
+            && !(has_lost_data || has_seen_growth || only_joins || self.has_heard_of_cluster(now_us))
     }
 
     /// Moves on to the next phase, if it can.

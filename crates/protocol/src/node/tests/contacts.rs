@@ -16,6 +16,19 @@ impl World {
         }
     }
 
+    /// A new machine with the old config: neither the disk nor the note of growth is left.
+    fn rebuild(&mut self, id: usize) {
+        self.hosts[id].grown.clear();
+        self.restart_with(id, Disk::default());
+    }
+
+    fn add(&mut self, region: Region) {
+        let name = format!("n{}", self.hosts.len());
+        self.hosts.push(Host { region, ..Host::default() });
+        self.start(self.hosts.len() - 1);
+        self.change_map(0, MapChange::Add { address: name.clone(), name, region: format!("r{region}") });
+    }
+
     fn change_map(&mut self, id: usize, change: MapChange) {
         let map = self.node(id).map().unwrap().changed(&change).unwrap();
         self.step(id, |node, now_us, out| node.handle_map(now_us, map, out));
@@ -52,6 +65,59 @@ fn a_node_is_found_after_all_the_others_in_its_map_were_replaced() {
     world.assert_runs_with_the_newest_map(0);
 }
 
+#[test]
+fn emptied_founders_wait_for_their_cluster_however_long_it_is_silent() {
+    for regions in [1, 3] {
+        let mut world = World::running(regions, 1, 1);
+        world.replace(&Vec::from_iter(1..regions));
+        world.add(0);
+        world.change_map(0, MapChange::Drain { name: "n0".into() });
+        let all = world.hosts.len();
+        (0..all).for_each(|id| world.kill(id));
+        world.run_ms(1000);
+        (0..regions).for_each(|id| world.restart_with(id, Disk::default()));
+        world.run_ms(60_000);
+        assert!((0..regions).all(|id| world.node(id).phase() == Phase::Unformed));
+        assert!(world.node(0).waiting_for(world.now_us).unwrap().contains(".grown"));
+        (regions..all).for_each(|id| world.start(id));
+        world.run_ms(5000);
+        world.assert_runs_with_the_newest_map(0);
+    }
+}
+
+#[test]
+fn growth_is_noted_before_anyone_is_told_of_it() {
+    let mut world = World::running(3, 1, 1);
+    let add = MapChange::Add { address: "n3".into(), name: "n3".into(), region: "r0".into() };
+    let (map, mut actions) = (world.node(0).map().unwrap().changed(&add).unwrap(), Vec::new());
+    world.hosts[0].node.as_mut().unwrap().handle_map(world.now_us, map, &mut actions);
+    assert!(matches!(actions[..], [Action::NoteGrowth, Action::Save(_), ..]));
+}
+
+#[test]
+fn a_lone_founder_on_a_new_machine_listens_for_its_cluster() {
+    let mut world = World::running(1, 1, 1);
+    world.add(0);
+    world.founders_listen = true;
+    world.rebuild(0);
+    world.run_ms(5000);
+    world.assert_runs_with_the_newest_map(0);
+}
+
+#[test]
+fn founders_with_a_new_charter_start_once_the_old_cluster_has_gone() {
+    let mut world = World::running(3, 1, 1);
+    world.add(2);
+    world.founders_listen = true;
+    world.charter.shards += 1;
+    (0..3).for_each(|id| world.restart_with(id, Disk::default()));
+    world.run_ms(10_000);
+    assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
+    world.kill(3);
+    world.run_ms(5000);
+    assert!((0..3).all(|id| world.node(id).phase() == Phase::Running));
+}
+
 /// Whichever founder is still a member, and however late it starts.
 #[test]
 fn founders_that_are_all_empty_start_no_second_cluster_and_the_removed_stay_out() {
@@ -60,9 +126,9 @@ fn founders_that_are_all_empty_start_no_second_cluster_and_the_removed_stay_out(
             let mut world = World::running(3, 1, 1);
             world.replace(&removed);
             world.founders_listen = true;
-            removed.into_iter().for_each(|id| world.restart_with(id, Disk::default()));
+            removed.into_iter().for_each(|id| world.rebuild(id));
             world.run_ms(head_start_ms);
-            world.restart_with(member, Disk::default());
+            world.rebuild(member);
             world.run_ms(8000);
             world.assert_runs_with_the_newest_map(member);
             assert!(removed.into_iter().all(|id| world.node(id).phase() == Phase::Unformed));
@@ -76,11 +142,11 @@ fn removed_founders_start_no_second_cluster_if_one_is_told_to_join() {
     let mut world = World::running(3, 1, 1);
     world.replace(&[0, 1, 2]);
     world.hosts[1].only_joins = true;
-    (0..3).for_each(|id| world.restart_with(id, Disk::default()));
+    (0..3).for_each(|id| world.rebuild(id));
     world.run_ms(5000);
     assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
-    assert!(world.node(0).waiting_for().unwrap().ends_with("n1"));
-    assert!(world.node(1).waiting_for().unwrap().contains("`join`"));
+    assert!(world.node(0).waiting_for(world.now_us).unwrap().ends_with("n1"));
+    assert!(world.node(1).waiting_for(world.now_us).unwrap().contains("`join`"));
 }
 
 #[test]

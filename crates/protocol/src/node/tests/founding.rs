@@ -6,7 +6,7 @@ fn nothing_is_founded_until_every_founder_is_there() {
     (0..4).for_each(|id| world.start(id));
     world.run_ms(5000);
     assert!(world.founded.is_empty());
-    assert!(world.node(1).waiting_for().unwrap().ends_with("n4"));
+    assert!(world.node(1).waiting_for(world.now_us).unwrap().ends_with("n4"));
     world.start(4);
     world.run_ms(1000);
     assert_eq!(world.founded.len(), 5 * usize::from(SHARDS));
@@ -20,7 +20,7 @@ fn founders_whose_configs_differ_found_nothing_and_say_why() {
     world.start(2);
     world.run_ms(5000);
     assert!(world.founded.is_empty());
-    assert!(world.node(0).waiting_for().unwrap().contains("differ"));
+    assert!(world.node(0).waiting_for(world.now_us).unwrap().contains("differ"));
 }
 
 #[test]

@@ -43,6 +43,8 @@ struct Host {
     saves: usize,
     region: Region,
     only_joins: bool,
+    /// The hashes of the charters whose clusters it has seen grow.
+    grown: BTreeSet<u64>,
 }
 
 struct World {
@@ -100,6 +102,7 @@ impl World {
         let settings = NodeSettings {
             listen_us,
             has_lost_data: disk.has_lost_data,
+            has_seen_growth: self.hosts[id].grown.contains(&self.charter.hash()),
             only_joins: self.hosts[id].only_joins,
             ..settings
         };
@@ -139,6 +142,7 @@ impl World {
                     self.in_flight.push((self.now_us + u64::from(apart) * 20_000 + jitter_us, to, heartbeat));
                 }
                 Action::Save(record) => (host.disk.record, host.saves) = (Some(record), host.saves + 1),
+                Action::NoteGrowth => _ = host.grown.insert(self.charter.hash()),
                 Action::Run => host.has_run = true,
                 Action::Found(replicas) => {
                     host.disk.stamp += 1;
