@@ -117,8 +117,9 @@ pub fn cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-/// The cores that this thread may run on.
-pub(crate) fn allowed_cores() -> Result<Vec<usize>> {
+/// The cores that an experiment may share out. This thread keeps to them from now on.
+pub(crate) fn cores_to_share() -> Result<Vec<usize>> {
+    onetrip_pacing::leave_core_to_interrupts();
     // SAFETY: all zeros is an empty set, and the call gets its address and true size.
     unsafe {
         let mut set: libc::cpu_set_t = std::mem::zeroed();
