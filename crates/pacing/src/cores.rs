@@ -8,15 +8,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// With fewer cores than this, threads must share them anyway, and the kernel does that best.
-const ENOUGH_TO_CLAIM: usize = 12;
-/// A core is left to interrupts only if this many remain.
-const ENOUGH_TO_SPARE_ONE: usize = 7;
+const ENOUGH_CORES: usize = 12;
 
 static MAY_CLAIM: AtomicBool = AtomicBool::new(false);
 
 /// Until this is called, no [`Claim`] is given: a program that only uses our client keeps its cores.
 pub fn allow_claims() {
-    MAY_CLAIM.store(allowed().len() >= ENOUGH_TO_CLAIM, Relaxed);
+    MAY_CLAIM.store(allowed().len() >= ENOUGH_CORES, Relaxed);
 }
 
 /// While this lasts, the thread that took it runs on one core, which no other claim has.
@@ -73,7 +71,7 @@ pub fn leave_core_to_interrupts() -> Option<usize> {
     let mut cores = allowed();
     let core = most_interrupted(&std::fs::read_to_string("/proc/interrupts").ok()?)?;
     cores.remove(cores.iter().position(|&allowed| allowed == core)?);
-    (cores.len() >= ENOUGH_TO_SPARE_ONE && run_on(&cores)).then_some(core)
+    (cores.len() >= ENOUGH_CORES && run_on(&cores)).then_some(core)
 }
 
 /// The core with more than half of the devices' interrupts. Theirs are the rows that have a number.

@@ -3,6 +3,8 @@
 //! Each works in slots, so that many requests share a wake-up and its system calls. Long slots save
 //! processor time and short ones save latency. Which matters more depends on the load, so all slots
 //! stretch together as it rises. `journal/cpu.md` has the measurements.
+//!
+//! On a large machine each busy thread also keeps to a core of its own: see [`Seat`].
 
 mod cores;
 mod crew;
@@ -22,7 +24,7 @@ pub use self::seat::Seat;
 const LIGHT: f32 = 85_000.0;
 /// and grow to [`MOST_STRETCH`] times that at this many.
 const HEAVY: f32 = 130_000.0;
-const MOST_STRETCH: f32 = 3.0;
+const MOST_STRETCH: f32 = 4.0;
 /// Each link is written once a slot, and a large cluster has many. Network slots grow further, by up to
 /// this factor, to keep to this many writes a second.
 const MOST_SPACING: f32 = 10.0;

@@ -29,7 +29,7 @@ impl DiskSettings {
             memory_bytes,
             // Room for two write buffers' entries, their witness records, and the retained log.
             log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,
-            sync_gap: Duration::from_micros(500),
+            sync_gap: Duration::from_micros(350),
             flush_after: Duration::from_secs(60),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
