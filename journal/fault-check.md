@@ -177,3 +177,46 @@ more with 30 restarts at random intervals. All 137 backups succeeded, and restor
 - Power loss with direct IO: killing a process loses nothing that it wrote.
 - The background writes are not judged, except that replicas must agree on them. Their rate is what was offered, and falls during faults.
 - The check's clients speak the Redis protocol, and none is the Rust client.
+
+## Runs at 65be4c5 and 7d64a0e
+
+Made by someone who wrote none of the code. Each is `onetrip-lab check --seconds 900`, run once, alone on an 8-core machine with its data on the disk.
+A number is the requests over which every promise held. At 65be4c5 **two failed**. The last commit, 7d64a0e, has their fix, and repeats them unchanged.
+
+| Options | Seeds | At 65be4c5 | At 7d64a0e |
+|---|---|---|---|
+| none | 7108 | 436,518 | 459,242 |
+| `--nodes-per-region 2 --tls` | 8202 | **failed**, `Progress` | 469,304 |
+| seven regions, 70 to 220 ms apart | 8204 | **failed**, `Progress` | 414,522 |
+| none; at 7d64a0e `--seconds 1800` | 8201, 9301 | 438,697 | 907,519 |
+| `--topology three-regions --nodes-per-region 3 --background 4000` | 8203, 9302 | 595,691 | 603,960 |
+| `--background 10000` | 8205, 9303 | 451,122 | 460,689 |
+| `--episodes replace,resize,wipe,stall-then-wipe,roll-back,kill-all` | 8206, 9304 | 464,934 | 495,913 |
+| `--topology three-regions --tls --episodes replace,resize,wipe,stall-then-wipe,corrupt,roll-back,storm` | 8207, 9305 | 658,425 | 657,963 |
+| `--topology pacific --background 5000` | 8208, 9306 | 568,351 | 590,829 |
+| `--nodes-per-region 2 --episodes pause,kill-minority,cut-minority,terminate,stall-then-kill-two-leaders-in-turn` | 9307 | | 438,767 |
+
+**The two failures.** A payment waited 7.6 s in one and 6.8 s in the other, and no answer was wrong. A leader read old entries for a lagging follower on the
+shard's own thread, one small read each, went silent for seconds, and was deposed; then it lagged, and did the same to its successor. Sampling the
+thread showed that for 8202's layout. 8204 had the same waves of elections, but was not sampled. d32d7dc moved the reads to other threads.
+
+**The simulator, at 7d64a0e.** All 63 breaks were caught.
+- Of 1,750,000 fresh schedules **one did not settle**: `onetrip-sim replay 3118068465`. The first founder founded while it was cut off, no other ever joined it, and no
+  leader was elected. `World::change_map` replaced two nodes all the same, since it asks only that some node has a map. The founder noted that growth and was wiped, so
+  nobody could found again. The fault is the simulator's: a real `node replace` first reads the map from a serving shard. No answer was wrong.
+- Of 100,000 `--restless` ones, 3219011123 did not settle. It is the [slow drain](simulator.md#restless-schedules): a window of 1 byte, and 148 of 278 entries committed and rising.
+
+**Power cuts, at 7d64a0e.** Five machines 90 ms apart, under `bench --rate 10000 --seconds 85 --retry`: a leader's, then all five at once, twice, with over 200,000
+writes acknowledged between one cut and the next. 1,666,172 replies and the final state of 72,411 players were right, and `verify` passed. Writes stopped for 5.9 s, of which the
+machines were off for about 3. A few guild writes took 17 s. In a second run, with one cut (896,908 replies, none wrong), `ss` showed why: connections on which the last
+request had left just before the cut stayed open and silent, until the benchmark's own 15 s timeout.
+
+**Changed tests.** The two in `node/tests/contacts.rs` that now erase the `.grown` note too are as strict as before, by reading: without the note a founder is in the
+state that it used to be in, and the assertions are the same. Keeping the note would have let them pass with the listening or `join` broken.
+
+**Not covered**, beside the lists above:
+- The `.grown` note has tests, but no break, and neither the check nor the simulator empties all founders of a live cluster.
+- Only the check, on a real disk, would notice a leader that waits for old entries again. In the simulator a fetch is always ready when it is next asked for.
+  After a restart, `Log::term` can still read single entries on the shard's thread.
+- A fetch that a compaction overtakes is told from damage by looking again 200 ms later. Its test sets up that race, but cannot force it.
+- Real processes never get wrong clocks in the check, and it takes no backups.

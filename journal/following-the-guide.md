@@ -37,6 +37,23 @@ Only the first two fixes were tried on those machines.
   disabled. Four alerts had no advice, and the example's node names were not those that `init` gives.
 - Left as it is: a removed node is not told so, and complains of missing peers until it is stopped.
 
+## Again, at 7d64a0e
+
+The unit had changed, since founders now write `onetrip.toml.grown`. So someone who had written neither followed the guide again, in the same kind of
+container, on five machines and a desk, with three regions 70 to 90 ms apart and thirty players.
+
+| Step | Outcome |
+|---|---|
+| Deploy with TLS, from an earlier build; rolling upgrade to this one | As written. Slowest write 1.4 s |
+| Add a node; replace a live founder; remove another | 24, 44 and 26 s. All three founders wrote the note, under the unit's restrictions |
+| All founders emptied and started, the two removed ones too, while the added nodes were paused for 25 s | They answered `TRYAGAIN` and named the note. The one that was a member caught up afterwards |
+| The same with `join` set and the notes deleted | Likewise, and it wrote its note again |
+| Backup under load; a last one restored on the old machines | **Stuck as written**: the guide says to set `join`, and its restore did not say to unset it. The log did name `join`. Without it, every wallet and inventory was right |
+
+None of 54,365 purchases was lost or doubled, and `verify` passed each time. Also corrected: Deploy never mentioned `join`; a `join` at the end of the
+config lands in a `[[users]]` table and is refused; an upgrade did not mention the unit; and a replaced node must be disabled too.
+Left as it is: when no node of `ONETRIP_AT` serves, `status` gave only the last one's "connection refused", though others could have said why they were waiting.
+
 ## The alerts
 
 A real Prometheus watched the first cluster. `OnetripNodeDown`, `OnetripNodeCutOff` and `OnetripShardNotServing` fired when they should.
