@@ -54,4 +54,24 @@ Then we ran it on fresh machines of another kind, and p99 was 100 to 900 ms over
 That disk takes 2.4 GB/s for a second, but stalls after some seconds of half a gigabyte. The number that matters is p99, so the filling
 was removed (d170d30), and with it our best medians. Our [first judgement](write-ahead-log.md) of it had been right.
 
-Direct IO has a price too: a follower that is far behind is served from the disk rather than the page cache.
+Direct IO has a price too: a follower that is far behind is served from the disk rather than the page cache. We underrated that. Its
+entries lie scattered, one read each, and the leader's thread waited for up to 24,000 of them, fell silent and was deposed. Then it was
+the one behind, and stalled its successor. Counting reads instead of bytes would only have slowed the catching up, so **other threads now
+fetch each page** while the leader carries on (`storage/src/log/reader.rs`). In the check that had shown stalls of 1 to 7.6 s after most
+pauses, the same sampling then found none.
+
+## The disk's own limit
+
+Long runs at 100,000/s broke down after about ten seconds, and an experiment's second load sometimes had a tail. In a trace, all five nodes'
+fsyncs slowed at once, and the disk finished a seventh as many flushes. So we left the server out again: five threads appended 256 kB and
+synced, at 668 MB/s together.
+
+| Seconds | MB/s | slowest write of each second, ms |
+|---|---|---|
+| 0 to 24 | 668 | 2 to 7 |
+| 25 to 39 | 315 to 413, and once 557 | 45 to 57 in half of them |
+
+The disk takes a burst of about 17 GB, and then 380 MB/s. Five nodes on it write 6 to 7.5 kB for each write, which is just under that
+at 50,000/s and twice it at 100,000/s, and creating the players for one load has used 10 GB of the burst already. The first table of this
+page has what we tried for the bytes. The largest saving left is to write a body once for witness and log
+([write-ahead-log.md](write-ahead-log.md)), which we estimate at a fifth. A node with a disk of its own writes a fifth as much.

@@ -87,7 +87,7 @@ At f1f47bf, 100,000 of them from seed 940,000,000 pass:
 | decisions refused by the horizon | 2,180 | 0.5% |
 
 Of 150,000 earlier ones, none gave a wrong answer, and two did not settle. One was a bug ([bugs.md](bugs.md), a slow clock). The other
-is left as it is, so **about one in 250,000 may fail this way**: the log could carry 300 bytes a round trip, 450 entries were queued in
+is left as it is, and 3 of 300,000 later ones were like it, so **about one in 100,000 fails this way**: the log could carry 300 bytes a round trip, 450 entries were queued in
 it, and it was still draining steadily when the ending's four tries ran out.
 
 We looked for a fault in the system. A server's window is at least 512 KB, so it never carries so little. It can hold a tail of a hundred
