@@ -122,3 +122,8 @@ anything, and do again: `recovery_asks_for_the_last_barriers_term` (the break mi
 - Changes of the cluster map are handed to a node, not written through the store.
 - Speed. It did show pipelined transactions from four gateways on a few shared keys finishing only about ten a second on a calm
   network. One of the waits involved has been shortened since, and that case has not been measured again.
+
+## A change of map that no operator could make
+One schedule of 1,750,000 (seed 3118068465 at 7d64a0e) never settled. A founder that was cut off had two others replaced before any shard had
+had a leader, noted that its cluster had grown, and was wiped; so nobody might found again. A real change of map is a write to the store, and
+cannot come that early. The simulator's now waits for a first leader too. No limit or check was changed.

@@ -71,6 +71,8 @@ pub struct Env<'a> {
     pub awaited: Vec<Cue>,
     /// By shard: the node that last answered a write as its leader.
     pub executed_by: Vec<NodeId>,
+    /// Some shard has had a leader.
+    pub has_had_leader: bool,
     pub notices: Vec<Notice>,
     pub coverage: Coverage,
     pub trace: Option<String>,
@@ -83,6 +85,7 @@ impl<'a> Env<'a> {
         Env {
             setup,
             weather: setup.weather,
+            has_had_leader: false,
             now_us: 0,
             cache: Cache::new(dice.fork()),
             dice,

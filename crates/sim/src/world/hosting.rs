@@ -288,6 +288,7 @@ impl Machine {
             }
             Task::Report(term, milestone) => {
                 env.note(format_args!("n{} s{shard} in term {term}: {milestone:?}", self.id));
+                env.has_had_leader |= matches!(milestone, Milestone::Elected { .. });
                 let passed_on = &mut self.hosted(shard).expect("it is running").passed_on;
                 match milestone {
                     Milestone::HandingOver { .. } => *passed_on = Some(term),

@@ -219,6 +219,10 @@ impl<'a> World<'a> {
 
     /// Does as the operator's tool does. False if there is no cluster yet, or the map refuses.
     pub fn change_map(&mut self, change: &MapChange) -> bool {
+        // The real map is changed by a write to the store.
+        if !self.env.has_had_leader {
+            return false;
+        }
         let Some(cluster) = self.machines.iter().find_map(|machine| Some(machine.map()?.cluster)) else {
             return false;
         };
