@@ -11,10 +11,20 @@ use std::sync::atomic::Ordering::Relaxed;
 const ENOUGH_CORES: usize = 12;
 
 static MAY_CLAIM: AtomicBool = AtomicBool::new(false);
+static SUSPENDED: AtomicBool = AtomicBool::new(false);
 
 /// Until this is called, no [`Claim`] is given: a program that only uses our client keeps its cores.
 pub fn allow_claims() {
     MAY_CLAIM.store(allowed().len() >= ENOUGH_CORES, Relaxed);
+}
+
+/// `reason` is asked only if claims are allowed at all.
+pub fn suspend_claims(reason: impl FnOnce() -> bool) {
+    SUSPENDED.store(MAY_CLAIM.load(Relaxed) && reason(), Relaxed);
+}
+
+pub fn are_claims_welcome() -> bool {
+    MAY_CLAIM.load(Relaxed) && !SUSPENDED.load(Relaxed)
 }
 
 /// While this lasts, the thread that took it runs on one core, which no other claim has.
@@ -30,7 +40,7 @@ impl Claim {
     /// Of the present core if that is free, and otherwise of any. A long job takes one too, or it might
     /// land on the core of a thread that cannot step aside.
     pub fn take() -> Option<Claim> {
-        let name = MAY_CLAIM.load(Relaxed).then(move_to_free_core)??;
+        let name = are_claims_welcome().then(move_to_free_core)??;
         Some(Claim { name, _of_this_thread: PhantomData })
     }
 

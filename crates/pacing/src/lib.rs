@@ -9,6 +9,7 @@
 mod cores;
 mod crew;
 mod foreman;
+mod host;
 mod seat;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,10 +57,11 @@ pub fn count_stored(cells: usize) {
     CELLS.fetch_add(cells, Relaxed);
 }
 
-/// Makes slots follow the load from now on.
+/// Makes slots follow the load, and claims the host, from now on.
 pub fn follow_load() -> io::Result<()> {
     let follow = || {
         let (mut rate, mut spacing) = (0.0, 1.0);
+        let mut host = host::Host::default();
         loop {
             let began = Instant::now();
             thread::sleep(MEASURE_EVERY);
@@ -67,6 +69,7 @@ pub fn follow_load() -> io::Result<()> {
                 |count: &AtomicUsize| count.swap(0, Relaxed) as f32 / began.elapsed().as_secs_f32();
             spacing = next_spacing(spacing, a_second(&LINKS_WRITTEN));
             SPACING_PERCENT.store((100.0 * spacing) as u32, Relaxed);
+            cores::suspend_claims(|| host.is_short_of_cores());
             // Smoothed, since checkpoints come in bursts.
             rate += (a_second(&CELLS) - rate) / 2.0;
             STRETCH_PERCENT.store((100.0 * stretch_at(rate)) as u32, Relaxed);

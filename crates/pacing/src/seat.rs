@@ -10,7 +10,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use crate::cores::Claim;
+use crate::cores::{self, Claim};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A thread may wait for its core for this share of the time,
@@ -59,7 +59,9 @@ impl Seat {
             return;
         }
         self.next_look = now + LOOK_EVERY;
-        let Some(waited) = self.waited() else { return };
+        let Some(waited) = cores::are_claims_welcome().then(|| self.waited()).flatten() else {
+            return self.leave();
+        };
         if self.taken.as_mut().is_some_and(|(_, stay)| stay.is_bearable(now, waited)) {
             return;
         }
