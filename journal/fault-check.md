@@ -220,3 +220,29 @@ state that it used to be in, and the assertions are the same. Keeping the note w
   After a restart, `Log::term` can still read single entries on the shard's thread.
 - A fetch that a compaction overtakes is told from damage by looking again 200 ms later. Its test sets up that race, but cannot force it.
 - Real processes never get wrong clocks in the check, and it takes no backups.
+
+## Runs at 9ce5764
+
+Made by someone who wrote none of the code, each once. **Every promise held in all four checks.** The first shared a 32-core machine with other work, and
+a look during it showed threads pinned. The others had an 8-core machine each, where nothing is pinned.
+
+| `onetrip-lab check` | Requests | Acknowledged in stalls | Settled by ONCE | Sends to a minority |
+|---|---|---|---|---|
+| `--seed 10401 --seconds 1800` | 933,957 | 21,758 | 5,096 | 2,377 |
+| `--seed 10402 --seconds 900 --nodes-per-region 2 --tls` | 449,620 | 11,268 | 2,233 | 875 |
+| `--seed 10403 --seconds 900`, seven regions 70 to 220 ms apart | 407,386 | 9,645 | 2,609 | 992 |
+| `--seed 10404 --seconds 900 --topology three-regions --nodes-per-region 3 --background 4000` | 632,517 | 14,738 | 2,542 | 1,490 |
+
+**The simulator** ran the same seeds as at 7d64a0e. All 1,750,000 ordinary schedules passed, 3118068465 among them, and all 63 breaks were caught.
+Of the 100,000 `--restless` ones, **3219011123 still does not settle**. Its trace is the same, byte for byte: the slow drain.
+
+**Power cuts.** Five machines 90 ms apart, under `bench --rate 10000 --seconds 85 --retry`: the one that led every shard, then all five at once, twice.
+1,684,837 replies and the final state of 72,411 players were right, and `verify` passed. Writes stopped for 0.9, 4.6 and 5.3 s; in the last two, the machines
+were off for about 2. A few guild writes again took 17 s, as they did when the benchmark waited out its timeout on a dead connection. That was not traced again.
+
+**The changed test (35a2cc7) is sound.** A real node makes a new map, or notes growth for one, only in `admin/membership.rs`, after a shard has answered a read of the old map. So no
+real change can come before a first leader. The simulator asks for less, only an election, and no judge or limit was touched. Over the same 1,750,000 seeds, changes of map
+went from 1,056,081 to 1,046,564 (-0.9%), and wipes of the last founder from 31,609 to 31,562. No other count moved by as much as 1%.
+
+**Not covered:** suspending the pins when a host is short of cores. It was read, and changes only where threads run. But the host took just 23 s of processor time
+in the long run, so it may never have come into force.
