@@ -1,4 +1,4 @@
-# The baseline, and two comparisons with it
+# The baseline, and comparisons since
 
 The baseline is `4e8a07c73c0d60cfc947f0d1371e5ff3e38f5dc4`, the first commit with both a serving cluster and the load
 generator. On a fresh machine, install `libclang1-14` before building it: its install script fails to. "After" is `3929ca6`,
@@ -48,4 +48,21 @@ and its disk stalls under long writing. Runs of 15 s, in order; ranges are over 
 | now | 100,000 | 88,515 | 180 | 11 to 55 | failed |
 
 That machine does not hold 100,000/s. The faster one did at 161 µs with none refused, and p99 13 to 76 over. In most of its
-seconds p99 was within 15 ms; we did not find what spoils the others, which hit asia hardest.
+seconds p99 was within 15 ms; the others, which hit asia hardest, were [explained later](cores.md).
+
+## The third comparison
+
+b5dd6fc against 7d64a0e, which adds [cores of their own](cores.md), link-time optimisation and shorter slots. Alternate runs of 12 s on the slower
+kind of machine, whose host was short of cores throughout.
+
+| | waited for the host, core-seconds | at 50,000/s: µs a write | p50 | p99 | at 75,000/s: µs a write | refused |
+|---|---|---|---|---|---|---|
+| before | 97 | 292 | 9 to 12 | 29 to 44 | 234 | 169,455 |
+| after | 169 | 250 | 7 to 9 | 20 to 23 | 207 | 343,727 |
+| before | 106 | 314 | 5 | 10 to 11 | 233 | 390,689 |
+| after | 228 | 241 | 15 to 19 | 43 to 55 | 203 | 348,962 |
+| before | 101 | 315 | 4 to 5 | 9 to 11 | 244 | 549,693 |
+| after | 128 | 255 | 9 to 11 | 24 to 33 | 217 | 130,409 |
+
+A write is 14 to 23% cheaper, but **latency was worse in two pairs of three**, and the host kept us waiting for longer.
+[cores.md](cores.md#when-the-host-is-short-of-cores) has what we did about it. Neither commit holds 75,000/s there.

@@ -55,6 +55,28 @@ of its waits shows a rival (`pacing/src/seat.rs`). Three alternate runs on anoth
 
 With fewer than 12 cores none of this is done; we have not measured it there. `pin_threads = false` turns it off.
 
+## When the host is short of cores
+
+We had taken the kernel's packing for a plain nuisance. But on a crowded host, [our third comparison](baseline.md#the-third-comparison) was worse
+with claims than without: we suppose that a thread that keeps to one core must wait whenever the host has taken that core away. So **claims are now
+suspended for 30 s whenever the host takes half a core** (`pacing/src/host.rs`). Six rounds on such a host, in two orders; each figure is the worst
+region's p99 over the floor, and the core-seconds that the host took:
+
+| Always claim | Suspend claims | Never claim |
+|---|---|---|
+| 603 (281) | 148 (221) | 208 (204) |
+| 251 (141) | refusals (351) | 10 (269) |
+| 167 (174) | 38 (64) | 14 (16) |
+| 12 (14) | 11 (4) | 12 (14) |
+| 22 (71) | 23 (54) | 12 (10) |
+| 9 (7) | 10 (2) | 18 (32) |
+
+That is not conclusive: the host decides more than we do. Suspending looks better than always claiming, and on a quiet host it had the best medians
+(3.9 and 4.1, against 4.9 and 5.0 for never claiming) and saved 7 to 10% of the processor. But never claiming did best when the host was crowded, so
+**on such a host, try `pin_threads = false`**. It also shows that the shorter slots are not to blame.
+
+Under overload, claims make no difference that we can measure: 112,000, 125,000 and 144,000 writes/s with them, and 141,000, 120,000 and 126,000 without.
+
 ## What is left at 100,000/s
 
 The servers, the proxies and the generator then keep 70% of the machine busy, with more busy threads than cores. Threads wait for a core a

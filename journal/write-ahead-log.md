@@ -38,7 +38,7 @@ So old files are reused. They are not filled with zeros in advance: that doubles
 to save 0.15 ms of a 90 ms round trip. [disk-stalls.md](disk-stalls.md) has a later trial of it.
 
 At 50 to 120 µs each, syncing as fast as the disk allows would spend a third of a core on fsyncs alone.
-A busy log therefore starts one every 500 µs at most, and an idle one at once.
+A busy log therefore starts one every `sync_pace_us` at most, and an idle one at once.
 
 ## Two smaller choices
 
