@@ -31,7 +31,9 @@ where cold memory is first touched. A wake-up costs about 17 µs, so a write cos
 | 120, 150 and 350 µs, once threads kept to their cores | 50,000 | 219 against 217 | 92.6 against 93.1 | On a slower machine, 243 to 282 against 223 to 259, for 0 to 0.5 ms. |
 
 **Slots are now 150, 150 and 350 µs**, and stretch to four times that. They cost processor time at half load, where there is some to spare, and
-none at the peak, which is what machines are bought for.
+none at the peak, which is what machines are bought for. **That is wrong for a small node**, which is full long before it stores enough cells
+for its slots to stretch: twenty one-core nodes had p99 62 to 146 over at 42,000/s, and 12 to 27 at 45,000/s with slots of 500, 500 and 1000.
+Until the defaults follow the number of cores, set them so on such nodes.
 
 **Slots follow the rate of stored cells.** They first followed how busy the machine was (9c18894). That can't tell the two loads
 apart: batches grow by themselves, so the machine was 67% busy at 50,000/s and 73% at 100,000/s. The thresholds were chosen to lie
