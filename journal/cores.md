@@ -73,7 +73,7 @@ region's p99 over the floor, and the core-seconds that the host took:
 
 That is not conclusive: the host decides more than we do. Suspending looks better than always claiming, and on a quiet host it had the best medians
 (3.9 and 4.1, against 4.9 and 5.0 for never claiming) and saved 7 to 10% of the processor. But never claiming did best when the host was crowded, so
-**on such a host, try `pin_threads = false`**. It also shows that the shorter slots are not to blame.
+**on such a host, try `pin_threads = false`**. All three had the shorter slots, so this says little about those.
 
 Under overload, claims make no difference that we can measure: 112,000, 125,000 and 144,000 writes/s with them, and 141,000, 120,000 and 126,000 without.
 

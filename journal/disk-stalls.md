@@ -73,5 +73,5 @@ synced, at 668 MB/s together.
 
 The disk takes a burst of about 17 GB, and then 380 MB/s. Five nodes on it write 6 to 7.5 kB for each write, which is just under that
 at 50,000/s and twice it at 100,000/s, and creating the players for one load has used 10 GB of the burst already. The first table of this
-page has what we tried for the bytes. The largest saving left is to write a body once for witness and log
-([write-ahead-log.md](write-ahead-log.md)), which we estimate at a fifth. A node with a disk of its own writes a fifth as much.
+page has what we tried for the bytes. The largest saving left is to write a body once for witness and log,
+which we estimate at a fifth and have not built. A node with a disk of its own writes a fifth as much.
