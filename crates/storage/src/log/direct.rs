@@ -50,14 +50,22 @@ impl DirectFile {
 }
 
 /// Appends by writing the last block again with more in it, as the page cache would.
-#[derive(Default)]
+///
+/// It is good only while each append succeeds and begins where the last ended, and nothing else writes the file.
 pub struct Appender {
+    /// Begins with the bytes that the last block has so far.
     buffer: Buffer,
-    /// The buffer begins with the file's bytes from the start of this offset's block up to it.
-    end: Option<u64>,
 }
 
 impl Appender {
+    pub fn starting_at(file: &DirectFile, offset: u64) -> io::Result<Appender> {
+        let (kept, mut buffer) = (offset % BLOCK as u64, Buffer::default());
+        if kept > 0 {
+            file.0.read_exact_at(buffer.blocks(BLOCK), offset - kept)?;
+        }
+        Ok(Appender { buffer })
+    }
+
     /// How far an append that ends here really writes. The rest is zeros.
     pub fn reach(end: u64) -> u64 {
         end.next_multiple_of(BLOCK as u64)
@@ -66,15 +74,11 @@ impl Appender {
     pub fn append(&mut self, file: &DirectFile, bytes: &[u8], offset: u64) -> io::Result<()> {
         let kept = offset as usize % BLOCK;
         let (start, filled) = (offset - kept as u64, kept + bytes.len());
-        if self.end.take() != Some(offset) && kept > 0 {
-            file.0.read_exact_at(self.buffer.blocks(BLOCK), start)?;
-        }
         let blocks = self.buffer.blocks(filled);
         blocks[kept..filled].copy_from_slice(bytes);
         blocks[filled..].fill(0);
         file.0.write_all_at(blocks, start)?;
         blocks.copy_within(filled / BLOCK * BLOCK..filled, 0);
-        self.end = Some(offset + bytes.len() as u64);
         Ok(())
     }
 }
@@ -92,11 +96,11 @@ mod tests {
         file.as_file().set_len(8 << 20).unwrap();
         let Some(direct) = DirectFile::open(file.path()) else { return };
         let (mut random, mut appender, mut all) =
-            (SmallRng::seed_from_u64(1), Appender::default(), Vec::new());
+            (SmallRng::seed_from_u64(1), Appender::starting_at(&direct, 0).unwrap(), Vec::new());
         for length in [BLOCK, 1, BLOCK - 1, 2 << 20].into_iter().chain((1..200).map(|n| n * n % 9000)) {
             let bytes: Vec<u8> = (0..length).map(|_| random.random()).collect();
             if random.random_bool(0.2) {
-                appender = Appender::default();
+                appender = Appender::starting_at(&direct, all.len() as u64).unwrap();
             }
             appender.append(&direct, &bytes, all.len() as u64).unwrap();
             all.extend(bytes);

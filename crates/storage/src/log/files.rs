@@ -94,7 +94,7 @@ impl FileSystem for Files {
         // SAFETY: the descriptor is open for as long as `handle` lives. It is only advice.
         unsafe { libc::posix_fadvise(handle.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
         let length = handle.file_size()? as u64;
-        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length, appender: Appender::default() })
+        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length, appender: None })
     }
 }
 
@@ -182,16 +182,21 @@ pub struct Pen {
     cursor: Cursor,
     /// The file is at least this long.
     length: u64,
-    appender: Appender,
+    /// Invariant: present only if the last thing done with this pen was an append by it that succeeded.
+    appender: Option<Appender>,
 }
 
 impl Write for Pen {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Cursor { handle, offset } = &mut self.cursor;
-        let end = *offset + bytes.len() as u64;
+        let (end, appender) = (*offset + bytes.len() as u64, self.appender.take());
         // Padding must not make the file longer: raft-engine would not know to cut it off.
         match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
-            Some(direct) => self.appender.append(direct, bytes, *offset)?,
+            Some(direct) => {
+                let mut appender = appender.map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
+                appender.append(direct, bytes, *offset)?;
+                self.appender = Some(appender);
+            }
             None => handle.file.write_all_at(bytes, *offset)?,
         }
         *offset = end;
@@ -205,7 +210,7 @@ impl Write for Pen {
 
 impl Seek for Pen {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.appender = Appender::default();
+        self.appender = None;
         self.cursor.seek(to)
     }
 }
@@ -239,13 +244,33 @@ impl WriteExt for Pen {
 mod tests {
     use super::*;
 
+    fn files_in(dir: &Path) -> Files {
+        Files::scan(dir, Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}"))))).unwrap()
+    }
+
+    #[test]
+    fn a_direct_append_keeps_what_was_written_otherwise_or_after_a_seek() {
+        let dir = tempfile::tempdir().unwrap();
+        let (files, path) = (files_in(dir.path()), dir.path().join("1.raftlog"));
+        let mut pen = files.new_writer(Arc::new(files.create(&path).unwrap())).unwrap();
+        pen.allocate(0, 5000).unwrap();
+        pen.write_all(&[1; 100]).unwrap();
+        // Too near the end of the file to be padded.
+        pen.write_all(&[2; 4100]).unwrap();
+        pen.allocate(5000, 20_000).unwrap();
+        pen.write_all(&[3; 4100]).unwrap();
+        pen.seek(SeekFrom::Start(4300)).unwrap();
+        pen.write_all(&[4; 100]).unwrap();
+        pen.truncate(4400).unwrap();
+        assert!(fs::read(path).unwrap() == [&[1; 100][..], &[2; 4100], &[3; 100], &[4; 100]].concat());
+    }
+
     #[test]
     fn a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("1.rewrite");
         fs::write(&path, [1; 100]).unwrap();
-        let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
-        let files = Files::scan(dir.path(), alarm).unwrap();
+        let files = files_in(dir.path());
         let handle = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
         let read = || files.new_reader(handle.clone()).unwrap().read(&mut [0; 100]).ok();
 

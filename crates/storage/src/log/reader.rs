@@ -60,7 +60,8 @@ impl Fetchers {
     }
 }
 
-/// The replica carries on meanwhile, so a failure is damage only if the log still claims the entries.
+/// The replica carries on meanwhile, so a failure is damage only if the log still claims the entries afterwards.
+/// The writer gives that claim up before it deletes them.
 fn fetch(shared: &Shared, order: &Order) -> Vec<Entry> {
     let group_that_has_them = || {
         let record = catalog::read_replica(&shared.engine, order.shard)?;
@@ -69,8 +70,6 @@ fn fetch(shared: &Shared, order: &Order) -> Vec<Entry> {
     };
     let Some(group) = group_that_has_them() else { return Vec::new() };
     read(&shared.engine, group, order.from, order.until, order.max_bytes).unwrap_or_else(|error| {
-        // A batch's changes take effect one by one, so its record may come just after its compaction.
-        thread::sleep(KEPT_FOR / 10);
         if group_that_has_them() == Some(group) { shared.alarm.halt(error) } else { Vec::new() }
     })
 }

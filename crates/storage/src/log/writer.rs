@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_pacing::Seat;
+use onetrip_protocol::ids::ShardId;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch};
 
@@ -20,6 +21,9 @@ use crate::StorageError;
 const BATCH_BYTES: usize = 128 << 10;
 /// With no work for this long, the thread gives up its core.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
+
+/// A group, and what is to go from it.
+type Deletion = (u64, Command);
 
 pub struct Writer {
     shared: Arc<Shared>,
@@ -100,10 +104,9 @@ impl Writer {
                 self.catalog.set_replica(&mut self.batch, shard, Some(ReplicaRecord::new(id, cells)));
             }
             Change::Remove { shard } => {
-                for (group, _) in self.catalog.replica(shard).iter().flat_map(ReplicaRecord::groups) {
-                    self.batch.add_command(group, Command::Clean);
-                }
-                self.catalog.set_replica(&mut self.batch, shard, None);
+                let record = self.catalog.replica(shard);
+                let groups = record.iter().flat_map(ReplicaRecord::groups);
+                self.set_replica(shard, None, groups.map(|(group, _)| (group, Command::Clean)));
             }
         }
         Ok(())
@@ -111,8 +114,9 @@ impl Writer {
 
     fn add_save(&mut self, ShardSave { shard, save, snapshot_cells }: ShardSave) -> Result<(), StorageError> {
         let mut record = self.catalog.replica(shard).expect("a replica is created before it saves");
+        let (mut cleaned, mut compacted, mut freed) = (None, None, None);
         if save.install_snapshot.is_some() {
-            self.batch.add_command(record.entry_group(), Command::Clean);
+            cleaned = Some((record.entry_group(), Command::Clean));
             record.cells = snapshot_cells.expect("a snapshot is staged before it is installed");
             record.entries = Span::default();
         }
@@ -121,18 +125,32 @@ impl Writer {
             (record.term, record.vote, record.commit) = (state.term, state.vote, state.commit);
         }
         if let Some(index) = save.compact_log_below {
-            self.compact(record.entry_group(), &mut record.entries, index);
+            compacted = compact(record.entry_group(), &mut record.entries, index);
         }
         if let Some((number, batch)) = save.records {
             self.append_witness_batch(&mut record, number, batch)?;
         }
         if let Some(number) = save.drop_records_below {
-            let index =
-                record.witness.first.saturating_add(number.saturating_sub(record.first_witness_number));
-            record.first_witness_number += self.compact(record.witness_group, &mut record.witness, index);
+            let first = record.witness.first;
+            let index = first.saturating_add(number.saturating_sub(record.first_witness_number));
+            freed = compact(record.witness_group, &mut record.witness, index);
+            record.first_witness_number += record.witness.first - first;
         }
-        self.catalog.set_replica(&mut self.batch, shard, Some(record));
+        self.set_replica(shard, Some(record), [cleaned, compacted, freed].into_iter().flatten());
         Ok(())
+    }
+
+    /// Other threads see a batch's items take effect one by one. So entries are added before the record that
+    /// claims them, and deleted after the one that gives them up: whoever misses one that the record then
+    /// claims has found damage.
+    fn set_replica(
+        &mut self,
+        shard: ShardId,
+        record: Option<ReplicaRecord>,
+        deletions: impl Iterator<Item = Deletion>,
+    ) {
+        self.catalog.set_replica(&mut self.batch, shard, record);
+        deletions.for_each(|(group, command)| self.batch.add_command(group, command));
     }
 
     fn append_witness_batch(
@@ -161,17 +179,11 @@ impl Writer {
         span.next = last.index + 1;
         Ok(self.batch.add_entries::<RaftEntry>(group, entries)?)
     }
+}
 
-    /// Returns how many entries went.
-    fn compact(&mut self, group: u64, span: &mut Span, below: u64) -> u64 {
-        let index = below.clamp(span.first, span.next);
-        let dropped = index - span.first;
-        if dropped > 0 {
-            self.batch.add_command(group, Command::Compact { index });
-            span.first = index;
-        }
-        dropped
-    }
+fn compact(group: u64, span: &mut Span, below: u64) -> Option<Deletion> {
+    let index = below.clamp(span.first, span.next);
+    (mem::replace(&mut span.first, index) < index).then_some((group, Command::Compact { index }))
 }
 
 /// However the writer ends, nobody is left waiting for it.
@@ -179,5 +191,47 @@ impl Drop for Writer {
     fn drop(&mut self) {
         *self.shared.queue.lock() = Queue { closed: true, ..Queue::default() };
         self.shared.has_room.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+
+    use onetrip_protocol::ids::ReplicaId;
+    use onetrip_protocol::replica::Save;
+
+    use super::*;
+    use crate::error::Alarm;
+    use crate::log::Log;
+    use crate::{CellsId, DiskSettings};
+
+    #[test]
+    fn no_entry_goes_while_the_record_still_claims_it() {
+        const ENTRIES: u64 = 50_000;
+        let dir = tempfile::tempdir().unwrap();
+        let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
+        let log = Log::open(dir.path(), false, &DiskSettings::new(8 << 20), alarm).unwrap();
+        let save = |save| Change::Save(ShardSave { shard: 0, save, snapshot_cells: None });
+        let create =
+            Change::Create { shard: 0, id: ReplicaId::new(1, 0, 0), cells: CellsId::default().next() };
+        let entries = (1..=ENTRIES).map(|index| Entry { index, ..Entry::default() }).collect();
+        log.commit(vec![create, save(Save { entries, ..Save::default() })]).unwrap();
+
+        let (group, is_done) = (log.replica(0).unwrap().entry_group(), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    let held = log.shared.engine.first_index(group).unwrap();
+                    let claimed = log.replica(0).unwrap().entries.first;
+                    assert!(held <= claimed, "entry {claimed} is claimed, but the first is {held}");
+                }
+            });
+            let compactions =
+                (2..=ENTRIES).map(|below| Save { compact_log_below: Some(below), ..Save::default() });
+            let committed = log.commit(compactions.map(save).collect());
+            is_done.store(true, Ordering::Relaxed);
+            committed.unwrap();
+        });
     }
 }

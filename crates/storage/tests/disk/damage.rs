@@ -1,6 +1,9 @@
 //! Whatever happens to the files, the disk either has all that it confirmed or says that it is damaged.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use raft::eraftpb::HardState;
 use rand::rngs::SmallRng;
@@ -94,6 +97,21 @@ fn a_damaged_log_is_never_taken_for_a_good_one() {
         }
     }
     assert!(refused > rounds / 2, "only {refused} of {rounds} were noticed, so the damage is too gentle");
+}
+
+#[test]
+fn damage_that_a_fetch_for_a_follower_meets_is_reported() {
+    let dir = written_folder();
+    let (tell, heard) = mpsc::channel();
+    let disk = Disk::open(dir.path(), settings(), Arc::new(move |error| drop(tell.send(error)))).unwrap();
+    let log = disk.load(0).unwrap().unwrap().log;
+    for path in files(&dir.path().join("log"), "raftlog") {
+        let flipped: Vec<u8> = fs::read(&path).unwrap().iter().map(|byte| !byte).collect();
+        File::options().write(true).open(path).unwrap().write_all(&flipped).unwrap();
+    }
+    assert_eq!(log.entries_if_ready(1, BATCHES + 1, u64::MAX), []);
+    let reported = heard.recv_timeout(Duration::from_secs(60));
+    assert!(matches!(reported, Ok(StorageError::Corrupt(_))), "{reported:?}");
 }
 
 #[test]
