@@ -1,7 +1,6 @@
 //! Requests that the leader cannot run yet. Dropping one costs only time, since its client retries.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
 
 use onetrip_commands::{Command, Key};
 
@@ -70,15 +69,22 @@ pub enum Blocker {
     /// It is part of a [bulk load](super::bulk), and a follower must catch up.
     Follower,
     Disk(u64),
-    /// From here on: its [turn](super::turns), which is sure to come.
     Reads,
     BriefScript,
     LongScript,
 }
 
 impl Blocker {
+    /// Waits for a [turn](super::turns), which is sure to come.
+    const TURNS: [Blocker; 3] = [Blocker::Reads, Blocker::BriefScript, Blocker::LongScript];
+
     pub fn ends_by_itself(&self) -> bool {
-        *self == Blocker::Follower || *self >= Blocker::Reads
+        *self == Blocker::Follower || Blocker::TURNS.contains(self)
+    }
+
+    /// The leader's own queue and the turns are worked off in order, and need no waking.
+    fn may_be_stuck(&self) -> bool {
+        *self != Blocker::Leader && !Blocker::TURNS.contains(self)
     }
 }
 
@@ -136,7 +142,7 @@ impl Parked {
     }
 
     pub fn waits_for_a_turn(&self) -> bool {
-        self.waiting.last_key_value().is_some_and(|(blocker, _)| *blocker >= Blocker::Reads)
+        Blocker::TURNS.iter().any(|turn| self.waits_for(turn))
     }
 
     pub fn oldest(&self, blocker: &Blocker) -> Option<&Work> {
@@ -162,10 +168,9 @@ impl Parked {
     pub fn stuck(&self, before_us: u64) -> Vec<Blocker> {
         let is_parked =
             |b: &Blocker| matches!(b, Blocker::Write(id) if self.work.contains_key(&WorkId::Write(*id)));
-        let stuck = self
-            .waiting
-            .range((Bound::Excluded(Blocker::Leader), Bound::Excluded(Blocker::Reads)))
-            .filter(|(blocker, (since_us, _))| *since_us < before_us && !is_parked(blocker));
+        let stuck = self.waiting.iter().filter(|(blocker, (since_us, _))| {
+            *since_us < before_us && blocker.may_be_stuck() && !is_parked(blocker)
+        });
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }
 }
