@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, Storage, StorageError};
 
+use super::terms::Terms;
 use super::{Damaged, LogReader};
 use crate::ids::{Index, Term};
 use crate::settings::ReplicaSettings;
@@ -15,6 +16,8 @@ use crate::state::State;
 const ENTRY_OVERHEAD: usize = 128;
 /// However small the batches, a follower must catch up faster than the log grows.
 const MIN_READ_BUDGET: usize = 8 << 10;
+/// How many entries may be asked for with a wait. Each may be a read of its own, on the shard's thread.
+pub const MOST_READ_WHILE_WAITING: Index = 32;
 
 pub struct Log {
     initial: RaftState,
@@ -23,9 +26,8 @@ pub struct Log {
     compacted: (Index, Term),
     /// The last entry whose effects are in the store.
     stored: (Index, Term),
-    /// Where each term begins in the entries up to `stored`, as far back as we have seen them. To find where a
-    /// follower's log parts from ours, Raft asks for one term after another, and must not wait for the disk.
-    term_starts: VecDeque<(Index, Term)>,
+    /// Of the entries from `compacted` to `stored`.
+    terms: Terms,
     /// Every entry after `stored`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
@@ -75,7 +77,7 @@ impl Log {
             disk,
             compacted: stored,
             stored,
-            term_starts: VecDeque::from([stored]),
+            terms: Terms::from_entry(stored),
             tail: VecDeque::new(),
             tail_bytes: 0,
             recent: VecDeque::new(),
@@ -88,8 +90,15 @@ impl Log {
         };
         let unreadable = |index| Damaged(format!("log entry {index} cannot be read"));
         if first < state.index {
-            let oldest = log.disk.entries(first, first + 1, 1).pop().ok_or_else(|| unreadable(first))?;
-            log.compacted = (first, oldest.term);
+            let read_term = |index| {
+                log.disk
+                    .entries(index, index + 1, 1)
+                    .pop()
+                    .map(|entry| entry.term)
+                    .ok_or_else(|| unreadable(index))
+            };
+            log.compacted = (first, read_term(first)?);
+            log.terms = Terms::search(log.compacted, stored, read_term)?;
             // Its true size is unknown. It goes once new entries have filled half the allowance.
             log.retain(settings.retained_log_bytes / 2);
         }
@@ -142,10 +151,8 @@ impl Log {
         let mut bytes = 0;
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= index) {
             bytes += size(&entry);
-            if entry.term != self.stored.1 {
-                self.term_starts.push_back((entry.index, entry.term));
-            }
             self.stored = (entry.index, entry.term);
+            self.terms.note(self.stored);
             self.recent.push_back(entry);
         }
         self.recent_bytes += bytes;
@@ -192,16 +199,14 @@ impl Log {
             self.retained_bytes -= oldest.bytes;
             self.compacted = oldest.last;
         }
-        while self.term_starts.get(1).is_some_and(|&(start, _)| start <= self.compacted.0) {
-            self.term_starts.pop_front();
-        }
+        self.terms.forget_before(self.compacted.0);
         // The last compacted entry stays, so that its term is known after a restart.
         (self.compacted != before).then_some(self.compacted.0)
     }
 
     pub fn restart_after_snapshot(&mut self, index: Index, term: Term) {
         (self.compacted, self.stored) = ((index, term), (index, term));
-        self.term_starts = VecDeque::from([self.stored]);
+        self.terms = Terms::from_entry(self.stored);
         (self.tail, self.tail_bytes) = (VecDeque::new(), 0);
         (self.recent, self.recent_bytes) = (VecDeque::new(), 0);
         (self.retained, self.retained_bytes) = (VecDeque::new(), 0);
@@ -238,7 +243,11 @@ impl Storage for Log {
             let until = high.min(in_memory_from);
             let entries = match self.read_budget.get() {
                 1.. if context.can_async() => self.disk.entries_if_ready(low, until, max_bytes),
-                1.. => self.disk.entries(low, until, max_bytes),
+                // Raft's own callers that cannot wait ask only for unapplied entries, which are in the tail.
+                1.. => {
+                    assert!(until - low <= MOST_READ_WHILE_WAITING, "a wait for entries {low} to {until}");
+                    self.disk.entries(low, until, max_bytes)
+                }
                 _ => Vec::new(),
             };
             self.read_budget.update(|left| left - entries.iter().map(size).sum::<usize>() as i64);
@@ -258,21 +267,13 @@ impl Storage for Log {
     }
 
     fn term(&self, index: Index) -> raft::Result<Term> {
-        let term = match index {
-            _ if index < self.compacted.0 => return Err(Error::Store(StorageError::Compacted)),
-            _ if index > self.stored.0 || self.in_memory(index).is_some() => {
-                self.in_memory(index).map(|entry| entry.term)
-            }
-            _ if index >= self.term_starts[0].0 => {
-                self.term_starts.iter().rfind(|&&(start, _)| start <= index).map(|&(_, term)| term)
-            }
-            // Terms never fall, so equal ends spare us the disk.
-            _ if index == self.compacted.0 || self.compacted.1 == self.term_starts[0].1 => {
-                Some(self.compacted.1)
-            }
-            _ => self.disk.entries(index, index + 1, 1).first().map(|entry| entry.term),
-        };
-        term.ok_or(Error::Store(StorageError::Unavailable))
+        if index < self.compacted.0 {
+            Err(Error::Store(StorageError::Compacted))
+        } else if index <= self.stored.0 {
+            Ok(self.terms.at(index))
+        } else {
+            self.in_memory(index).map(|entry| entry.term).ok_or(Error::Store(StorageError::Unavailable))
+        }
     }
 
     fn first_index(&self) -> raft::Result<Index> {

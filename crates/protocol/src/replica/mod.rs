@@ -16,6 +16,7 @@ mod saving;
 mod snapshot;
 mod sponsoring;
 mod succession;
+mod terms;
 mod witness;
 
 use std::sync::Arc;

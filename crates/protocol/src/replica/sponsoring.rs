@@ -10,13 +10,11 @@
 use raft::eraftpb::{EntryType, Message, MessageType};
 use raft::{GetEntriesContext, StateRole};
 
+use super::log::MOST_READ_WHILE_WAITING;
 use super::{Context, Core};
 use crate::ids::ReplicaId;
 use crate::message::PeerBody;
 use crate::sabotage::{Break, broken};
-
-/// Each may be a read of its own, for which the shard's thread waits.
-const MOST_READ_FROM_DISK: u64 = 32;
 
 /// True if `request` was a pre-vote, and has been answered with entries.
 pub fn offer(core: &Core, cx: &mut Context, request: &Message) -> bool {
@@ -33,7 +31,7 @@ pub fn offer(core: &Core, cx: &mut Context, request: &Message) -> bool {
     }
     // The leader had no more than this on its way to anyone.
     let most = core.settings.in_flight_bytes + 2 * core.settings.page_bytes();
-    let must_not_wait = log.last_index() - request.index > MOST_READ_FROM_DISK;
+    let must_not_wait = log.last_index() - request.index > MOST_READ_WHILE_WAITING;
     let entries = log.entries(request.index + 1, most as u64, GetEntriesContext::empty(must_not_wait));
     let entries = entries.unwrap_or_default();
     // Raft lets nobody stand who holds two changes of members and has yet to apply the first.
