@@ -113,6 +113,8 @@ breaks! {
     ExpiryWithoutConflict,
     /// A founder with an empty disk takes up its old replica ids.
     ReuseReplicaId,
+    /// A founder keeps no note that its cluster has added nodes, so once emptied it may found a second.
+    ForgetGrowth,
     /// Peers vouch for an old copy of a disk.
     TrustOldDisk,
     /// While a voter is replaced, clients do without its twin's answers.

@@ -14,6 +14,7 @@ use super::peer::Peer;
 use super::reconcile::shards_to_join;
 use crate::geography::Geography;
 use crate::ids::{NodeId, ShardId};
+use crate::sabotage::{Break, broken};
 
 pub struct Node {
     settings: NodeSettings,
@@ -221,8 +222,8 @@ impl Node {
         self.marks_unsaved = false;
         let NodeSettings { id, charter, has_seen_growth, .. } = &mut self.settings;
         let is_founder = usize::from(*id) < charter.founders.len();
-        if is_founder && !*has_seen_growth && self.record.map().is_some_and(|map| charter.is_outgrown_by(map))
-        {
+        let has_grown = self.record.map().is_some_and(|map| charter.is_outgrown_by(map));
+        if is_founder && has_grown && !*has_seen_growth && !broken(Break::ForgetGrowth) {
             *has_seen_growth = true;
             out.push(Action::NoteGrowth);
         }
