@@ -49,3 +49,5 @@ One line each: what went wrong, what found it, and its regression test.
 - Wrong answers: empty founders founded a second cluster, and answered from it, if no member reached them within a second; a lone founder did not even wait. Found by an independent check with real processes, and fixed as [old-disks.md](old-disks.md#no-second-cluster) tells. `a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster`, `emptied_founders_start_no_second_cluster_while_the_members_are_paused`, `emptied_founders_wait_for_their_cluster_however_long_it_is_silent`
 - Founders with a changed charter that had once heard a node of the old cluster founded nothing until they were restarted. Found by the same check. `founders_with_a_new_charter_start_once_the_old_cluster_has_gone`
 - Writes could wait over 5 s in a calm cluster: a leader read a lagging follower's entries on its shard's thread, was deposed for its silence, and stalled its successor in turn. Found by `onetrip-lab check --seed 8202 --nodes-per-region 2 --tls`, and fixed as [disk-stalls.md](disk-stalls.md#a-cheaper-fsync-and-what-it-cost) tells. `entries_for_a_follower_are_fetched_while_the_replica_carries_on`
+- A healthy node could have set its disk aside as damaged: a fetch that a compaction overtook gave the log's writer only 200 ms to say so. Found by review, and never seen. `no_entry_goes_while_the_record_still_claims_it`, `damage_that_a_fetch_for_a_follower_meets_is_reported`
+- After a restart, a leader could read the disk on its shard's thread once for each index that Raft probed, and be deposed for its silence. Found by review, and never seen. `a_reopened_log_knows_every_term_without_reading_the_disk`

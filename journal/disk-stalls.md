@@ -60,6 +60,11 @@ the one behind, and stalled its successor. Counting reads instead of bytes would
 fetch each page** while the leader carries on (`storage/src/log/reader.rs`). In the check that had shown stalls of 1 to 7.6 s after most
 pauses, the same sampling then found none.
 
+A fetch that fails may only have been overtaken by a compaction. At first it looked again after 200 ms, which let a timer decide whether a disk was damaged.
+Waiting for the writer's batch would have tied the readers to a disk that may be stalled. Instead each batch changes the replica's record before it deletes
+the entries, so one look suffices. And after a restart, the leader still read one entry for each term that Raft asked about. It now finds where the terms
+begin by bisection when the log opens (`replica/terms.rs`). The only wait that is left is for at most 32 entries, by a voter that sponsors a candidate.
+
 ## The disk's own limit
 
 Long runs at 100,000/s broke down after about ten seconds, and an experiment's second load sometimes had a tail. In a trace, all five nodes'

@@ -221,6 +221,8 @@ state that it used to be in, and the assertions are the same. Keeping the note w
 - A fetch that a compaction overtakes is told from damage by looking again 200 ms later. Its test sets up that race, but cannot force it.
 - Real processes never get wrong clocks in the check, and it takes no backups.
 
+Since then, the note has the break `ForgetGrowth` and a scenario that empties all founders, `Log::term` never reads, and the fetch [needs no timer](disk-stalls.md#a-cheaper-fsync-and-what-it-cost).
+
 ## Runs at 9ce5764
 
 Made by someone who wrote none of the code, each once. **Every promise held in all four checks.** The first shared a 32-core machine with other work, and

@@ -94,6 +94,21 @@ We looked for a fault in the system. A server's window is at least 512 KB, so it
 windows or more, and is then as slow to drain, which PROMISES.md allows for. Tying the two together would have meant either more in flight
 than the link has room for, or refusing writes early in a stall, which is when the fast path is worth most. Neither was built.
 
+Then we traced one, seed 3219011123. A new leader logs some 270 writes that had waited six seconds for it, from a gateway that has just died. The window
+is one byte, so each round trip of 175 ms carries one message of one or two entries, and only three voters are left, so nothing can be fast. The ending's
+writes come behind that backlog, of which 79 KB remain when it gives up. A change of timing makes another schedule of a seed, which would pass by luck,
+so each remedy was switched on only once the backlog was logged:
+
+| Remedy | The seed | Why it was not kept |
+|---|---|---|
+| A floor under the window: 512, 800, 1,200, 1,600 or 2,000 bytes | fails | |
+| 2,400 or 3,200 bytes | passes | No server would notice it, and it is above both of the simulator's small windows. It would only take them out of the test. |
+| A window of at least 1/128, 1/64 or 1/32 of the tail | fails | |
+| 1/16 of the tail | passes | A server's longest tail would put twice its widest window in flight, just when the link is struggling. Overflowing that is what the window [was made to stop](leader-under-load.md). |
+
+Joining entries would not help, since the window counts bytes and the smallest message already exceeds it. Letting other gateways' writes pass a backlog
+would, but the leader would have to hold that backlog out of its log, and so slow every failover for the sake of a gateway that has died. That was not built.
+
 For a while (aea9aef) a try did not count while the backlog was shrinking. That made the check more lenient, so we took it back.
 
 ## Schedules that outlive their founders
