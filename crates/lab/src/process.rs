@@ -118,31 +118,19 @@ pub fn cpu_time() -> Duration {
 }
 
 /// The cores that an experiment may share out. This thread keeps to them from now on.
-pub(crate) fn cores_to_share() -> Result<Vec<usize>> {
-    onetrip_pacing::leave_core_to_interrupts();
-    // SAFETY: all zeros is an empty set, and the call gets its address and true size.
-    unsafe {
-        let mut set: libc::cpu_set_t = std::mem::zeroed();
-        if libc::sched_getaffinity(0, size_of_val(&set), &raw mut set) != 0 {
-            return Err(io::Error::last_os_error()).context("cannot tell which cores we may use");
-        }
-        Ok((0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).collect())
-    }
+pub(crate) fn cores_to_share() -> Vec<usize> {
+    let left = onetrip_pacing::leave_core_to_interrupts();
+    onetrip_pacing::allowed_cores().into_iter().filter(|&core| Some(core) != left).collect()
 }
 
 /// Keeps every thread of a process, and so all that they start, to these cores.
 pub(crate) fn confine(pid: u32, cores: &[usize]) -> Result<()> {
     for task in std::fs::read_dir(format!("/proc/{pid}/task"))? {
-        let thread: libc::pid_t = task?.file_name().to_string_lossy().parse()?;
-        // SAFETY: as above.
-        let failed = unsafe {
-            let mut set: libc::cpu_set_t = std::mem::zeroed();
-            cores.iter().for_each(|&core| libc::CPU_SET(core, &mut set));
-            libc::sched_setaffinity(thread, size_of_val(&set), &raw const set) != 0
-        };
-        let error = io::Error::last_os_error();
+        let thread = task?.file_name().to_string_lossy().parse()?;
         // A thread may have ended since it was listed.
-        if failed && error.raw_os_error() != Some(libc::ESRCH) {
+        if let Err(error) = onetrip_pacing::confine_thread(thread, cores)
+            && error.raw_os_error() != Some(libc::ESRCH)
+        {
             return Err(error).with_context(|| format!("cannot confine process {pid} to cores {cores:?}"));
         }
     }

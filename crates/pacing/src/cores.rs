@@ -1,9 +1,11 @@
 //! Which of the machine's cores a thread runs on.
 
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::marker::PhantomData;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,12 +17,11 @@ static SUSPENDED: AtomicBool = AtomicBool::new(false);
 
 /// Until this is called, no [`Claim`] is given: a program that only uses our client keeps its cores.
 pub fn allow_claims() {
-    MAY_CLAIM.store(allowed().len() >= ENOUGH_CORES, Relaxed);
+    MAY_CLAIM.store(allowed_cores().len() >= ENOUGH_CORES, Relaxed);
 }
 
-/// `reason` is asked only if claims are allowed at all.
-pub fn suspend_claims(reason: impl FnOnce() -> bool) {
-    SUSPENDED.store(MAY_CLAIM.load(Relaxed) && reason(), Relaxed);
+pub fn suspend_claims(suspend: bool) {
+    SUSPENDED.store(suspend, Relaxed);
 }
 
 pub fn are_claims_welcome() -> bool {
@@ -60,7 +61,7 @@ impl Drop for Claim {
 fn move_to_free_core() -> Option<UnixDatagram> {
     // SAFETY: it has no preconditions.
     let present = unsafe { libc::sched_getcpu() } as usize;
-    let (mut cores, shuffle) = (allowed(), RandomState::new());
+    let (mut cores, shuffle) = (allowed_cores(), RandomState::new());
     cores.sort_by_cached_key(|&core| (core != present, shuffle.hash_one(core)));
     let socket_for =
         |core| UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("onetrip-core-{core}"))?);
@@ -70,7 +71,7 @@ fn move_to_free_core() -> Option<UnixDatagram> {
 /// A new thread is confined as the one that started it was. If that may have a claim, it must call this.
 pub fn run_anywhere() {
     if MAY_CLAIM.load(Relaxed) {
-        run_on(&allowed());
+        run_on(&allowed_cores());
     }
 }
 
@@ -78,8 +79,9 @@ pub fn run_anywhere() {
 /// as one does for a disk with a single queue. The kernel may take that core for idle. But a thread runs
 /// at a fraction of its speed there, and its page faults hold up every fsync. Returns the core.
 pub fn leave_core_to_interrupts() -> Option<usize> {
-    let mut cores = allowed();
-    let core = most_interrupted(&std::fs::read_to_string("/proc/interrupts").ok()?)?;
+    static CORE: LazyLock<Option<usize>> =
+        LazyLock::new(|| most_interrupted(&std::fs::read_to_string("/proc/interrupts").ok()?));
+    let (mut cores, core) = (allowed_cores(), (*CORE)?);
     cores.remove(cores.iter().position(|&allowed| allowed == core)?);
     (cores.len() >= ENOUGH_CORES && run_on(&cores)).then_some(core)
 }
@@ -98,7 +100,7 @@ fn most_interrupted(table: &str) -> Option<usize> {
 }
 
 /// The cores that the process may use. They are its first thread's, which never takes a claim.
-fn allowed() -> Vec<usize> {
+pub fn allowed_cores() -> Vec<usize> {
     // SAFETY: all zeros is the empty set, the call gets its true size, and each index is within it.
     unsafe {
         let mut set: libc::cpu_set_t = std::mem::zeroed();
@@ -109,12 +111,18 @@ fn allowed() -> Vec<usize> {
 
 /// Confines the calling thread, and moves it at once if need be.
 fn run_on(cores: &[usize]) -> bool {
-    // SAFETY: as in `allowed`, which is where these indexes came from.
-    unsafe {
+    confine_thread(0, cores).is_ok()
+}
+
+/// `cores` must be from [`allowed_cores`].
+pub fn confine_thread(thread: libc::pid_t, cores: &[usize]) -> io::Result<()> {
+    // SAFETY: as in `allowed_cores`; an index beyond the set would panic.
+    let result = unsafe {
         let mut set: libc::cpu_set_t = std::mem::zeroed();
         cores.iter().for_each(|&core| libc::CPU_SET(core, &mut set));
-        libc::sched_setaffinity(0, size_of_val(&set), &set) == 0
-    }
+        libc::sched_setaffinity(thread, size_of_val(&set), &set)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 #[cfg(test)]

@@ -74,7 +74,7 @@ pub(super) fn overload(study: &mut Study) -> Result<()> {
         let rig = study.rig(&[])?;
         let Some(count) = study.args.generator_cores else { return study.bench("offered", &rig, &load) };
         // Otherwise, twice the load also takes twice the generator's share of the machine from the nodes.
-        let cores = process::cores_to_share()?;
+        let cores = process::cores_to_share();
         ensure!((1..cores.len()).contains(&count), "--generator-cores must be from 1 to {}", cores.len() - 1);
         let (for_generator, for_nodes) = cores.split_at(count);
         for pid in rig.lab.cluster()?.nodes.iter().filter_map(|node| node.pid) {

@@ -18,7 +18,7 @@ const LEAST_PROXY_CORES: usize = 4;
 pub(super) fn scaling(study: &mut Study) -> Result<()> {
     let sizes = study.args.nodes_per_region.map_or(SIZES.to_vec(), |size| vec![size]);
     let (cores, node_cores) =
-        (process::cores_to_share()?, usize::from(sizes[sizes.len() - 1]) * study.topology().regions.len());
+        (process::cores_to_share(), usize::from(sizes[sizes.len() - 1]) * study.topology().regions.len());
     let needed = node_cores + GENERATOR_CORES + LEAST_PROXY_CORES;
     ensure!(cores.len() >= needed, "this needs {needed} cores, and the machine has {}", cores.len());
     let mut before = None;

@@ -1,0 +1,96 @@
+//! How the machine's cores have spent their time, by the kernel's count.
+
+use std::time::Instant;
+
+/// The unit of `/proc/stat`.
+const TICKS_A_SECOND: f32 = 100.0;
+
+/// What happened between two looks.
+pub struct Spell {
+    /// The share of our cores' time, or of our control group's quota if that is more, that was not free.
+    pub busy: f32,
+    /// Cores' worth of time that a virtual machine's host took away.
+    pub stolen_cores: f32,
+}
+
+/// Totals since the machine started.
+pub struct Look {
+    at: Instant,
+    ticks: Ticks,
+    own_cpu_s: f64,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Ticks {
+    /// Of the cores that we may use. Compactions give way to everything, so work at a low priority counts.
+    free: u64,
+    cores: usize,
+    stolen: u64,
+}
+
+impl Look {
+    pub fn now() -> Look {
+        let table = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let mut own = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `own` outlives the call.
+        unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut own) };
+        let own_cpu_s = own.tv_sec as f64 + own.tv_nsec as f64 / 1e9;
+        Look { at: Instant::now(), ticks: Ticks::read(&table, &crate::allowed_cores()), own_cpu_s }
+    }
+
+    pub fn since(&self, before: &Look, quota_cores: usize) -> Spell {
+        let seconds = (self.at - before.at).as_secs_f32();
+        let in_cores = |now: u64, then: u64| now.saturating_sub(then) as f32 / TICKS_A_SECOND / seconds;
+        let of_cores = match self.ticks.cores {
+            cores @ 1.. if cores == before.ticks.cores => {
+                1.0 - in_cores(self.ticks.free, before.ticks.free) / cores as f32
+            }
+            _ => 0.0,
+        };
+        let of_quota = (self.own_cpu_s - before.own_cpu_s) as f32 / seconds / quota_cores as f32;
+        let busy = if quota_cores < self.ticks.cores { of_cores.max(of_quota) } else { of_cores };
+        Spell { busy, stolen_cores: in_cores(self.ticks.stolen, before.ticks.stolen) }
+    }
+}
+
+impl Ticks {
+    fn read(table: &str, cores: &[usize]) -> Ticks {
+        let mut ticks = Ticks::default();
+        for row in table.lines().map_while(|line| line.strip_prefix("cpu")) {
+            let (name, counts) = row.split_once(' ').unwrap_or_default();
+            let counts: Vec<u64> = counts.split_whitespace().map_while(|count| count.parse().ok()).collect();
+            let [_user, nice, _system, idle, io_wait, _, _, stolen, ..] = counts[..] else { continue };
+            match name.parse() {
+                Ok(core) if cores.contains(&core) => {
+                    (ticks.free, ticks.cores) = (ticks.free + nice + idle + io_wait, ticks.cores + 1);
+                }
+                Ok(_) => {}
+                Err(_) => ticks.stolen = stolen,
+            }
+        }
+        ticks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn only_our_own_cores_count_as_free() {
+        let table =
+            "cpu  9 3 9 330 3 0 0 70 0 0\ncpu0 3 1 3 10 1 0 0 5 0 0\ncpu2 6 2 6 320 2 0 0 65 0 0\nintr 5\n";
+        assert_eq!(Ticks::read(table, &[0, 1]), Ticks { free: 12, cores: 1, stolen: 70 });
+        assert_eq!(Ticks::read("", &[0]), Ticks::default());
+    }
+
+    #[test]
+    fn a_spent_quota_is_busy_however_idle_the_cores() {
+        let look = |at, free, own_cpu_s| Look { at, ticks: Ticks { free, cores: 8, stolen: 0 }, own_cpu_s };
+        let before = look(Instant::now(), 0, 0.0);
+        let after = look(before.at + Duration::from_secs(1), 600, 2.0);
+        assert_eq!([8, 2].map(|quota| after.since(&before, quota).busy), [0.25, 1.0]);
+    }
+}
