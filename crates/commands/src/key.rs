@@ -3,14 +3,17 @@
 use std::fmt;
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// A user's key or a hidden one. The first byte says which, so the two can never collide.
 ///
 /// A user's key goes on with its name; a hidden one with its tag's length, its tag and its name.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(Box<[u8]>);
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(SmallVec<[u8; INLINE_BYTES]>);
+
+/// Most keys fit, which spares each map that holds one an allocation, and each look at it a wait for memory.
+const INLINE_BYTES: usize = 40;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Space {
@@ -27,7 +30,10 @@ pub(crate) enum Space {
 
 impl Key {
     pub fn user(name: &[u8]) -> Key {
-        Key([&[Space::User as u8], name].concat().into())
+        let mut bytes = SmallVec::with_capacity(1 + name.len());
+        bytes.push(Space::User as u8);
+        bytes.extend_from_slice(name);
+        Key(bytes)
     }
 
     pub(crate) fn hidden(space: Space, tag: &[u8], name: &[u8]) -> Key {
@@ -35,7 +41,7 @@ impl Key {
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Key {
-        Key(bytes.into())
+        Key(SmallVec::from_slice(bytes))
     }
 
     /// The Redis hash tag: the unit that has a shard and a home region.
@@ -79,6 +85,13 @@ impl Key {
     }
 }
 
+// The derived one would copy a byte at a time.
+impl Clone for Key {
+    fn clone(&self) -> Key {
+        Key::from_bytes(&self.0)
+    }
+}
+
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\"{}\"", self.user_name().unwrap_or(&self.0).escape_ascii())
@@ -94,7 +107,19 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
-        Ok(Key(Vec::from(Bytes::deserialize(deserializer)?).into()))
+        struct FromBytes;
+        impl serde::de::Visitor<'_> for FromBytes {
+            type Value = Key;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("a key's bytes")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Key, E> {
+                Ok(Key::from_bytes(bytes))
+            }
+        }
+        deserializer.deserialize_bytes(FromBytes)
     }
 }
 

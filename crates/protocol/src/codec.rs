@@ -15,7 +15,9 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let mut buffer = Vec::new();
+    // Of the exact size, since spare room would cost `Bytes` a second allocation.
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut buffer = Vec::with_capacity(size.expect("counting cannot fail"));
     encode_into(value, &mut buffer);
     buffer.into()
 }

@@ -8,6 +8,7 @@
 //! - [`transaction`]: one client's commands that span shards.
 //! - [`node`]: one node's dealings with the others: the cluster map, founding, old disks.
 
+mod by_seq;
 pub mod client;
 pub mod codec;
 mod dealing;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 
+use crate::by_seq::BySeq;
 use crate::entry::Op;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::message::WriteResult;
@@ -54,7 +55,7 @@ pub struct Members {
 struct Session {
     /// Every write below this has completed, and so is in this log.
     completed_below: Seq,
-    replies: BTreeMap<Seq, Bytes>,
+    replies: BySeq<Bytes>,
     closed: bool,
     last_used: Index,
 }
@@ -91,11 +92,7 @@ impl State {
                 session.last_used = index;
                 session.replies.insert(id.seq, reply);
                 session.completed_below = session.completed_below.max(completed_below);
-                while let Some(oldest) = session.replies.first_entry()
-                    && *oldest.key() < session.completed_below
-                {
-                    oldest.remove();
-                }
+                session.replies.remove_below(session.completed_below);
             }
             Op::Barrier => self.barrier_term = term,
             Op::NameVoters { voters, twin } => (self.voters, self.twin) = (voters, twin),
@@ -121,7 +118,7 @@ impl State {
             }
             return Standing::New;
         };
-        match session.replies.get(&id.seq) {
+        match session.replies.get(id.seq) {
             Some(reply) => Standing::Decided(WriteResult::Reply(reply.clone())),
             None if id.seq < session.completed_below => Standing::Completed,
             None if session.closed => Standing::Decided(WriteResult::SessionClosed),
@@ -138,7 +135,7 @@ impl State {
     pub fn logged_up_to(&self, id: SessionId) -> Seq {
         match self.sessions.get(&id) {
             Some(session) if session.closed => Seq::MAX,
-            Some(session) => session.replies.keys().next_back().map_or(session.completed_below, |&seq| seq),
+            Some(session) => session.replies.last().unwrap_or(session.completed_below),
             None if id.born_ms < self.horizon_ms => Seq::MAX,
             None => 0,
         }

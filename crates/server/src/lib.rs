@@ -8,9 +8,12 @@
 //! - [`cli`]: the command line, which is a client of those commands.
 
 pub mod admin;
+mod allocator;
 mod backup;
 pub mod cli;
 pub mod config;
 mod http;
 mod serve;
 mod shards;
+
+pub use self::allocator::Recycler;

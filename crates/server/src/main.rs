@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: onetrip::Recycler = onetrip::Recycler;
 
 fn main() -> ExitCode {
     onetrip::cli::Cli::parse().run()

@@ -138,7 +138,7 @@ impl Witness {
     }
 
     fn insert(&mut self, term: Term, request: &Request, body: &[u8]) {
-        let record = Record { body: self.shelf.put(body), batch: self.open_batch() as u32 };
+        let record = Record::new(self.shelf.put(body), self.open_batch() as u32);
         self.pools.entry(term).or_default().insert(&self.shelf, request, record);
         self.batches.back_mut().expect("one is always open").live += 1;
         self.records += 1;

@@ -11,6 +11,7 @@ use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::shelf::{Shelf, Spot};
+use crate::by_seq::BySeq;
 use crate::codec;
 use crate::ids::{RequestId, Seq, SessionId};
 use crate::message::Request;
@@ -22,9 +23,16 @@ pub struct Record {
     pub body: Spot,
     /// The low bits of the number of the batch that it was saved in.
     pub batch: u32,
+    /// The hashes of its keys, so that it can be dropped without reading its body, which has long left the
+    /// processor's cache. Zeros if it has more than two.
+    hashes: [u32; 2],
 }
 
 impl Record {
+    pub fn new(body: Spot, batch: u32) -> Record {
+        Record { body, batch, hashes: [0; 2] }
+    }
+
     fn keys(&self, shelf: &Shelf) -> Vec<Key> {
         codec::decode::<Request>(shelf.get(self.body))
             .expect("it was decoded before it was recorded")
@@ -50,7 +58,7 @@ struct Claim {
 #[derive(Default)]
 pub struct Pool {
     numbers: BTreeMap<SessionId, u32>,
-    sessions: HashMap<u32, BTreeMap<Seq, Record>>,
+    sessions: HashMap<u32, BySeq<Record>>,
     last_number: u32,
     claims: HashTable<Claim>,
     hasher: RandomState,
@@ -62,7 +70,7 @@ impl Pool {
     }
 
     pub fn get(&self, id: RequestId) -> Option<&Record> {
-        self.sessions[self.numbers.get(&id.session)?].get(&id.seq)
+        self.sessions[self.numbers.get(&id.session)?].get(id.seq)
     }
 
     /// Whether another session has a record on one of the request's keys.
@@ -79,7 +87,7 @@ impl Pool {
         })
     }
 
-    pub fn insert(&mut self, shelf: &Shelf, request: &Request, record: Record) {
+    pub fn insert(&mut self, shelf: &Shelf, request: &Request, mut record: Record) {
         let seq = request.id.seq;
         let session = *self.numbers.entry(request.id.session).or_insert_with(|| {
             while self.sessions.contains_key(&self.last_number) {
@@ -87,11 +95,14 @@ impl Pool {
             }
             self.last_number
         });
-        self.sessions.entry(session).or_default().insert(seq, record);
         let mut checker = Checker::default();
         let mut hashes: SmallVec<[_; 4]> =
             request.command.keys.iter().map(|key| (self.hash(key), key)).collect();
         hashes.sort_unstable_by_key(|&(hash, _)| hash);
+        if let [(one, _), (other, _)] | [(one @ other, _)] = hashes[..] {
+            record.hashes = [one, other];
+        }
+        self.sessions.entry(session).or_default().insert(seq, record);
         let has_twins = hashes.windows(2).any(|pair| pair[0].0 == pair[1].0);
         for (hash, key) in hashes {
             let claim = Claim { hash, session, seq, is_pinned: has_twins };
@@ -110,13 +121,16 @@ impl Pool {
     pub fn remove(&mut self, shelf: &Shelf, id: RequestId) -> Option<Record> {
         let session = *self.numbers.get(&id.session)?;
         let records = self.sessions.get_mut(&session).expect("a numbered session has records");
-        let record = records.remove(&id.seq)?;
+        let record = records.remove(id.seq)?;
         if records.is_empty() {
             self.sessions.remove(&session);
             self.numbers.remove(&id.session);
         }
-        for key in record.keys(shelf) {
-            let hash = self.hash(&key);
+        let hashes: SmallVec<[u32; 4]> = match record.hashes {
+            [0, 0] => record.keys(shelf).iter().map(|key| self.hash(key)).collect(),
+            known => known.into_iter().collect(),
+        };
+        for hash in hashes {
             let is_this = |claim: &Claim| (claim.hash, claim.session, claim.seq) == (hash, session, id.seq);
             if let Ok(claim) = self.claims.find_entry(spread(hash), is_this) {
                 claim.remove();
@@ -132,12 +146,8 @@ impl Pool {
     pub fn iter(&self, after: Option<RequestId>) -> impl Iterator<Item = (RequestId, &Record)> {
         let first_session = after.map_or(Bound::Unbounded, |after| Bound::Included(after.session));
         self.numbers.range((first_session, Bound::Unbounded)).flat_map(move |(&session, number)| {
-            let first_seq = match after {
-                Some(after) if after.session == session => Bound::Excluded(after.seq),
-                _ => Bound::Unbounded,
-            };
-            let records = self.sessions[number].range((first_seq, Bound::Unbounded));
-            records.map(move |(&seq, record)| (RequestId { session, seq }, record))
+            let after = after.filter(|after| after.session == session).map(|after| after.seq);
+            self.sessions[number].iter(after).map(move |(seq, record)| (RequestId { session, seq }, record))
         })
     }
 }
@@ -154,12 +164,12 @@ impl Checker {
     fn is_on(
         &mut self,
         shelf: &Shelf,
-        sessions: &HashMap<u32, BTreeMap<Seq, Record>>,
+        sessions: &HashMap<u32, BySeq<Record>>,
         claim: &Claim,
         key: &Key,
     ) -> bool {
         if self.record.replace((claim.session, claim.seq)) != Some((claim.session, claim.seq)) {
-            self.keys = sessions[&claim.session][&claim.seq].keys(shelf);
+            self.keys = sessions[&claim.session].get(claim.seq).expect("a claim has its record").keys(shelf);
         }
         self.keys.binary_search(key).is_ok()
     }
@@ -181,7 +191,7 @@ mod tests {
 
     fn record(pool: &mut Pool, shelf: &mut Shelf, request: Request) {
         let body = shelf.put(&codec::encode(&request));
-        pool.insert(shelf, &request, Record { body, batch: 0 });
+        pool.insert(shelf, &request, Record::new(body, 0));
     }
 
     fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
