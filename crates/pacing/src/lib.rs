@@ -20,6 +20,17 @@ pub use self::crew::{Crew, Desk, Visit};
 pub use self::load::{count_link_write, count_stored, follow_load, network_slot, slot};
 pub use self::seat::Seat;
 
+/// Tells the kernel that nobody waits for the calling thread. On a full core it then gets a third of what a
+/// thread on a write's path does: enough to keep up, and too little to hold that one back.
+pub fn give_way() {
+    const NICER_BY: libc::c_int = 5;
+    // SAFETY: they take only integers.
+    unsafe {
+        let usual = libc::getpriority(libc::PRIO_PROCESS, libc::getpid() as libc::id_t);
+        libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, usual + NICER_BY);
+    }
+}
+
 /// Tells the kernel that the calling thread runs in short bursts. On waking, it then goes ahead of a
 /// thread that is in the middle of a long job, such as a flush. Its share of the processor stays the
 /// same, so this needs no privilege. Linux before 6.12 ignores it.

@@ -66,6 +66,7 @@ impl Queue {
 }
 
 fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
+    onetrip_pacing::give_way();
     let mut batch = WriteBatch::default();
     loop {
         let jobs = queue.take();
@@ -183,10 +184,12 @@ impl Flusher {
             if unflushed.closed {
                 return Ok(());
             }
-            if unflushed.bytes > 0 {
-                drop(unflushed);
+            let has_unflushed = unflushed.bytes > 0;
+            drop(unflushed);
+            if has_unflushed {
                 self.flush(store)?;
             }
+            store.collector.reconsider(store)?;
         }
     }
 }

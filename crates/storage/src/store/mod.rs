@@ -8,10 +8,12 @@
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`copy`]: reading a whole set of cells as of one moment, and filling a new one.
 //! - [`reclaim`]: getting back the space of a set that was discarded.
+//! - [`garbage`]: and of values that were overwritten.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
 mod copy;
+mod garbage;
 mod page_cache;
 mod reclaim;
 mod tuning;
@@ -30,6 +32,7 @@ pub(crate) use self::apply::Threads;
 use self::apply::{Flusher, Job, Queue};
 pub use self::apply::{Progress, Watcher};
 pub use self::copy::{Frozen, Staged};
+use self::garbage::Collector;
 use self::reclaim::Reclaimer;
 pub use self::view::CellsView;
 use crate::error::Alarm;
@@ -72,6 +75,7 @@ pub(crate) struct Store {
     queues: Vec<Queue>,
     flusher: Flusher,
     reclaimer: Reclaimer,
+    collector: Collector,
     unused: AtomicU64,
     bytes_written: Arc<AtomicU64>,
     alarm: Arc<Alarm>,
@@ -97,6 +101,7 @@ impl Store {
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
+            collector: Collector::new(settings),
             unused: AtomicU64::new(0),
             bytes_written,
             alarm,

@@ -86,7 +86,6 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
 fn set_blobs(options: &mut Options, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(512);
-    options.set_enable_blob_gc(true);
     // Below a half, which is what a node is left with when its region doubles.
     options.set_blob_gc_force_threshold(0.35);
     options.set_blob_cache(cache);
@@ -119,6 +118,7 @@ thread_local! {
 /// RocksDB calls both on the thread that flushes.
 impl EventListener for FlushOnOwnCore {
     fn on_flush_begin(&self, _: &FlushJobInfo) {
+        onetrip_pacing::give_way();
         FLUSH_CORE.set(FLUSH_CORE.take().or_else(Claim::take));
     }
 
