@@ -88,6 +88,8 @@ impl Writer {
         let stamp = self.catalog.seal(&mut self.batch);
         bytes += shared.engine.write(&mut self.batch, true)?;
         drop(no_purge);
+        // raft-engine tries a write again on a full disk, but not the earlier ones that were held back with it.
+        shared.alarm.check()?;
         self.shared.counters.record(started.elapsed(), bytes);
         self.floor.raise(stamp)?;
         // Before anyone is told, so that no message about this batch can carry an older stamp.

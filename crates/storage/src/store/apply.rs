@@ -12,6 +12,7 @@ use onetrip_protocol::replica::Checkpoint;
 use parking_lot::{Condvar, Mutex};
 use rust_rocksdb::{FlushOptions, WriteBatch};
 
+use super::tuning::MANY_NEW_FILES;
 use super::{CellsId, Frozen, Store};
 use crate::{DiskSettings, StorageError};
 
@@ -84,13 +85,13 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
                     store.write(&batch)?;
                     watcher(Progress::Stored(checkpoint.index));
                     let bytes = logged.max(batch.size_in_bytes());
-                    store.flusher.note(bytes, Some((cells, checkpoint.index, watcher)));
+                    store.flusher.note(store, bytes, Some((cells, checkpoint.index, watcher)));
                 }
                 Job::Freeze(then) => then(Frozen::new(store.clone(), cells)),
                 Job::Discard => {
                     batch.delete_range(cells.prefix(), cells.next().prefix());
                     store.write(&batch)?;
-                    store.flusher.note(batch.size_in_bytes(), None);
+                    store.flusher.note(store, batch.size_in_bytes(), None);
                     store.reclaimer.note(store, cells, cells.next());
                 }
             }
@@ -152,13 +153,21 @@ impl Flusher {
     }
 
     /// Call after the write.
-    pub fn note(&self, bytes: usize, checkpoint: Option<(CellsId, Index, Watcher)>) {
+    pub fn note(&self, store: &Store, bytes: usize, checkpoint: Option<(CellsId, Index, Watcher)>) {
         let mut unflushed = self.unflushed.lock();
         unflushed.bytes += bytes;
         unflushed.newest.extend(checkpoint.map(|(cells, index, watcher)| (cells, (index, watcher))));
         if unflushed.bytes >= unflushed.limit_bytes {
             self.due.notify_one();
         }
+        if self.is_behind(unflushed.bytes) {
+            store.courtesy.set_urgent(true);
+        }
+    }
+
+    /// A flush has taken longer than it takes to fill the next buffer.
+    fn is_behind(&self, unflushed_bytes: usize) -> bool {
+        unflushed_bytes > self.most_bytes * 5 / 4
     }
 
     pub fn flush(&self, store: &Store) -> Result<(), StorageError> {
@@ -184,9 +193,11 @@ impl Flusher {
             if unflushed.closed {
                 return Ok(());
             }
-            let has_unflushed = unflushed.bytes > 0;
+            let bytes = unflushed.bytes;
             drop(unflushed);
-            if has_unflushed {
+            let new_files = store.property("rocksdb.num-files-at-level0");
+            store.courtesy.set_urgent(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
+            if bytes > 0 {
                 self.flush(store)?;
             }
             store.collector.reconsider(store)?;

@@ -86,7 +86,7 @@ impl Staged {
             batch.put(self.cells.key_in(&mut key, cell), value);
         }
         self.store.write(&batch)?;
-        self.store.flusher.note(batch.size_in_bytes(), None);
+        self.store.flusher.note(&self.store, batch.size_in_bytes(), None);
         Ok(())
     }
 

@@ -9,10 +9,12 @@
 //! - [`copy`]: reading a whole set of cells as of one moment, and filling a new one.
 //! - [`reclaim`]: getting back the space of a set that was discarded.
 //! - [`garbage`]: and of values that were overwritten.
+//! - [`courtesy`]: who goes first on the disk.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
 mod copy;
+mod courtesy;
 mod garbage;
 mod page_cache;
 mod reclaim;
@@ -32,6 +34,7 @@ pub(crate) use self::apply::Threads;
 use self::apply::{Flusher, Job, Queue};
 pub use self::apply::{Progress, Watcher};
 pub use self::copy::{Frozen, Staged};
+use self::courtesy::Courtesy;
 use self::garbage::Collector;
 use self::reclaim::Reclaimer;
 pub use self::view::CellsView;
@@ -76,6 +79,7 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
+    courtesy: Arc<Courtesy>,
     unused: AtomicU64,
     bytes_written: Arc<AtomicU64>,
     alarm: Arc<Alarm>,
@@ -91,7 +95,8 @@ impl Store {
         // It takes no locks, so a compaction thread that is off the processor holds up no shard.
         let cache = Cache::new_hyper_clock_cache(settings.memory_bytes, 0);
         let bytes_written = Arc::new(AtomicU64::new(0));
-        let mut options = tuning::options(settings, &cache, bytes_written.clone())?;
+        let courtesy = Arc::new(Courtesy::default());
+        let mut options = tuning::options(settings, &cache, bytes_written.clone(), courtesy.clone())?;
         options.create_if_missing(!must_exist);
         let store = Arc::new(Store {
             db: DB::open(&options, dir)?,
@@ -101,6 +106,7 @@ impl Store {
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
+            courtesy,
             collector: Collector::new(settings),
             unused: AtomicU64::new(0),
             bytes_written,
@@ -145,7 +151,9 @@ impl Store {
         self.enqueue(cells, Job::Discard);
     }
 
+    /// For a caller that waits.
     pub fn flush(&self) -> Result<(), StorageError> {
+        self.courtesy.set_urgent(true);
         self.flusher.flush(self)
     }
 

@@ -11,15 +11,19 @@ use rust_rocksdb::{
     WriteBufferManager, WriteOptions,
 };
 
+use super::courtesy::Courtesy;
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
+/// Compaction has fallen behind once this many flushed files wait for it.
+pub const MANY_NEW_FILES: u64 = 14;
 const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
     settings: &DiskSettings,
     cache: &Cache,
     written: Arc<AtomicU64>,
+    courtesy: Arc<Courtesy>,
 ) -> Result<Options, StorageError> {
     let mut options = Options::default();
     set_memory(&mut options, settings, cache);
@@ -37,7 +41,7 @@ pub fn options(
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_enable_write_thread_adaptive_yield(false);
     options.add_event_listener(CountWrites(written));
-    options.add_event_listener(FlushOnOwnCore);
+    options.add_event_listener(PlaceThreads(courtesy));
     Ok(options)
 }
 
@@ -109,15 +113,20 @@ fn table_options(cache: &Cache) -> BlockBasedOptions {
 }
 
 /// Compactions need no core of their own, since they give way to everything.
-struct FlushOnOwnCore;
+struct PlaceThreads(Arc<Courtesy>);
 
 thread_local! {
     static FLUSH_CORE: Cell<Option<Claim>> = const { Cell::new(None) };
 }
 
-/// RocksDB calls both on the thread that flushes.
-impl EventListener for FlushOnOwnCore {
+/// RocksDB calls these on the thread that does the job.
+impl EventListener for PlaceThreads {
+    fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+        self.0.enrol();
+    }
+
     fn on_flush_begin(&self, _: &FlushJobInfo) {
+        self.0.enrol();
         onetrip_pacing::give_way();
         FLUSH_CORE.set(FLUSH_CORE.take().or_else(Claim::take));
     }
