@@ -222,11 +222,7 @@ impl Threads {
         let applier =
             |at: usize| spawn("store-apply", Box::new(move |store| apply_jobs(store, &store.queues[at])));
         let flusher = spawn("store-flush", Box::new(|store| store.flusher.run(store)));
-        let reclaim = |store: &Arc<Store>| {
-            store.reclaimer.run(store);
-            Ok(())
-        };
-        let reclaimer = spawn("store-reclaim", Box::new(reclaim));
+        let reclaimer = spawn("store-reclaim", Box::new(|store| store.reclaimer.run(store)));
         let handles = (0..store.queues.len()).map(applier).chain([flusher, reclaimer]).collect();
         Threads { store, handles }
     }

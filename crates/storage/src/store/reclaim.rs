@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use rust_rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use super::{CellsId, Store};
-use crate::DiskSettings;
+use crate::{DiskSettings, StorageError};
 
 const RECHECK: Duration = Duration::from_secs(1);
 
@@ -59,7 +59,7 @@ impl Reclaimer {
         store.db.disable_manual_compaction();
     }
 
-    pub fn run(&self, store: &Store) {
+    pub fn run(&self, store: &Store) -> Result<(), StorageError> {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         // A tombstone may have reached the last level already, beside what a frozen copy then still needed.
@@ -67,8 +67,10 @@ impl Reclaimer {
         while let Some(due) = self.wait_for_enough(store) {
             for Discarded { from, until, .. } in due {
                 store.db.compact_range_opt(Some(from.prefix()), Some(until.prefix()), &options);
+                store.collector.reconsider(store)?;
             }
         }
+        Ok(())
     }
 
     /// None once closed.
