@@ -17,17 +17,16 @@ pub use self::cores::{
     Claim, allow_claims, allowed_cores, confine_thread, leave_core_to_interrupts, run_anywhere,
 };
 pub use self::crew::{Crew, Desk, Visit};
-pub use self::load::{count_link_write, count_stored, follow_load, network_slot, slot};
+pub use self::load::{count_link_write, count_stored, follow_load, network_slot, slack_gap, slot};
 pub use self::seat::Seat;
 
-/// Tells the kernel that nobody waits for the calling thread. On a full core it then gets a third of what a
-/// thread on a write's path does: enough to keep up, and too little to hold that one back.
-pub fn give_way() {
-    const NICER_BY: libc::c_int = 5;
+/// Tells the kernel that no client waits for the calling thread. On a full core it then gets a fifth less for
+/// each step than a thread on a write's path does. That must be enough to keep up, for it cannot be undone.
+pub fn give_way(steps: libc::c_int) {
     // SAFETY: they take only integers.
     unsafe {
         let usual = libc::getpriority(libc::PRIO_PROCESS, libc::getpid() as libc::id_t);
-        libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, usual + NICER_BY);
+        libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, usual + steps);
     }
 }
 

@@ -19,11 +19,14 @@ const MOST_STRETCH: f32 = 4.0;
 /// They also grow while the cores are busier than this, and shrink again, slowly, below [`ROOMY`].
 const CROWDED: f32 = 0.75;
 const ROOMY: f32 = 0.6;
+/// A node that uses less has nothing to give to a machine that others keep busy.
+const WORTH_SAVING_CORES: f32 = 0.3;
 const MOST_RELIEF: f32 = 8.0;
 /// Each link is written once a slot, and a large cluster has many. Network slots grow further, by up to
 /// this factor, to keep to this many writes a second.
 const MOST_SPACING: f32 = 10.0;
 const LINK_WRITES: f32 = 50_000.0;
+const MOST_SLACK_GAP: Duration = Duration::from_millis(7);
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// While a virtual machine's host takes more cores than this, a thread that keeps to one may find it gone.
 /// The kernel then places our threads, and goes on doing so for a while, since such spells come in runs.
@@ -44,6 +47,12 @@ pub fn slot(base: Duration) -> Duration {
 /// The same for the threads that write to links.
 pub fn network_slot(base: Duration) -> Duration {
     slot(base) * SPACING_PERCENT.load(Relaxed) / 100
+}
+
+/// The least time between two writes to a link that has slack. It is none at all until slots stretch.
+pub fn slack_gap() -> Duration {
+    const A_STRETCH: Duration = Duration::from_millis(1);
+    (network_slot(A_STRETCH) - A_STRETCH).min(MOST_SLACK_GAP)
 }
 
 pub fn count_link_write() {
@@ -70,7 +79,7 @@ pub fn follow_load() -> io::Result<()> {
             // Smoothed, since checkpoints come in bursts, and so does what the host takes.
             cells_per_s += (a_second(&CELLS) - cells_per_s) / 3.0;
             stolen_cores += (spell.stolen_cores - stolen_cores) / 2.0;
-            relief = next_relief(relief, spell.busy);
+            relief = next_relief(relief, if spell.own_cores > WORTH_SAVING_CORES { spell.busy } else { 0.0 });
             spacing = next_spacing(spacing, a_second(&LINKS_WRITTEN));
             STRETCH_PERCENT.store((100.0 * stretch_at(cells_per_s).max(relief)) as u32, Relaxed);
             SPACING_PERCENT.store((100.0 * spacing) as u32, Relaxed);

@@ -9,7 +9,9 @@ const TICKS_A_SECOND: f32 = 100.0;
 pub struct Spell {
     /// The share of our cores' time, or of our control group's quota if that is more, that was not free.
     pub busy: f32,
-    /// Cores' worth of time that a virtual machine's host took away.
+    /// Cores' worth of time that this process used,
+    pub own_cores: f32,
+    /// and that a virtual machine's host took away.
     pub stolen_cores: f32,
 }
 
@@ -47,9 +49,10 @@ impl Look {
             }
             _ => 0.0,
         };
-        let of_quota = (self.own_cpu_s - before.own_cpu_s) as f32 / seconds / quota_cores as f32;
+        let own_cores = (self.own_cpu_s - before.own_cpu_s) as f32 / seconds;
+        let of_quota = own_cores / quota_cores as f32;
         let busy = if quota_cores < self.ticks.cores { of_cores.max(of_quota) } else { of_cores };
-        Spell { busy, stolen_cores: in_cores(self.ticks.stolen, before.ticks.stolen) }
+        Spell { busy, own_cores, stolen_cores: in_cores(self.ticks.stolen, before.ticks.stolen) }
     }
 }
 

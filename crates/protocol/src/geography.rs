@@ -7,9 +7,22 @@ use crate::ids::{MAX_REGIONS, Region, Regions};
 /// Stands in for a round trip not yet measured: further than any real one.
 const UNKNOWN_US: u64 = 1_000_000;
 
+/// The least slack that counts, there and back together.
+const LEAST_SLACK_US: u64 = 18_000;
+
 /// A node keeps its figure for a round trip until a measurement differs from it by more than this.
 pub fn noise_us(rtt_us: u64) -> u64 {
     rtt_us / 200 + 200
+}
+
+/// The regions with which one region's traffic can be late by a few milliseconds each way, and delay no
+/// write on the fast path and no read. Those wait for the furthest of the nearest majority in any case.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Slack {
+    /// Of its clients' requests.
+    pub requests_to: Regions,
+    /// Of its replicas' answers.
+    pub answers_to: Regions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +61,23 @@ impl Geography {
         regions.iter().map(|region| self.distance_us(from, region)).max().unwrap_or(0)
     }
 
+    /// For `here`, while `quorum` of `up` must answer and `leading` have leaders.
+    pub fn slack(&self, here: Region, up: Regions, quorum: usize, leading: Regions) -> Slack {
+        if up.len() < quorum || !self.knows_all(up) {
+            return Slack::default();
+        }
+        let has_slack = |client, replica| {
+            let floor = self.reach_us(client, self.nearest(client, up, quorum));
+            let distance = self.distance_us(client, replica);
+            distance + LEAST_SLACK_US <= floor
+                || distance >= floor + LEAST_SLACK_US && !leading.contains(replica)
+        };
+        Slack {
+            requests_to: up.iter().filter(|&there| has_slack(here, there)).collect(),
+            answers_to: up.iter().filter(|&there| has_slack(there, here)).collect(),
+        }
+    }
+
     /// What a leader in `leader` costs clients, in microseconds, when `quorum` of `up` must answer.
     ///
     /// Mostly it is how far the leader lies beyond each client's floor, weighted by `share` of traffic,
@@ -83,6 +113,24 @@ impl Geography {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_link_that_sets_the_floor_and_those_to_far_leaders_have_no_slack() {
+        let mut line = Geography::default();
+        for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            line.set_rtt_us(a, b, u32::from(a - b) * 50_000);
+        }
+        let set = |regions: &[Region]| regions.iter().copied().collect::<Regions>();
+        let slack = |up: &[Region], leading: &[Region]| line.slack(0, set(up), 3, set(leading));
+        let all = [0, 1, 2, 3, 4];
+        assert_eq!(
+            slack(&all, &[2]),
+            Slack { requests_to: set(&[0, 1, 3, 4]), answers_to: set(&[0, 2, 3, 4]) }
+        );
+        assert_eq!(slack(&all, &[0, 4]), Slack { requests_to: set(&[0, 1, 3]), answers_to: set(&[0]) });
+        assert_eq!(slack(&[0, 2, 3, 4], &[2]).requests_to, set(&[0, 2, 4]));
+        assert_eq!(Geography::default().slack(0, set(&all), 3, set(&[2])), Slack::default());
+    }
 
     /// Regions 0 and 1 are equally good, and each one's figure for its own distance to 2 is a little high.
     #[test]

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
+use onetrip_protocol::geography::Slack;
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::message::Lane;
+use parking_lot::RwLock;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -34,6 +36,8 @@ pub struct Dialer {
     region: Option<Region>,
     tls: Option<ClientTls>,
     pub(crate) traffic: Arc<Traffic>,
+    /// A program outside the cluster knows of none.
+    pub(crate) slack: Arc<RwLock<Slack>>,
     /// The most that waits on a log link. Other lanes get a part of it.
     pub(crate) queue_bytes: usize,
 }
@@ -65,6 +69,7 @@ impl Dialer {
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             traffic: Arc::default(),
+            slack: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
         }
     }
@@ -82,7 +87,14 @@ impl Dialer {
         let credentials =
             login.map_or(Credentials::Anonymous, |(name, password)| Credentials::User { name, password });
         let hello = Hello { cluster: None, target: None, credentials, client: None };
-        Dialer { hello, region: None, tls, traffic: Arc::default(), queue_bytes: DEFAULT_QUEUE_BYTES }
+        Dialer {
+            hello,
+            region: None,
+            tls,
+            traffic: Arc::default(),
+            slack: Arc::default(),
+            queue_bytes: DEFAULT_QUEUE_BYTES,
+        }
     }
 
     /// From now on dials only nodes of `cluster`, and from `region`.
@@ -163,16 +175,20 @@ impl Dialer {
         let Route { node, address, lane, eager } = route;
         let mut delay = FIRST_REDIAL;
         let mut reported = String::new();
-        while !link.is_closed() && (eager || poll_fn(|cx| link.poll_queued(cx)).await) {
+        while !link.is_closed() && (eager || poll_fn(|cx| link.poll_queued(cx, 0)).await) {
             let outcome = async {
-                let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
+                let (stream, welcome) = self.open(&address, Some(node), lane as u8).await?;
                 delay = FIRST_REDIAL;
                 if !std::mem::take(&mut reported).is_empty() {
                     tracing::debug!(node, address, ?lane, "link is up again");
                 }
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));
-                pump::run(stream, lane, &link, |frame| {
+                let has_slack = || {
+                    lane == Lane::Client
+                        && self.slack.read().requests_to.iter().any(|slack| slack == welcome.from.region)
+                };
+                pump::run(stream, lane, &link, has_slack, |frame| {
                     if let Some(events) = &events {
                         events.frame(node, frame);
                     }

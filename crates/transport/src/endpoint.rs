@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use onetrip_protocol::geography::Slack;
 use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{ClusterMap, Member};
@@ -182,6 +183,11 @@ impl Endpoint {
         let announcement = Batch::of(NODE_CHANNEL, map);
         *self.0.map.write() = announcement.clone();
         self.broadcast(&announcement);
+    }
+
+    /// Under load, client links to these regions are written less often, and more at a time.
+    pub fn set_slack(&self, slack: Slack) {
+        *self.0.dialer.slack.write() = slack;
     }
 
     /// Replaces the list of (node, boot) pairs from which only node messages are accepted.

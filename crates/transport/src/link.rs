@@ -30,6 +30,8 @@ struct Shared {
 struct Queue {
     frames: Frames,
     writer: Option<Waker>,
+    /// The writer sleeps on until more than this is queued.
+    writer_awaits_bytes: usize,
     connected: bool,
     closed: bool,
 }
@@ -108,7 +110,8 @@ impl Link {
             queue.frames.begin_frame();
         }
         write(&mut queue.frames.bytes);
-        let writer = queue.writer.take();
+        let is_enough = queue.frames.bytes.len() > queue.writer_awaits_bytes;
+        let writer = queue.writer.take_if(|_| is_enough);
         drop(queue);
         if let Some(writer) = writer {
             self.0.thread.wake(writer);
@@ -151,13 +154,14 @@ impl Link {
         (queue.connected, queue.frames) = (false, Frames::default());
     }
 
-    /// Waits for something to be queued. False once the link is closed.
-    pub(crate) fn poll_queued(&self, cx: &Context) -> Poll<bool> {
+    /// Waits for more than `bytes` to be queued. False once the link is closed.
+    pub(crate) fn poll_queued(&self, cx: &Context, bytes: usize) -> Poll<bool> {
         let mut queue = self.0.queue.lock();
-        if queue.closed || !queue.frames.bytes.is_empty() {
+        if queue.closed || queue.frames.bytes.len() > bytes {
             return Poll::Ready(!queue.closed);
         }
-        queue.writer = Some(cx.waker().clone());
+        queue.writer_awaits_bytes = bytes;
+        queue.writer.get_or_insert_with(|| cx.waker().clone());
         Poll::Pending
     }
 
@@ -165,9 +169,8 @@ impl Link {
     pub(crate) fn take(&self, cx: &Context, empty: &mut Frames) -> bool {
         let mut queue = self.0.queue.lock();
         std::mem::swap(&mut queue.frames, empty);
-        if queue.writer.is_none() {
-            queue.writer = Some(cx.waker().clone());
-        }
+        queue.writer_awaits_bytes = 0;
+        queue.writer.get_or_insert_with(|| cx.waker().clone());
         !queue.closed
     }
 }

@@ -170,20 +170,26 @@ async fn serve(
     match purpose {
         Purpose::Peer { node, boot, cluster, lane } => {
             let nothing_to_say = Link::new(thread, 0);
-            let outcome = pump::run(stream, lane, &nothing_to_say, |frame| {
-                // We may have learned our cluster since the hello.
-                check_cluster(endpoint, cluster)?;
-                let frame = frame.filtered(|shard, message| {
-                    if shard == NODE_CHANNEL {
-                        handler.node_message(node, Bytes::copy_from_slice(message));
+            let outcome = pump::run(
+                stream,
+                lane,
+                &nothing_to_say,
+                || false,
+                |frame| {
+                    // We may have learned our cluster since the hello.
+                    check_cluster(endpoint, cluster)?;
+                    let frame = frame.filtered(|shard, message| {
+                        if shard == NODE_CHANNEL {
+                            handler.node_message(node, Bytes::copy_from_slice(message));
+                        }
+                        shard != NODE_CHANNEL
+                    });
+                    if frame.size_bytes() > 0 && !endpoint.is_refused((node, boot)) {
+                        handler.peer_frame(node, lane, frame);
                     }
-                    shard != NODE_CHANNEL
-                });
-                if frame.size_bytes() > 0 && !endpoint.is_refused((node, boot)) {
-                    handler.peer_frame(node, lane, frame);
-                }
-                Ok(())
-            })
+                    Ok(())
+                },
+            )
             .await;
             if lane == Lane::Control {
                 handler.peer_hung_up(node);
@@ -202,7 +208,9 @@ async fn serve(
             }
             let link = Link::new(thread, endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
-            let outcome = pump::run(stream, Lane::Client, &link, |frame| {
+            let (region, slack) = (stream.meter.region, &endpoint.0.dialer.slack);
+            let has_slack = || slack.read().answers_to.iter().any(|slack| Some(slack) == region);
+            let outcome = pump::run(stream, Lane::Client, &link, has_slack, |frame| {
                 if access < Access::Member {
                     Screen { client, access, shards: endpoint.0.shards.load(Ordering::Relaxed) }
                         .check(&frame)?;

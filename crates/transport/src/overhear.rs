@@ -61,9 +61,15 @@ async fn hear_out(
     stream.send(&codec::encode(&Answer::Ok(Welcome { from, access: Access::Member }))).await?;
     stream.limit = MAX_FRAME_BYTES;
     let nothing_to_say = Link::new(IoPool::current().pick().clone(), 0);
-    pump::run(stream, Lane::Control, &nothing_to_say, |frame| {
-        frame.slices().filter(|&(shard, _)| shard == NODE_CHANNEL).for_each(|(_, message)| hear(message));
-        Ok(())
-    })
+    pump::run(
+        stream,
+        Lane::Control,
+        &nothing_to_say,
+        || false,
+        |frame| {
+            frame.slices().filter(|&(shard, _)| shard == NODE_CHANNEL).for_each(|(_, message)| hear(message));
+            Ok(())
+        },
+    )
     .await
 }

@@ -24,11 +24,16 @@ const BEAT: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
-/// Runs until the link is closed, which is `Ok`, or the connection fails.
+/// A write of this much is worth its system call and its packet.
+const FULL_WRITE_BYTES: usize = 48 << 10;
+
+/// Runs until the link is closed, which is `Ok`, or the connection fails. While the link `has_slack`, a busy
+/// node lets messages gather for some milliseconds after each write.
 pub(crate) async fn run(
     stream: Stream,
     lane: Lane,
     link: &Link,
+    has_slack: impl Fn() -> bool,
     mut receive: impl FnMut(Frame) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut pump = Pump {
@@ -41,11 +46,13 @@ pub(crate) async fn run(
         // Bulk lanes can be held up for seconds by a busy disk or network, and are costly to restart.
         patience_beats: if matches!(lane, Lane::Client | Lane::Control) { 6 } else { 20 },
         beating: false,
+        gathering: false,
     };
     let mut beat = pin!(tokio::time::sleep(BEAT));
+    let mut gap = pin!(tokio::time::sleep(Duration::ZERO));
     poll_fn(|cx| {
         pump.read(cx, &mut receive)?;
-        if !pump.write(cx, link)? {
+        if !pump.write(cx, link, gap.as_mut(), &has_slack)? {
             return Poll::Ready(Ok(()));
         }
         pump.keep_time(cx, beat.as_mut())?;
@@ -92,6 +99,7 @@ struct Pump {
     unanswered_beats: Option<u32>,
     patience_beats: u32,
     beating: bool,
+    gathering: bool,
 }
 
 impl Pump {
@@ -123,9 +131,21 @@ impl Pump {
     }
 
     /// False once the link is closed.
-    fn write(&mut self, cx: &mut Context, link: &Link) -> Result<bool, Error> {
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        link: &Link,
+        mut gap: Pin<&mut Sleep>,
+        has_slack: impl Fn() -> bool,
+    ) -> Result<bool, Error> {
         if !self.write_output(cx)? {
             return Ok(!link.is_closed());
+        }
+        self.gathering = self.gathering
+            && gap.as_mut().poll(cx).is_pending()
+            && link.poll_queued(cx, FULL_WRITE_BYTES).is_pending();
+        if self.gathering {
+            return Ok(true);
         }
         if !link.take(cx, &mut self.output) {
             return Ok(false);
@@ -134,6 +154,12 @@ impl Pump {
             onetrip_pacing::count_link_write();
             self.output.seal();
             self.write_output(cx)?;
+            let length = onetrip_pacing::slack_gap();
+            if !length.is_zero() && has_slack() {
+                gap.as_mut().reset(Instant::now() + length);
+                self.gathering =
+                    gap.poll(cx).is_pending() && link.poll_queued(cx, FULL_WRITE_BYTES).is_pending();
+            }
         }
         Ok(true)
     }

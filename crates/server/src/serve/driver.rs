@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::geography::Slack;
+use onetrip_protocol::ids::{NodeId, majority};
 use onetrip_protocol::node::{Action, ClusterMap, Heartbeat, Holding, Member, Node, Phase};
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
@@ -12,6 +13,7 @@ use onetrip_transport::Peer;
 use super::folder::DataFolder;
 use super::switchboard::NodeMessage;
 use super::{Fate, Outlook, Server, growth};
+use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
 const TICK: Duration = Duration::from_millis(20);
@@ -54,7 +56,9 @@ impl Driver {
                 self.act();
                 if now >= next_holdings && self.node.phase() == Phase::Running {
                     next_holdings = now + HOLDINGS_EVERY;
-                    let holdings = self.holdings();
+                    let statuses = self.server.shards.statuses();
+                    let holdings = self.holdings(&statuses);
+                    self.server.endpoint.set_slack(self.slack(now_us, &statuses));
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);
                     has_copies_to_prune = has_copies_to_prune && !self.prune_if_caught_up();
                 }
@@ -130,8 +134,17 @@ impl Driver {
         Ok(())
     }
 
-    fn holdings(&self) -> Vec<Holding> {
-        let statuses = self.server.shards.statuses();
+    /// The leaders of this node's shards stand for all.
+    fn slack(&self, now_us: u64, statuses: &[ReplicaStatus]) -> Slack {
+        let Some(map) = self.node.map() else { return Slack::default() };
+        let up = self.node.up(now_us);
+        let up = map.present().filter(|node| up.contains(&node.id)).map(|node| node.region).collect();
+        let leading = statuses.iter().filter_map(|replica| Some(replica.status.leader?.region())).collect();
+        let here = self.server.endpoint.membership().region;
+        self.node.geography().slack(here, up, majority(map.regions.len()), leading)
+    }
+
+    fn holdings(&self, statuses: &[ReplicaStatus]) -> Vec<Holding> {
         let is_voter = |id| statuses.iter().any(|replica| replica.id == id && replica.status.is_voter);
         let replicas = self.server.disk.replicas().into_iter();
         replicas.map(|(shard, id)| Holding { shard, is_voter: is_voter(id) }).collect()

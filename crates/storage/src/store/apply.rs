@@ -19,6 +19,9 @@ use crate::{DiskSettings, StorageError};
 /// Storing this much log takes about a millisecond.
 const LONG_JOB_BYTES: usize = 256 << 10;
 
+/// A third of a share: applying is about a sixth of a follower's work.
+const NICER_BY: i32 = 5;
+
 /// What became of the checkpoint with this index, and so of all before it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Progress {
@@ -67,7 +70,7 @@ impl Queue {
 }
 
 fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
-    onetrip_pacing::give_way();
+    onetrip_pacing::give_way(NICER_BY);
     let mut batch = WriteBatch::default();
     loop {
         let jobs = queue.take();

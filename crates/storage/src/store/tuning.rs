@@ -17,6 +17,8 @@ use crate::{DiskSettings, StorageError};
 const MIB: u64 = 1 << 20;
 /// Compaction has fallen behind once this many flushed files wait for it.
 pub const MANY_NEW_FILES: u64 = 14;
+/// A ninth of a share. Flushing is little work, but comes all at once.
+const FLUSH_NICER_BY: i32 = 10;
 const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
@@ -127,7 +129,7 @@ impl EventListener for PlaceThreads {
 
     fn on_flush_begin(&self, _: &FlushJobInfo) {
         self.0.enrol();
-        onetrip_pacing::give_way();
+        onetrip_pacing::give_way(FLUSH_NICER_BY);
         FLUSH_CORE.set(FLUSH_CORE.take().or_else(Claim::take));
     }
 
