@@ -36,6 +36,7 @@ const DISTRUST_HOST_FOR: Duration = Duration::from_secs(30);
 /// One for the process, as the processor is.
 static STRETCH_PERCENT: AtomicU32 = AtomicU32::new(100);
 static SPACING_PERCENT: AtomicU32 = AtomicU32::new(100);
+static LINK_REST_US: AtomicU32 = AtomicU32::new(0);
 static LINKS_WRITTEN: AtomicUsize = AtomicUsize::new(0);
 static CELLS: AtomicUsize = AtomicUsize::new(0);
 
@@ -53,6 +54,18 @@ pub fn network_slot(base: Duration) -> Duration {
 pub fn slack_gap() -> Duration {
     const A_STRETCH: Duration = Duration::from_millis(1);
     (network_slot(A_STRETCH) - A_STRETCH).min(MOST_SLACK_GAP)
+}
+
+/// From now on each link rests this long after a write.
+///
+/// This is for a network that takes few packets. Long slots spare it too, but they also delay reading, so a
+/// request waits for twice as many; and they stretch with the load, which a rest does not.
+pub fn rest_links_for(micros: u32) {
+    LINK_REST_US.store(micros, Relaxed);
+}
+
+pub fn link_rest() -> Duration {
+    Duration::from_micros(LINK_REST_US.load(Relaxed).into())
 }
 
 pub fn count_link_write() {

@@ -154,8 +154,9 @@ impl Pump {
             onetrip_pacing::count_link_write();
             self.output.seal();
             self.write_output(cx)?;
-            let length = onetrip_pacing::slack_gap();
-            if !length.is_zero() && has_slack() {
+            let (rest, slack) = (onetrip_pacing::link_rest(), onetrip_pacing::slack_gap());
+            let length = if slack > rest && has_slack() { slack } else { rest };
+            if !length.is_zero() {
                 gap.as_mut().reset(Instant::now() + length);
                 self.gathering =
                     gap.poll(cx).is_pending() && link.poll_queued(cx, FULL_WRITE_BYTES).is_pending();

@@ -71,6 +71,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("log_mb", config.log_mb, 16..=1 << 24)?;
     check_range("workers", config.workers, 1..=256)?;
     check_range("io_threads", config.io_threads, 1..=256)?;
+    check_range("link_rest_us", Some(u64::from(config.link_rest_us)), 0..=10_000)?;
     check_range("io_pace_us", Some(config.io_pace_us), 0..=5_000)?;
     check_range("worker_pace_us", Some(config.worker_pace_us), 0..=5_000)?;
     check_range("store_mb_per_s", config.store_mb_per_s, 1..=100_000)?;

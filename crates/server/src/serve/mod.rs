@@ -112,6 +112,7 @@ async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<S
     process::choose_cores(&config);
     heap::fit_to(resources.memory_bytes)?;
     onetrip_pacing::follow_load()?;
+    onetrip_pacing::rest_links_for(config.link_rest_us);
     let (id, hearsay) = match config.founder_id().or(saved_id) {
         Some(id) => (id, None),
         None => newcomer::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?,
