@@ -26,6 +26,7 @@ pub struct Look {
 struct Ticks {
     /// Of the cores that we may use. Compactions give way to everything, so work at a low priority counts.
     free: u64,
+    all: u64,
     cores: usize,
     stolen: u64,
 }
@@ -42,17 +43,14 @@ impl Look {
 
     pub fn since(&self, before: &Look, quota_cores: usize) -> Spell {
         let seconds = (self.at - before.at).as_secs_f32();
-        let in_cores = |now: u64, then: u64| now.saturating_sub(then) as f32 / TICKS_A_SECOND / seconds;
-        let of_cores = match self.ticks.cores {
-            cores @ 1.. if cores == before.ticks.cores => {
-                1.0 - in_cores(self.ticks.free, before.ticks.free) / cores as f32
-            }
-            _ => 0.0,
-        };
+        let risen = |count: fn(&Ticks) -> u64| count(&self.ticks).saturating_sub(count(&before.ticks)) as f32;
+        // Some sandboxes' counts stand still.
+        let all = risen(|ticks| ticks.all);
+        let of_cores = (all - risen(|ticks| ticks.free)) / all.max(1.0);
         let own_cores = (self.own_cpu_s - before.own_cpu_s) as f32 / seconds;
         let of_quota = own_cores / quota_cores as f32;
         let busy = if quota_cores < self.ticks.cores { of_cores.max(of_quota) } else { of_cores };
-        Spell { busy, own_cores, stolen_cores: in_cores(self.ticks.stolen, before.ticks.stolen) }
+        Spell { busy, own_cores, stolen_cores: risen(|ticks| ticks.stolen) / TICKS_A_SECOND / seconds }
     }
 }
 
@@ -65,7 +63,9 @@ impl Ticks {
             let [_user, nice, _system, idle, io_wait, _, _, stolen, ..] = counts[..] else { continue };
             match name.parse() {
                 Ok(core) if cores.contains(&core) => {
-                    (ticks.free, ticks.cores) = (ticks.free + nice + idle + io_wait, ticks.cores + 1);
+                    ticks.free += nice + idle + io_wait;
+                    ticks.all += counts[..8].iter().sum::<u64>();
+                    ticks.cores += 1;
                 }
                 Ok(_) => {}
                 Err(_) => ticks.stolen = stolen,
@@ -85,15 +85,20 @@ mod tests {
     fn only_our_own_cores_count_as_free() {
         let table =
             "cpu  9 3 9 330 3 0 0 70 0 0\ncpu0 3 1 3 10 1 0 0 5 0 0\ncpu2 6 2 6 320 2 0 0 65 0 0\nintr 5\n";
-        assert_eq!(Ticks::read(table, &[0, 1]), Ticks { free: 12, cores: 1, stolen: 70 });
+        assert_eq!(Ticks::read(table, &[0, 1]), Ticks { free: 12, all: 23, cores: 1, stolen: 70 });
         assert_eq!(Ticks::read("", &[0]), Ticks::default());
     }
 
     #[test]
     fn a_spent_quota_is_busy_however_idle_the_cores() {
-        let look = |at, free, own_cpu_s| Look { at, ticks: Ticks { free, cores: 8, stolen: 0 }, own_cpu_s };
+        let look = |at, free, own_cpu_s| Look {
+            at,
+            ticks: Ticks { free, all: free * 4 / 3, cores: 8, stolen: 0 },
+            own_cpu_s,
+        };
         let before = look(Instant::now(), 0, 0.0);
         let after = look(before.at + Duration::from_secs(1), 600, 2.0);
         assert_eq!([8, 2].map(|quota| after.since(&before, quota).busy), [0.25, 1.0]);
+        assert_eq!(look(after.at, 0, 2.0).since(&before, 8).busy, 0.0);
     }
 }

@@ -1,7 +1,8 @@
 //! A map from a session's sequence numbers.
 //!
 //! They mostly come in order and go in order, so a sorted queue does in a step or two what a tree does in
-//! dozens. Out of order it is as right, and moves whichever end is nearer.
+//! dozens. Out of order it is as right, and moves whichever end is nearer, which a client's bound on
+//! its incomplete writes keeps short.
 
 use std::collections::VecDeque;
 

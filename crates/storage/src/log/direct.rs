@@ -51,14 +51,10 @@ impl DirectFile {
 
 /// Appends by writing the last block again with more in it, as the page cache would.
 ///
-/// It is good only while each of its writes succeeds, and nothing else writes the file.
+/// It is good only while each append succeeds and begins where the last ended, and nothing else writes the file.
 pub struct Appender {
-    /// What the file is to have from `start`, which is where a block begins.
+    /// Begins with the bytes that the last block has so far.
     buffer: Buffer,
-    start: u64,
-    filled: usize,
-    /// The file has this much of it already.
-    written: usize,
 }
 
 impl Appender {
@@ -67,7 +63,7 @@ impl Appender {
         if kept > 0 {
             file.0.read_exact_at(buffer.blocks(BLOCK), offset - kept)?;
         }
-        Ok(Appender { buffer, start: offset - kept, filled: kept as usize, written: kept as usize })
+        Ok(Appender { buffer })
     }
 
     /// How far an append that ends here really writes. The rest is zeros.
@@ -75,27 +71,14 @@ impl Appender {
         end.next_multiple_of(BLOCK as u64)
     }
 
-    pub fn append(&mut self, bytes: &[u8]) {
-        let from = self.filled;
-        self.filled += bytes.len();
-        self.buffer.blocks(self.filled)[from..self.filled].copy_from_slice(bytes);
-    }
-
-    pub fn unwritten_bytes(&self) -> usize {
-        self.filled - self.written
-    }
-
-    /// Writes all that was appended since the last time, at once.
-    pub fn write(&mut self, file: &DirectFile) -> io::Result<()> {
-        if self.unwritten_bytes() > 0 {
-            let (blocks, whole) = (self.buffer.blocks(self.filled), self.filled / BLOCK * BLOCK);
-            blocks[self.filled..].fill(0);
-            file.0.write_all_at(blocks, self.start)?;
-            blocks.copy_within(whole..self.filled, 0);
-            self.start += whole as u64;
-            self.filled -= whole;
-            self.written = self.filled;
-        }
+    pub fn append(&mut self, file: &DirectFile, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let kept = offset as usize % BLOCK;
+        let (start, filled) = (offset - kept as u64, kept + bytes.len());
+        let blocks = self.buffer.blocks(filled);
+        blocks[kept..filled].copy_from_slice(bytes);
+        blocks[filled..].fill(0);
+        file.0.write_all_at(blocks, start)?;
+        blocks.copy_within(filled / BLOCK * BLOCK..filled, 0);
         Ok(())
     }
 }
@@ -119,10 +102,7 @@ mod tests {
             if random.random_bool(0.2) {
                 appender = Appender::starting_at(&direct, all.len() as u64).unwrap();
             }
-            bytes
-                .chunks(random.random_range(1..=length).max(length / 9))
-                .for_each(|part| appender.append(part));
-            appender.write(&direct).unwrap();
+            appender.append(&direct, &bytes, all.len() as u64).unwrap();
             all.extend(bytes);
             let from = random.random_range(0..all.len());
             let mut read = vec![0; all.len() - from];

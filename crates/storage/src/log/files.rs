@@ -13,14 +13,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
 use crate::error::Alarm;
 use crate::{StorageError, folder};
-
-const MOST_HELD_BYTES: usize = 3 << 19;
 
 pub struct Files {
     /// The newest file of each of raft-engine's two queues, as found on opening.
@@ -54,7 +51,6 @@ impl Files {
             file: options.open(path)?,
             direct: is_appended_to(path).then(|| DirectFile::open(path)).flatten(),
             has_writer: AtomicBool::new(false),
-            appender: Mutex::new(None),
             path: path.to_owned(),
             may_be_torn,
             alarm: self.alarm.clone(),
@@ -98,7 +94,7 @@ impl FileSystem for Files {
         // SAFETY: the descriptor is open for as long as `handle` lives. It is only advice.
         unsafe { libc::posix_fadvise(handle.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
         let length = handle.file_size()? as u64;
-        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length })
+        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length, appender: None })
     }
 }
 
@@ -107,27 +103,12 @@ pub struct LogFile {
     direct: Option<DirectFile>,
     /// While it has, reads too pass the page cache by, which could keep a block from before a write.
     has_writer: AtomicBool,
-    /// Holds appends back until the sync, since a slow disk takes one large write far sooner than many in a row.
-    /// Nothing is read, by us or by a purge, before it is synced.
-    ///
-    /// Invariant: present only if it ends where the pen is, and nothing else has changed the file since it began.
-    appender: Mutex<Option<Appender>>,
     path: PathBuf,
     may_be_torn: bool,
     alarm: Arc<Alarm>,
 }
 
 impl LogFile {
-    /// Writes what the appender holds, and hands it over.
-    fn write_held(&self, appender: &mut Option<Appender>) -> io::Result<Option<Appender>> {
-        let Some((mut appender, direct)) = appender.take().zip(self.direct.as_ref()) else { return Ok(None) };
-        // Earlier appends were reported as written, so the log must not go on without them.
-        appender.write(direct).inspect_err(|error| {
-            self.alarm.raise(StorageError::io(&format!("writing {}", self.path.display()), error));
-        })?;
-        Ok(Some(appender))
-    }
-
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         match self.direct.as_ref().filter(|_| self.has_writer.load(Ordering::Acquire)) {
             Some(direct) => direct.read_at(into, offset),
@@ -152,8 +133,6 @@ impl Handle for LogFile {
 
     /// raft-engine panics on an error from this, so the operator is told the cause first.
     fn sync(&self) -> io::Result<()> {
-        let mut appender = self.appender.lock();
-        *appender = self.write_held(&mut appender)?;
         self.file.sync_data().inspect_err(|error| {
             self.alarm.raise(StorageError::io(&format!("fsync of {}", self.path.display()), error));
         })
@@ -203,25 +182,22 @@ pub struct Pen {
     cursor: Cursor,
     /// The file is at least this long.
     length: u64,
+    /// Invariant: present only if the last thing done with this pen was an append by it that succeeded.
+    appender: Option<Appender>,
 }
 
 impl Write for Pen {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Cursor { handle, offset } = &mut self.cursor;
-        let (end, mut held) = (*offset + bytes.len() as u64, handle.appender.lock());
+        let (end, appender) = (*offset + bytes.len() as u64, self.appender.take());
         // Padding must not make the file longer: raft-engine would not know to cut it off.
         match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
             Some(direct) => {
-                let mut appender = held.take().map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
-                appender.append(bytes);
-                if held.insert(appender).unwritten_bytes() >= MOST_HELD_BYTES {
-                    *held = handle.write_held(&mut held)?;
-                }
+                let mut appender = appender.map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
+                appender.append(direct, bytes, *offset)?;
+                self.appender = Some(appender);
             }
-            None => {
-                handle.write_held(&mut held)?;
-                handle.file.write_all_at(bytes, *offset)?;
-            }
+            None => handle.file.write_all_at(bytes, *offset)?,
         }
         *offset = end;
         Ok(bytes.len())
@@ -234,15 +210,13 @@ impl Write for Pen {
 
 impl Seek for Pen {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.cursor.handle.write_held(&mut self.cursor.handle.appender.lock())?;
+        self.appender = None;
         self.cursor.seek(to)
     }
 }
 
 impl Drop for Pen {
     fn drop(&mut self) {
-        // A failure has raised the alarm.
-        let _ = self.cursor.handle.write_held(&mut self.cursor.handle.appender.lock());
         self.cursor.handle.has_writer.store(false, Ordering::Release);
     }
 }

@@ -89,7 +89,6 @@ struct Shared {
     queue: Mutex<Queue>,
     has_work: Condvar,
     has_room: Condvar,
-    purging: Mutex<()>,
     stamp: AtomicU64,
     counters: SyncCounters,
     alarm: Arc<Alarm>,
@@ -134,7 +133,6 @@ impl Log {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             has_room: Condvar::new(),
-            purging: Mutex::default(),
             stamp: AtomicU64::new(catalog.stamp()),
             counters: SyncCounters::default(),
             alarm,
@@ -227,7 +225,6 @@ impl Drop for Log {
 fn purge(shared: &Shared, rest: &Rest) -> Option<()> {
     loop {
         rest.take(PURGE_EVERY)?;
-        let _purging = shared.purging.lock();
         shared.engine.purge_expired_files().map_err(|error| shared.alarm.raise(error)).ok()?;
     }
 }

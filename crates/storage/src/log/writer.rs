@@ -17,8 +17,9 @@ use super::{Change, Queue, RaftEntry, ShardSave, Shared, Synced};
 use crate::StorageError;
 
 /// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large commit
-/// is written as several batches of about this size, and only the last is synced.
-const BATCH_BYTES: usize = 128 << 10;
+/// is written as several batches of about this size. Smaller ones would starve the log on a slow disk, which
+/// takes nearly as long over each.
+const BATCH_BYTES: usize = 1 << 20;
 /// With no work for this long, the thread gives up its core.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 
@@ -72,24 +73,21 @@ impl Writer {
     }
 
     fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
-        self.shared.alarm.check()?;
-        let (shared, started) = (self.shared.clone(), Instant::now());
-        // A purge acts on a batch as soon as it is written, so none may see one that is not yet synced.
-        let no_purge = shared.purging.try_lock();
-        let mut bytes = 0;
         for change in changes.drain(..) {
-            let may_split = no_purge.is_some() && matches!(change, Change::Save(_));
-            if may_split && self.batch.approximate_size() >= BATCH_BYTES {
-                self.catalog.seal(&mut self.batch);
-                bytes += shared.engine.write(&mut self.batch, false)?;
+            if matches!(change, Change::Save(_)) && self.batch.approximate_size() >= BATCH_BYTES {
+                self.write_batch()?;
             }
             self.add(change)?;
         }
-        let stamp = self.catalog.seal(&mut self.batch);
-        bytes += shared.engine.write(&mut self.batch, true)?;
-        drop(no_purge);
-        // raft-engine tries a write again on a full disk, but not the earlier ones that were held back with it.
-        shared.alarm.check()?;
+        self.write_batch()
+    }
+
+    /// Invariant: each batch is synced before the next is written. On opening, raft-engine looks for a torn
+    /// write only in the last one, and a hole in an earlier one would look like damage.
+    fn write_batch(&mut self) -> Result<(), StorageError> {
+        self.shared.alarm.check()?;
+        let (started, stamp) = (Instant::now(), self.catalog.seal(&mut self.batch));
+        let bytes = self.shared.engine.write(&mut self.batch, true)?;
         self.shared.counters.record(started.elapsed(), bytes);
         self.floor.raise(stamp)?;
         // Before anyone is told, so that no message about this batch can carry an older stamp.

@@ -164,7 +164,7 @@ impl Flusher {
             self.due.notify_one();
         }
         if self.is_behind(unflushed.bytes) {
-            store.courtesy.set_urgent(true);
+            store.courtesy.set_behind(true);
         }
     }
 
@@ -199,7 +199,7 @@ impl Flusher {
             let bytes = unflushed.bytes;
             drop(unflushed);
             let new_files = store.property("rocksdb.num-files-at-level0");
-            store.courtesy.set_urgent(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
+            store.courtesy.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
             if bytes > 0 {
                 self.flush(store)?;
             }

@@ -18,7 +18,15 @@ pub struct Courtesy(Mutex<State>);
 struct State {
     /// RocksDB's, which last as long as the process.
     threads: Vec<libc::pid_t>,
-    is_urgent: bool,
+    is_behind: bool,
+    /// Callers that are blocked until a flush ends.
+    waiting: usize,
+}
+
+impl State {
+    fn is_urgent(&self) -> bool {
+        self.is_behind || self.waiting > 0
+    }
 }
 
 impl Courtesy {
@@ -28,14 +36,27 @@ impl Courtesy {
         let (thread, mut state) = (unsafe { libc::gettid() }, self.0.lock());
         if !state.threads.contains(&thread) {
             state.threads.push(thread);
-            set_priority(thread, state.is_urgent);
+            set_priority(thread, state.is_urgent());
         }
     }
 
-    pub fn set_urgent(&self, is_urgent: bool) {
+    pub fn set_behind(&self, is_behind: bool) {
+        self.change(|state| state.is_behind = is_behind);
+    }
+
+    pub fn suspended_during<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.change(|state| state.waiting += 1);
+        let outcome = wait();
+        self.change(|state| state.waiting -= 1);
+        outcome
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.0.lock();
-        if std::mem::replace(&mut state.is_urgent, is_urgent) != is_urgent {
-            state.threads.iter().for_each(|&thread| set_priority(thread, is_urgent));
+        let was_urgent = state.is_urgent();
+        change(&mut state);
+        if state.is_urgent() != was_urgent {
+            state.threads.iter().for_each(|&thread| set_priority(thread, !was_urgent));
         }
     }
 }

@@ -153,8 +153,7 @@ impl Store {
 
     /// For a caller that waits.
     pub fn flush(&self) -> Result<(), StorageError> {
-        self.courtesy.set_urgent(true);
-        self.flusher.flush(self)
+        self.courtesy.suspended_during(|| self.flusher.flush(self))
     }
 
     pub fn report(&self, stats: &mut DiskStats) {
