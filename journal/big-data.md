@@ -1,0 +1,62 @@
+# Four times more data than memory
+
+Two 8-core machines in each of five regions, 17 million players in 51 million keys, 32 shards, all led from us-east. A node holds 12.75 GB of keys and
+values, which take 17 to 21 GB of its disk. Its control group allows it 3.0 GB with its page cache, and `memory_mb = 2000`. Each region's generator has
+a 2-core machine of its own. Every server pinged every region 50 times a second meanwhile. Figures are ms over the floor, from single runs at e2be4e5.
+
+**We chose the machines.** Of three servers and two generators a region, we dropped the one whose timers were latest in a 12 s probe. The links
+were 1 to 2 ms shorter than the topology's at their best, and the hop from generator to gateway, which the floor does not count, took 1.5 to 2.
+
+| 15 minutes | p50 | p99 | ping, p99 | each store wrote |
+|---|---|---|---|---|
+| 10,000/s; an earlier build on other machines, generators on the servers | 4.6 to 6.5 | 35 to 48 | 16 to 25 | 6 to 19 GB |
+| 10,000/s | 6.0, 5.1, 5.3, 6.5, 4.6 | 24, 20, 24, **35**, 20 | 7 | 10 to 23 GB |
+| 5,000/s, straight after | 5.7, 5.1, 5.2, 6.0, 4.8 | **36, 52, 33, 84**, 19 | 10 | 3 to 8 GB |
+
+Nothing was refused, and no answer was wrong. Both of the later runs had the longer slots of the table below. **Half the rate was worse**: twice, for about
+10 and 25 s, one leader's host took 4 to 5 of its 8 cores, and that is more than a hundredth of the run. In a usual second asia was 12 to 23 over.
+
+## What the tail is made of
+
+Asia suffers most because the leaders are exactly at its floor, so it alone sees all of their time. With almost no data, at 5,000/s, p99 was 13 to 17.
+
+**It is not compaction.** Asia's p99 in a usual second of the run at 10,000/s, by what the two leaders were doing:
+
+| Cores that its host took from either leader | neither compacting | one compacting |
+|---|---|---|
+| under 0.3 | 13 (16 seconds) | 15 (277) |
+| 0.3 to 1 | 20 (27) | 21 (278) |
+| over 1 | 32 (117) | 34 (185) |
+
+**Nor is it the disk**, which answers a read in 0.1 to 0.3 ms. In a 5 s scheduler trace of a leader, its shard threads were blocked for 2 ms in all.
+
+**It is wake-ups.** Three requests in four miss the leader's caches, and each miss wakes a warming thread, which sleeps on the disk, wakes, and wakes
+the shard's thread. In that trace the warming threads spent 1.7 s on the disk and 5.6 s waiting for a core, up to 16 ms at a time, on a machine that was
+half idle. On the other leader, whose host was busier, they waited seven times as long as they ran. An idle virtual core has to be given back by the
+host before it can run anything, which the kernel counts as stolen time: on an idle machine, timers alone made it up to 1.3 cores.
+
+## Remedies
+
+| At 10,000/s | asia's p99 | ping, p99 | |
+|---|---|---|---|
+| Default slots, first minute of a load | 31 | 5 | |
+| Slots of 600, 500 and 1000 µs and `batch_delay_us = 10000`, first minute after a restart | 36, and 13 to 20 in a usual second after the first ten | 5 | A tenth to a fifth fewer packets. Kept for the long runs, though no gain is shown. |
+| Three ways in turn, 10 s each, four times over; a usual second: cores left to sleep | 46; others 9 to 22 | 4 to 23 | |
+| idle cores poll for 1 ms (`haltpoll`) | 36; others 21 to 31 | 12 to 24 | Worse for most |
+| an idle-priority loop on every core | 74; others 35 to 47 | 19 to 32 | Worse |
+
+Keeping cores awake did take the stolen time of the worst machines from over 2 cores to 0.6. But *every* machine then lost 0.6 and answered pings 20 ms late, so we take it
+that the host enforces a quota a little under the 8 cores. That matters [at 600,000/s](forty-machines.md).
+
+A quieter host for the two leaders is what would meet the target: in the seconds when both had one, asia was 13 to 15 over. The 12 s probe did not foretell which would.
+
+Not built: reading on the shard's own thread when the disk is this quick. It would save two of the three wake-ups, but stop the shard whenever the disk
+has one of [its stalls](disk-stalls.md).
+
+## Restarts
+
+All ten killed at once and the page cache dropped: ready after 1.6 to 1.8 s. Killed after some minutes of load, cache kept: 3.0 to 3.3 s. Killed after both long runs, cache dropped:
+2.5 to 2.8 s for eight. Our script started the last two when it had stopped the others again, so those had no majority to become ready with.
+
+Dropping 15 GB of page cache made pings 30 to 150 ms late at p99 for half a minute, on machines with no load too. We suppose that the host was taking
+the freed memory back. Wait that out before measuring.
