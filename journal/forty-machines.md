@@ -67,7 +67,7 @@ We did not vary the number of shards or `leader_regions`: no third region lies w
 
 ## Faults at that load
 
-- **A 3 s log stall** left p99 no worse while it lasted, with 1.9 million writes unordered. In a first run p99 was 2 to 4 s in those seconds, at 5 of the 27 gateways. That was our rule: it dropped packets by source
+- **A 3 s log stall** left p99 no worse while it lasted, with 1.9 million writes unordered. In a first run p99 was 2 to 4 s in those seconds, because of 4 of the 27 gateways. That was our rule: it dropped packets by source
   port alone, which other connections shared, and even two pairs' pings stopped for the 3 s. It now names the far address and port too. The older build's stall used the wide rule, and had such a tail in two regions.
 - **The guild bank** made no difference to the other players that we could see.
 - **A leader's power cut** is the weak one. `ONCE` on every write already takes the medians to 25 to 50 over. After the cut eight leaders have nine shards for four threads, and then also feed the node that catches up.
