@@ -66,3 +66,22 @@ kind of machine, whose host was short of cores throughout.
 
 A write is 14 to 23% cheaper, but **latency was worse in two pairs of three**, and the host kept us waiting for longer.
 [cores.md](cores.md#when-the-host-is-short-of-cores) has what we did about it. Neither commit holds 75,000/s there.
+
+## The fourth comparison
+
+e2be4e5 against 6c18c2d, which adds [cheaper allocations](cpu.md#waiting-for-memory), [slack](slack.md) and [courtesy on the disk](disk-stalls.md#sharing-a-slow-disk). Alternate runs of 15 s on
+the slower kind of machine, in order; ms over the floor. No answer was wrong, and nothing was refused at 50,000/s.
+
+| | waited for the host, core-seconds | at 50,000/s: µs a write | p50 | p99 | at 100,000/s: µs a write | p50 | refused |
+|---|---|---|---|---|---|---|---|
+| before | 39 | 276 | 5.5 to 6.2 | 340 to 390 | 226 | 944 to 2,554 | 1,248,070 |
+| after | 15 | 251 | 3.5 to 4.0 | 18 to 20 | 155 | 6.4 to 8.2; p99 169 to 248 | 0 |
+| before | 28 | 298 | 4.2 to 4.8 | 195 to 244 | 200 | 474 to 945 | 867,349 |
+| after | 29 | 259 | 3.6 to 4.1 | 90 to 139 | 175 | 517 to 718 | 734,803 |
+| before | 143 | 251 | 12 to 16 | 100 to 131 | 263 | refused | 1,614,436 |
+| after | 99 | 257 | 5.4 to 5.9 | 34 to 70 | 180 | 535 to 1,548 | 784,924 |
+| before | 66 | 267 | 6.3 to 7.7 | 30 to 55 | 250 | 2,725 to 3,873 | 1,212,677 |
+| after | 8 | 237 | 3.3 to 3.6 | 12 to 14 | 175 | 423 to 505 | 744,828 |
+
+Latency was better in every pair at 50,000/s, but so was the host in three of them. The costs at 100,000/s are mostly those of an overloaded cluster. Neither commit meets the targets on that machine.
+On the faster one, a single pair at 50,000/s on a RAM disk went the other way: 173 µs before and 184 at 2033bf2, both with p99 under 4 ms over.

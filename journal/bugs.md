@@ -51,3 +51,5 @@ One line each: what went wrong, what found it, and its regression test.
 - Writes could wait over 5 s in a calm cluster: a leader read a lagging follower's entries on its shard's thread, was deposed for its silence, and stalled its successor in turn. Found by `onetrip-lab check --seed 8202 --nodes-per-region 2 --tls`, and fixed as [disk-stalls.md](disk-stalls.md#a-cheaper-fsync-and-what-it-cost) tells. `entries_for_a_follower_are_fetched_while_the_replica_carries_on`
 - A healthy node could have set its disk aside as damaged: a fetch that a compaction overtook gave the log's writer only 200 ms to say so. Found by review, and never seen. `no_entry_goes_while_the_record_still_claims_it`, `damage_that_a_fetch_for_a_follower_meets_is_reported`
 - After a restart, a leader could read the disk on its shard's thread once for each index that Raft probed, and be deposed for its silence. Found by review, and never seen. `a_reopened_log_knows_every_term_without_reading_the_disk`
+- A power cut in a large commit could have made a healthy node set its disk aside as damaged. The commit was several batches with one sync, and raft-engine looks for a torn write only in the last. Each is now synced before the next. Found by review, and never seen; there is no test, since we can't make a disk reorder writes.
+- **Open, by reading only:** a founder's word that it knows of no cluster never expires. A contrived order of wipes and cuts over all five founders could leave two of them in a new cluster with no majority. It would answer nothing.

@@ -59,7 +59,7 @@ With fewer than 12 cores none of this is done; we have not measured it there. `p
 
 We had taken the kernel's packing for a plain nuisance. But on a crowded host, [our third comparison](baseline.md#the-third-comparison) was worse
 with claims than without: we suppose that a thread that keeps to one core must wait whenever the host has taken that core away. So **claims are now
-suspended for 30 s whenever the host takes half a core** (`pacing/src/host.rs`). Six rounds on such a host, in two orders; each figure is the worst
+suspended for 30 s whenever the host takes half a core** (`pacing/src/load.rs`). Six rounds on such a host, in two orders; each figure is the worst
 region's p99 over the floor, and the core-seconds that the host took:
 
 | Always claim | Suspend claims | Never claim |
@@ -83,3 +83,5 @@ The servers, the proxies and the generator then keep 70% of the machine busy, wi
 quarter to a half as long as they run, and each core is a fifth slower when all are in use. That sets p99, on a RAM disk too, and makes a write
 cost 170 to 185 µs. One run of 10 s met both targets (143 µs, p99 13 to 18), with the machine 56% busy and the generator, whose code was
 the same, a fifth cheaper. We put that down to a quiet host, and could not repeat it. On a real disk [a second limit](disk-stalls.md#the-disks-own-limit) follows.
+
+That was at 7d64a0e. On a quieter host the same code took 144 to 147 µs, and [later changes](cpu.md#waiting-for-memory) left the machine half idle at 117 to 133.

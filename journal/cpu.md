@@ -31,9 +31,7 @@ where cold memory is first touched. A wake-up costs about 17 µs, so a write cos
 | 120, 150 and 350 µs, once threads kept to their cores | 50,000 | 219 against 217 | 92.6 against 93.1 | On a slower machine, 243 to 282 against 223 to 259, for 0 to 0.5 ms. |
 
 **Slots are now 150, 150 and 350 µs**, and stretch to four times that. They cost processor time at half load, where there is some to spare, and
-none at the peak, which is what machines are bought for. **That is wrong for a small node**, which is full long before it stores enough cells
-for its slots to stretch: twenty one-core nodes had p99 62 to 146 over at 42,000/s, and 12 to 27 at 45,000/s with slots of 500, 500 and 1000.
-Until the defaults follow the number of cores, set them so on such nodes.
+none at the peak, which is what machines are bought for. [Small nodes](#small-nodes) needed a second rule.
 
 **Slots follow the rate of stored cells.** They first followed how busy the machine was (9c18894). That can't tell the two loads
 apart: batches grow by themselves, so the machine was 67% busy at 50,000/s and 73% at 100,000/s. The thresholds were chosen to lie
@@ -69,6 +67,47 @@ The median did not move. On another kind of machine, with slower cores, the same
 | Probe only the nearest replicas for a read | Not built: perhaps 3%, and a dead one would hold up reads and the writes behind them. |
 
 **A wrong guess:** clearing fresh pages had looked like 15 to 20% on an overloaded machine. It was 2%.
+
+## Waiting for memory
+
+The flat profile had a pattern after all. mimalloc took about one core in twelve, nearly all of it in reading the next block of a free list. It uses up a page's
+free blocks before any that were freed since, and our pages mix blocks that live a microsecond with blocks that wait for a round trip. So every small
+allocation missed the cache. Four changes went in together (single profiles at 100,000/s, in cores over all nodes; the host was also quieter in the second):
+
+| | before | after |
+|---|---|---|
+| A stack of freed blocks for each thread and size, in front of mimalloc (`server/src/allocator.rs`): its two tallest entries, on network and shard threads | 0.67 | under 0.25 |
+| Keys of up to 40 bytes inline; a session's replies and records in a sorted queue instead of a tree; a record keeps its keys' hashes. Shard threads in all | 4.95 | 4.10 |
+| µs a write, alternate runs on a RAM disk | 128, 140 | 129, 123 |
+
+So it is a gain of 0 to 12% there. [baseline.md](baseline.md#the-fourth-comparison) has more runs, with everything else of that day. Huge pages for RocksDB's heap changed nothing (124 µs).
+
+## Small nodes
+
+A one-core node is full long before it stores enough cells for its slots to stretch. When we shortened them, such a node missed p99 at 10,000/s, and we did not notice for some commits.
+Scaling the thresholds by the number of cores would still be blind to a tunnel, a generator or a host that takes its share. So **slots also stretch, up to eightfold, while the node's
+cores are over three quarters busy**, and shrink below 60% (`pacing/src/load.rs`). Busyness alone had failed us before; it now only adds to the other rule.
+
+| Highest rate with p99 within 25 ms; `scaling`, on the disk unless said | 1 node a region | 2 | 4 |
+|---|---|---|---|
+| Before the shorter slots (435add0) | 12,166 | 22,000 | 38,000 |
+| With them (9ce5764) | under 10,000 | 26,448 | under 36,800 |
+| Slots stretch when crowded, and the cheaper allocations | 14,374 | | missed 44,000 by 5 ms |
+| The store's threads at nice 5, and [the disk's changes](disk-stalls.md#sharing-a-slow-disk) (93fd09c) | 18,514 | 33,062 | missed 42,000 by 0.6 ms, and 50,000 by 5 |
+| [Links with slack](slack.md); flushes at nice 10 (02c48b7) | | 32,198 | missed 50,000 by 21 ms |
+| At 6c18c2d | 18,514; 16,000; missed 15,000 | 30,000 | 52,000; missed 44,000 by 6 ms |
+| the same, `memory_mb = 4096` | | | 44,000 |
+| the same on a RAM disk | | | 59,796; missed 44,000 by 17 ms |
+| At 6c18c2d on a RAM disk, all sizes in one run | 17,192 | 29,898 | 59,796 |
+
+Each figure is one run, in steps of 15%, and the same build varies by more than a step. Nice 5 alone made no difference that we could see (asia 34 over with it, 27 without); it was kept because a flush
+on a full core is where the worst seconds were. Three things make four nodes cost more than four times one:
+
+- **The machine.** With the simulator running on 15 other cores, a single leader's shard thread took 0.47 of its core instead of 0.35, and missed the 16,000/s that it had just held.
+- **The links**, 39 instead of 9 for clients alone.
+- **The one disk**, which takes 37,000 writes a second from twenty logs.
+
+In the run that missed by 17 ms it was us-west, and up to 2.8% of writes were not on the fast path. That is how players look who were created without a home, during an election; we had no logs of that run.
 
 ## What is left in the median
 

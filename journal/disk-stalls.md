@@ -80,3 +80,29 @@ The disk takes a burst of about 17 GB, and then 380 MB/s. Five nodes on it write
 at 50,000/s and twice it at 100,000/s, and creating the players for one load has used 10 GB of the burst already. The first table of this
 page has what we tried for the bytes. The largest saving left is to write a body once for witness and log,
 which we estimate at a fifth and have not built. A node with a disk of its own writes a fifth as much.
+
+## Sharing a slow disk
+
+A block trace at 100,000/s showed what the limit looks like before it bites for good: spells of a second or so in which every request takes five to ten times as long. In them flushes and
+compactions went on at 220 to 400 MB/s, while the logs, which needed 430, got 110 to 360. A log that was behind wrote its backlog in pieces of 128 kB, one after another: 110 waits in one commit.
+
+| Remedy | Result |
+|---|---|
+| LZ4 in the log alone, at three levels on three nodes of one run | About a tenth fewer bytes for some 2 µs a write on each node, or no fewer. Dropped again. |
+| **Leave blob garbage until there are eight write buffers of it** (`store/garbage.rs`) | One node's compactions wrote 114 B a write instead of 288, and its blobs took 2.7 GB instead of 2.4. Collecting at 80% garbage wrote 210. Kept; a store with more garbage than that collects as before. |
+| Lower RocksDB's rate limit while fsyncs are slow | Its C interface can't change the limit. Not built. |
+| **Flush and compact in the idle IO class, unless behind** (`store/courtesy.rs`) | Set by hand, in runs of 24 s: worst p99 12 with it, 470 without, then 575 with and over 1,000 without, as the burst ran out. Kept. It needs `mq-deadline` or `bfq`. |
+| Hold the pieces back, and write them at once at the sync (a6e4e62) | Removed at 6c18c2d: [a power cut could tear a piece that is not the last](bugs.md). |
+| **Pieces of 1 MB, each synced** | Kept. Reading one entry back may now mean reading 1 MB; we did not measure what that costs a restart or a follower that is far behind. |
+
+| 100,000/s on the disk; single runs, each after a rest | seconds | kB a write | worst region's p99 | refused |
+|---|---|---|---|---|
+| Before (e2be4e5), with a profiler for 3 s | 14 | 7.1 | 416 | 0 |
+| the same, none | 30 | | 21 | 0 |
+| With the cheaper allocations | 70 | 8.1 | refused: it broke down at 47 s and took 20 s to recover | 1,948,601, and 317 unknown |
+| With lazy collection | 24, three runs | 6.4 | 454, 395, 470 | 0, 228, 0 |
+| With the idle class, and pieces held back | 60 | 6.6 | 448 or refused: seven bad seconds from 41 s, and under 35 in all the others | 24,014 |
+| At 2033bf2; at 6c18c2d | 30; 30 | 6.3; 6.5 | 14; 11 | 0; 0 |
+
+So 100,000/s holds for half a minute, and not for a whole one. The logs alone write 430 MB/s, which is all that this disk gives once its burst is spent. Writing a body once for witness and log would
+leave about 5.5 kB a write, still too much. We did not build it: an entry would then depend on a record that is freed long before it.
