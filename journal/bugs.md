@@ -52,4 +52,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A healthy node could have set its disk aside as damaged: a fetch that a compaction overtook gave the log's writer only 200 ms to say so. Found by review, and never seen. `no_entry_goes_while_the_record_still_claims_it`, `damage_that_a_fetch_for_a_follower_meets_is_reported`
 - After a restart, a leader could read the disk on its shard's thread once for each index that Raft probed, and be deposed for its silence. Found by review, and never seen. `a_reopened_log_knows_every_term_without_reading_the_disk`
 - A power cut in a large commit could have made a healthy node set its disk aside as damaged. The commit was several batches with one sync, and raft-engine looks for a torn write only in the last. Each is now synced before the next. Found by review, and never seen; there is no test, since we can't make a disk reorder writes.
+- A calm shard could go without a serving leader again and again. The leader named an heir whose next entries it had compacted, so the bequest arrived inside a snapshot, unseen; it was then re-elected, and did the same. Now an heir must be within the log, and nothing is compacted while it is awaited. An heir that is merely too slow still costs an election. Found by seed 4100975412, which retains no log. `heir_that_needs_a_snapshot_is_not_named`, `log_is_kept_for_the_heir`
 - **Open, by reading only:** a founder's word that it knows of no cluster never expires. A contrived order of wipes and cuts over all five founders could leave two of them in a new cluster with no majority. It would answer nothing.

@@ -132,6 +132,10 @@ impl Replica {
 
     /// Entries up to `index` will never be needed here again. Followers may still want them.
     pub fn handle_durable(&mut self, index: Index) {
+        // An heir must get its bequest as an entry. The log does not grow while we wait for it.
+        if self.leader.as_ref().is_some_and(|leader| leader.heir().is_some()) {
+            return;
+        }
         let allowance = self.core.settings.retained_log_bytes;
         let needed = self.leader.as_ref().and_then(|leader| leader.slowest_live_follower(&self.core));
         let is_restoring =

@@ -197,8 +197,11 @@ impl Leader {
         true
     }
 
+    /// The log must still hold all that `id` has yet to be sent: it would not see a bequest inside a snapshot.
     pub(super) fn may_take_over(&self, core: &Core, id: ReplicaId) -> bool {
-        self.is_serving(core) && self.followers.is_caught_up(core, id)
+        let raft = &core.raft.raft;
+        let is_within_log = raft.prs().get(id.0).is_some_and(|pr| pr.next_idx >= raft.raft_log.first_index());
+        self.is_serving(core) && self.followers.is_caught_up(core, id) && is_within_log
     }
 
     /// True if no home needs other witnesses.
