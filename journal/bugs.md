@@ -54,3 +54,4 @@ One line each: what went wrong, what found it, and its regression test.
 - A power cut in a large commit could have made a healthy node set its disk aside as damaged. The commit was several batches with one sync, and raft-engine looks for a torn write only in the last. Each is now synced before the next. Found by review, and never seen; there is no test, since we can't make a disk reorder writes.
 - A calm shard could go without a serving leader again and again. The leader named an heir whose next entries it had compacted, so the bequest arrived inside a snapshot, unseen; it was then re-elected, and did the same. Now an heir must be within the log, and nothing is compacted while it is awaited. An heir that is merely too slow still costs an election. Found by seed 4100975412, which retains no log. `heir_that_needs_a_snapshot_is_not_named`, `log_is_kept_for_the_heir`
 - **Open, by reading only:** a founder's word that it knows of no cluster never expires. A contrived order of wipes and cuts over all five founders could leave two of them in a new cluster with no majority. It would answer nothing.
+- A shard could be left with no leader for good after losing two disks. The only one to know that a swap had ended was the replaced voter. Its log was the longest, so it refused every candidate, and they ignored what it said was committed, since its term was old. They now heed it. Found by the simulator (seed 4100755024). `crates/sim/scenarios/replaced_voter_of_an_old_term_tells_that_its_swap_ended.txt`

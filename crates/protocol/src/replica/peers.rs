@@ -63,7 +63,7 @@ impl Replica {
         self.election.note_hang_up(&mut self.core, node, cx.now);
     }
 
-    fn step_raft(&mut self, cx: &mut Context, message: Message) {
+    fn step_raft(&mut self, cx: &mut Context, mut message: Message) {
         self.yield_if_succeeded(cx, &message);
         let raft = &self.core.raft;
         let (from, kind) = (ReplicaId(message.from), message.msg_type);
@@ -86,6 +86,17 @@ impl Replica {
             | MessageType::MsgPropose
             | MessageType::MsgTransferLeader
             | MessageType::MsgTimeoutNow => return,
+            // A refusal says how far the log is committed, which holds in any term, but Raft ignores one from an
+            // older term. A replaced voter never stands, so its term stays old; and it may be the only one to know
+            // that its swap has ended, and that we no longer need its vote.
+            MessageType::MsgRequestPreVoteResponse
+                if message.reject
+                    && !is_current
+                    && message.commit > raft.raft.raft_log.committed
+                    && raft.raft.state == StateRole::PreCandidate =>
+            {
+                message.term = raft.raft.term;
+            }
             MessageType::MsgRequestVoteResponse => self.head_start.note_vote(&self.core, &message),
             _ => {}
         }
