@@ -91,6 +91,7 @@ impl Node {
             if self.phase == Phase::Running { self.settings.heartbeat_us } else { STARTING_HEARTBEAT_US };
         self.next_heartbeat_us = now_us + interval_us;
         self.has_news = false;
+        self.distances.hear_own(now_us, self.settings.region);
         for node in self.targets() {
             self.send(now_us, node, out);
         }

@@ -193,6 +193,24 @@ fn every_node_knows_every_distance_soon_after_the_start() {
     }
 }
 
+/// Node 2's clock runs fast, so it overstates how long it held node 0's heartbeats: first by a little, which
+/// makes the round trip look short, and then by so much that node 0 gets no more samples.
+#[test]
+fn a_node_believes_the_distances_that_it_tells_its_peers() {
+    let mut world = World::running(3, 1, 1);
+    for (excess_us, for_us) in [(30_000, 1_000_000), (100_000, 60_000_000)] {
+        for _ in 0..for_us / STEP_US {
+            world.run_ms(STEP_US / 1000);
+            for (_, to, heartbeat) in &mut world.in_flight {
+                if (heartbeat.from, *to, heartbeat.sent_us) == (2, 0, world.now_us) {
+                    heartbeat.echo.as_mut().expect("it has heard node 0").held_us += excess_us;
+                }
+            }
+        }
+    }
+    assert_eq!([0, 1, 2].map(|id| world.node(id).geography().rtt_us(0, 2)), [Some(50_000); 3]);
+}
+
 #[test]
 fn a_node_stays_leaving_until_it_is_back() {
     let mut world = World::running(3, 1, 1);
