@@ -55,5 +55,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A calm shard could go without a serving leader again and again. The leader named an heir whose next entries it had compacted, so the bequest arrived inside a snapshot, unseen; it was then re-elected, and did the same. Now an heir must be within the log, and nothing is compacted while it is awaited. An heir that is merely too slow still costs an election. Found by seed 4100975412, which retains no log. `heir_that_needs_a_snapshot_is_not_named`, `log_is_kept_for_the_heir`
 - Leaders could hand a shard back and forth for ever, serving meanwhile, because their nodes disagreed on a distance by far more than noise. A node counted only its fresh samples, while its peers counted the figure that it kept telling them. With clocks 20% off, a round trip can come out negative and be dropped, so a short old figure stayed with everyone but its author. A node now counts its own report too. Found by the simulator (seed 4100313110, 1 schedule in a million). `a_node_believes_the_distances_that_it_tells_its_peers`
 - The same cause kept two regions 4 ms apart trading a shard, so that no leader was ever content (seed 4100537024). The same fix and test. **Still so:** nodes can disagree until an old least figure has expired everywhere, which takes up to 40 s, and a leader may move to and fro until then. In these two seeds the last hand-over now comes 12 and 17 s after the faults end.
+- Trades on three wallets could all stand still until a patrol aborted one, some 3 s later. A pipelined trade kept its locks for as long as its decision was refused as out of turn, while the one that it followed was blocked by an older trade that wanted those locks. It now lets go at the second refusal. Found by `onetrip-lab check --seed 11505 --set link_rest_us=2000`, and traced in the simulator; see [transactions.md](transactions.md#a-circle-through-a-pipeline). `a_pipelined_trade_gives_up_its_locks_when_the_one_before_it_stays_blocked`
+- **Open, in the simulator only:** with no circle, a trade can still queue for over 6 s when four regions do nothing but fight over three wallets: 8 of 28,836 did, the slowest for 6.6 s. The fault check would call that stuck. The same section has the remedies tried.
 - **Open, by reading only:** a founder's word that it knows of no cluster never expires. A contrived order of wipes and cuts over all five founders could leave two of them in a new cluster with no majority. It would answer nothing.
 - A shard could be left with no leader for good after losing two disks. The only one to know that a swap had ended was the replaced voter. Its log was the longest, so it refused every candidate, and they ignored what it said was committed, since its term was old. They now heed it. Found by the simulator (seed 4100755024). `crates/sim/scenarios/replaced_voter_of_an_old_term_tells_that_its_swap_ended.txt`

@@ -63,6 +63,31 @@ at a load of about 40. **Both latency targets were missed there**, and they have
 
 Our first trade benchmark took snapshots too, which made it a contended one: p99 was 360 to 650 ms.
 
+## A circle through a pipeline
+
+In `onetrip-lab check --seed 11505`, two trades waited 7 s in a whole cluster, while plain writes took their usual time. Nodes log
+no steps, so we imitated that workload in the simulator, with a throwaway driver: four clients in four regions, three wallets and an
+item, one pipeline in five two deep, and a third of them sent again after 1.5 s. It is harsher than the check, since every request contends.
+
+The slowest trade's trace showed a circle. An older attempt holds B and decides at A. A pipeline decides twice at B, and its second
+attempt holds A. The first is blocked and gives way, but has nothing that the older one wants. The second is only ever told that it
+is out of turn, and that answer was retried without limit: it met no rival, and each retry started its patience afresh. Only a patrol
+ended it. The check's history has just these requests, and they finished in the order that this predicts, but that is inference.
+
+An attempt that holds locks now starts again at its second such answer, by which time the older one has claimed the key.
+
+| 384 runs of 30 s | pipelines | over 5 s | over 6 s | slowest, s |
+|---|---|---|---|---|
+| before | 28,674 | 124 | 31 | 9.4 |
+| **start again at the second refusal** | 28,836 | 58 | 8 | 6.6 |
+| at the first | 29,064 | 53 | 6 | 6.8 |
+| second, and (a) a job over 400 ms old gives way at its first block | 29,966 | 37 | 4 | 6.7 |
+| second, and (b) a restarted job follows no other attempt on a cool key | 29,176 | 43 | 4 | 6.1 |
+| second, (a) and (b) | 29,752 | 20 | 1 | 6.3 |
+
+What is left is a queue: in the slowest trace trades kept committing, but a turn took up to a second, and a repeat joins at the back.
+Neither (a) nor (b) ends that, and we have not measured what they cost deposits, so they are not in.
+
 ## Known costs
 
 - A snapshot read takes locks like any transaction, so one over thousands of wallets holds up their owners for a few round trips.

@@ -27,6 +27,8 @@ pub struct Attempt {
     /// Whether to ask the other shards if they have a better home.
     doubts_home: bool,
     began_us: u64,
+    /// Whether its decision has been refused because one that it followed had not committed.
+    was_out_of_turn: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ impl Attempt {
             phase: Phase::Locking,
             doubts_home: home_heat < HOT,
             began_us: now.mono_us,
+            was_out_of_turn: false,
         }
     }
 
@@ -240,9 +243,7 @@ impl<T> Coordinator<T> {
                 self.attempt(serial).part(home).is_touched = true;
                 self.handle_blocked(cx, serial, home, rival);
             }
-            Ok((StepReply::OutOfTurn, _)) if !self.has_abandoned_job(serial) => {
-                self.proceed_if_locked(cx, serial)
-            }
+            Ok((StepReply::OutOfTurn, _)) => self.handle_out_of_turn(cx, serial),
             Ok((StepReply::TooLarge, _)) => self.split_or_refuse(cx, serial),
             Ok((StepReply::TooOld { horizon_ms }, _)) => {
                 self.earliest_birth_ms = self.earliest_birth_ms.max(horizon_ms + 1);

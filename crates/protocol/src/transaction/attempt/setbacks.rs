@@ -69,6 +69,19 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// The decision that it follows may be blocked by an older attempt that wants this one's locks. This one
+    /// never meets that rival, and is never idle long enough to lose patience, so it too asks only once more.
+    pub(super) fn handle_out_of_turn(&mut self, cx: &mut Context<T>, serial: Serial) {
+        let attempt = self.attempt(serial);
+        let is_repeat = std::mem::replace(&mut attempt.was_out_of_turn, true);
+        let gives_way = is_repeat && attempt.locked_parts().next().is_some();
+        if gives_way || self.has_abandoned_job(serial) {
+            self.withdraw(cx, serial);
+        } else {
+            self.proceed_if_locked(cx, serial);
+        }
+    }
+
     pub(in crate::transaction) fn tick_attempts(&mut self, cx: &mut Context<T>) {
         let (mut paused, mut impatient) = (Vec::new(), Vec::new());
         for (&serial, attempt) in &mut self.attempts {

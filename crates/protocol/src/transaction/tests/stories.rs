@@ -172,6 +172,18 @@ fn opposing_trades_neither_deadlock_nor_starve() {
 }
 
 #[test]
+fn a_pipelined_trade_gives_up_its_locks_when_the_one_before_it_stays_blocked() {
+    let mut world = World::default();
+    // The oldest locks bob and decides at ann. The pipeline decides at bob, and its second trade locks ann.
+    // Nobody patrols, so they must get out of that circle by themselves.
+    let calls =
+        vec![world.pay(1, 0, "ann", "bob"), world.pay(2, 0, "bob", "eve"), world.pay(2, 0, "bob", "ann")];
+    assert!(world.slowest(calls) <= 10);
+    assert_eq!(world.run("MGET ann bob eve"), Reply::Array(["0", "-1", "1"].map(Reply::bulk).into()));
+    world.assert_tidy();
+}
+
+#[test]
 fn a_gateway_that_dies_at_any_step_leaves_all_or_nothing() {
     for (rounds_lived, paid) in [(1, None), (2, Some("1")), (3, Some("1"))] {
         let mut world = World::default();
