@@ -248,3 +248,43 @@ went from 1,056,081 to 1,046,564 (-0.9%), and wipes of the last founder from 31,
 
 **Not covered:** suspending the pins when a host is short of cores. It was read, and changes only where threads run. But the host took just 23 s of processor time
 in the long run, so it may never have come into force.
+
+## Runs at 6c18c2d
+
+Made by someone who wrote none of the code, each once, with new seeds. No answer was wrong and no write was lost, but **one check and four schedules broke the promise
+of progress**. Each check is `onetrip-lab check --seconds 900`, with its data on the disk of an 8-core machine; the last had 32 cores, shared with builds.
+*Stretched* is the share of looks, one a second into each server's memory, that found its slots longer than configured. Only then are links with slack held back.
+
+| Seed and options | Requests | Acknowledged in stalls | Stretched |
+|---|---|---|---|
+| 11501 `--nodes-per-region 2 --tls` | 467,888 | 12,512 | 5% |
+| 11502, seven regions 70 to 220 ms apart | 420,139 | 8,333 | 11% |
+| 11503 `--topology three-regions --nodes-per-region 3 --background 4000` | 619,803 | 15,572 | 1% |
+| 11504 `--background 10000` | 443,865 | 11,747 | 7% |
+| 11505 `--set link_rest_us=2000` | **failed** at 211 s, `Progress` | | 1% |
+| 11506 `--topology three-regions --background 5000 --set memory_mb=600` | 638,456 | 15,998 | 0% |
+| 11507 `--background 20000` | 438,689 | 11,301 | 18% |
+| 11508 `--background 10000` | 461,225 | 10,192 | 13% |
+
+**The failed check.** Two trades waited 6.9 and 7.2 s while every shard served and no leader moved. Nothing committed on their three wallets for 5 s.
+It was [a circle through a pipeline](transactions.md#a-circle-through-a-pipeline).
+
+**The simulator.** All 64 breaks were caught. 100,000 `--restless` schedules from 4200000000 passed, and 3219011123 still does not settle. Of 1,000,000 ordinary ones
+from 4100000000, **four did not settle**. At 9ce5764 each has the same trace, byte for byte, so these are old bugs that 1,750,000 other seeds had missed. [bugs.md](bugs.md) has their causes.
+- 4100755024: a shard had no leader for good, after two disks were lost at the end of a swap of voters.
+- 4100975412: every hand-over to a lagging heir failed, and cost an election.
+- 4100313110 and 4100537024: leaders handed over to and fro without end, and served meanwhile.
+
+**Power cuts.** Five machines 90 ms apart, under `bench --retry`: the one that led every shard, then all five at once, twice. In neither run did a node come back as damaged, and `verify` passed.
+- At `--rate 10000 --seconds 120`, 2,411,030 replies and the final state of 73,251 players were right. Writes stopped for 0.9, 3.5 and 3.4 s.
+- Then on the same cluster, at `--rate 2000 --seconds 110` beside a `preload`, with disks held to 400 operations a second. Up to the second cut the log's batches
+  averaged about 1 MB, which is where a commit is split. 226,538 replies and 14,861 players were right. But this was overload: writes stopped for 26 and 12 s while the nodes
+  restarted, under half of those offered were acknowledged, and **the `preload` gave up** after a minute with no answer on one connection. That was not traced, and its players were only compared between replicas.
+
+**A changed test.** The hand-made log stall of [forty-machines.md](forty-machines.md) now names both ends of a connection. It is sound: for two whole seconds 100.00% of acknowledged
+writes were fast, against about 97.5% around them, and the 1.9 million left unordered are all that came in its 3 s.
+
+**Not covered**, beside the lists above. Every test and scenario that PROMISES.md names exists, and the check's judges are unchanged.
+- Collecting blob garbage. A look every 5 s never found it on in any check: their few keys leave too little.
+- A hole in a torn batch. These power cuts spare direct writes, and never reorder them.
+- Slots that are stretched all the time, or by the rate of writes alone.
