@@ -85,3 +85,19 @@ the slower kind of machine, in order; ms over the floor. No answer was wrong, an
 
 Latency was better in every pair at 50,000/s, but so was the host in three of them. The costs at 100,000/s are mostly those of an overloaded cluster. Neither commit meets the targets on that machine.
 On the faster one, a single pair at 50,000/s on a RAM disk went the other way: 173 µs before and 184 at 2033bf2, both with p99 under 4 ms over.
+
+## Against the baseline again
+
+4e8a07c against 6c18c2d, alternately, for 15 s each, on a fresh machine whose host was short of cores. Latencies are ms over the floor, as ranges over the regions. No answer was wrong.
+
+| | waited for the host, core-seconds | at 10,000/s: µs a write | p50 | p99 | at 50,000/s: done a second | refused | µs a write | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| baseline | 323 | 859 | 9 to 11 | 21 to 24 | 23,378 | 858,401 | 546 | refused | refused |
+| now | 185 | 656 | 4.3 to 4.9 | 9 to 11 | 49,661 | 0 | 292 | 13 to 16 | 49 to 107 |
+| baseline | 142 | 915 | 3.4 to 4.0 | 72 to 79 | 22,301 | 876,064 | 536 | refused | refused |
+| now | 57 | 685 | 2.8 to 3.2 | 5 to 6 | 49,569 | 0 | 295 | 9 to 11 | 303 to 348 |
+| baseline | 13 | 937 | 3.6 to 4.1 | 8 to 9 | 26,999 | 727,334 | 539 | 85 to refused | refused |
+| now | 123 | 679 | 2.9 to 3.3 | 6 to 7 | 49,640 | 0 | 297 | 15 to 20 | 237 to 338 |
+
+A write is a quarter cheaper at the light load, and the machine carries about twice as many. But its p99 at 50,000/s is far from the target there, and at 10,000/s we write more to the disk than the
+baseline did: 5.4 to 7.2 kB a write against 4.4 to 4.5. We traced neither.
