@@ -288,3 +288,19 @@ writes were fast, against about 97.5% around them, and the 1.9 million left unor
 - Collecting blob garbage. A look every 5 s never found it on in any check: their few keys leave too little.
 - A hole in a torn batch. These power cuts spare direct writes, and never reorder them.
 - Slots that are stretched all the time, or by the rate of writes alone.
+
+## Runs at dac2908
+
+It has the fixes for those five failures, and changes no judge and nothing in the simulator but three new scenarios. The same person repeated these unchanged, each once.
+Only seven machines could be had, so the other five checks were not repeated. No answer was wrong, and no write was lost.
+
+| Check | Outcome |
+|---|---|
+| 11505, 11501 and 11504 | Every promise held, over 451,965, 451,638 and 438,486 requests. A seed does not fix the timing, so 11505 need not have met its circle again. |
+| The same 1,000,000 schedules | None failed. A fix can make another schedule of a seed, so 400,000 fresh ones from 4300000000 were added, and none of those failed. |
+| `breaks --seeds 100` | All 64 were caught. |
+| The same 100,000 `--restless` ones | **4200077128 did not settle**, though it had before. Nor does 3219011123. |
+| Power cuts as in the first run above, with `memory_mb=600` | 2,401,501 replies and 73,251 players were right, no node came back as damaged, and `verify` passed. Writes stopped for 0.8, 3.1 and 3.2 s. Four nodes collected blob garbage between the last two cuts. |
+
+**4200077128 is another [slow drain](simulator.md#restless-schedules), and is open.** With a window of one byte, batches of one write and three voters left, a new leader replays one write
+in each round trip of 220 ms. It had listed 273 records, and had replayed 234 when the 60 s ran out.
