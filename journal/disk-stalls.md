@@ -95,7 +95,7 @@ compactions went on at 220 to 400 MB/s, while the logs, which needed 430, got 11
 | Hold the pieces back, and write them at once at the sync (a6e4e62) | Removed at 6c18c2d: [a power cut could tear a piece that is not the last](bugs.md). |
 | **Pieces of 1 MB, each synced** | Kept. Reading one entry back may now mean reading 1 MB; we did not measure what that costs a restart or a follower that is far behind. |
 
-| 100,000/s on the disk; single runs, each after a rest | seconds | kB a write | worst region's p99 | refused |
+| 100,000/s on the disk; single runs, most after a rest | seconds | kB a write | worst region's p99 | refused |
 |---|---|---|---|---|
 | Before (e2be4e5), with a profiler for 3 s | 14 | 7.1 | 416 | 0 |
 | the same, none | 30 | | 21 | 0 |
@@ -103,6 +103,9 @@ compactions went on at 220 to 400 MB/s, while the logs, which needed 430, got 11
 | With lazy collection | 24, three runs | 6.4 | 454, 395, 470 | 0, 228, 0 |
 | With the idle class, and pieces held back | 60 | 6.6 | 448 or refused: seven bad seconds from 41 s, and under 35 in all the others | 24,014 |
 | At 2033bf2; at 6c18c2d | 30; 30 | 6.3; 6.5 | 14; 11 | 0; 0 |
+| At dac2908, an hour later, after rests of up to five minutes | 30, four runs | 6.3 | 209, 619, 180, 560 | 0, 40,119, 0, 2,006 |
+| the same on a RAM disk | 30 | | 10 | 0 |
 
-So 100,000/s holds for half a minute, and not for a whole one. The logs alone write 430 MB/s, which is all that this disk gives once its burst is spent. Writing a body once for witness and log would
+We had taken the two good runs for a cure. But just after the four bad ones, the probe with no server still got only 19 GB and then 420 MB/s, and the players and half a minute of load are about 30 GB.
+So 100,000/s holds for half a minute at best. The logs alone write 430 MB/s, which is all that this disk gives once its burst is spent. Writing a body once for witness and log would
 leave about 5.5 kB a write, still too much. We did not build it: an entry would then depend on a record that is freed long before it.
