@@ -20,6 +20,7 @@ pub use self::crew::{Crew, Desk, Visit};
 pub use self::load::{
     count_link_write, count_stored, follow_load, link_rest, network_slot, rest_links_for, slack_gap, slot,
 };
+pub use self::machine::cpu_time;
 pub use self::seat::Seat;
 
 /// Tells the kernel that no client waits for the calling thread. On a full core it then gets a fifth less for

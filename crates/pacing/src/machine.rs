@@ -1,9 +1,17 @@
 //! How the machine's cores have spent their time, by the kernel's count.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The unit of `/proc/stat`.
 const TICKS_A_SECOND: f32 = 100.0;
+
+/// The CPU time that this process has used.
+pub fn cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` outlives the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
 
 /// What happened between two looks.
 pub struct Spell {
@@ -34,10 +42,7 @@ struct Ticks {
 impl Look {
     pub fn now() -> Look {
         let table = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let mut own = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: `own` outlives the call.
-        unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut own) };
-        let own_cpu_s = own.tv_sec as f64 + own.tv_nsec as f64 / 1e9;
+        let own_cpu_s = cpu_time().as_secs_f64();
         Look { at: Instant::now(), ticks: Ticks::read(&table, &crate::allowed_cores()), own_cpu_s }
     }
 
@@ -77,8 +82,6 @@ impl Ticks {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

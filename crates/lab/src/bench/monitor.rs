@@ -104,7 +104,7 @@ impl CpuClocks {
         CpuClocks {
             idle: ticks.iter().skip(3).take(2).sum(),
             all: ticks.iter().sum(),
-            own_s: process::cpu_time().as_secs_f64(),
+            own_s: onetrip_pacing::cpu_time().as_secs_f64(),
         }
     }
 }

@@ -103,7 +103,7 @@ impl Proxy {
     }
 
     pub fn stats(&self) -> LinkStats {
-        let mut total = LinkStats { cpu_s: crate::process::cpu_time().as_secs_f64(), ..LinkStats::default() };
+        let mut total = LinkStats { cpu_s: onetrip_pacing::cpu_time().as_secs_f64(), ..LinkStats::default() };
         self.ask_all(Order::Stats).iter().for_each(|stats| total.add(stats));
         total
     }

@@ -47,16 +47,12 @@ pub struct Usage {
 
 impl Usage {
     pub fn now() -> Usage {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: the pointer is to a live `timespec`, and `sysconf` has no preconditions.
-        let page_bytes = unsafe {
-            libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time);
-            libc::sysconf(libc::_SC_PAGESIZE) as u64
-        };
+        // SAFETY: `sysconf` has no preconditions.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
         let pages = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         let resident_pages: u64 = pages.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
         Usage {
-            cpu_seconds: time.tv_sec as f64 + time.tv_nsec as f64 / 1e9,
+            cpu_seconds: onetrip_pacing::cpu_time().as_secs_f64(),
             rss_bytes: resident_pages * page_bytes,
         }
     }
