@@ -34,6 +34,10 @@ tests:
       # A restart is no outage.
       - { series: 'up{job="onetrip", instance="good"}', values: 1x8 0 1x38 0 1 }
       - { series: 'up{job="onetrip", instance="bad"}', values: 1x10 0x40 }
+      - { series: 'onetrip_node_stalled{instance="good"}', values: 0x50 }
+      - { series: 'onetrip_node_slow{instance="good"}', values: 0x20 1 0x28 }
+      - { series: 'onetrip_node_stalled{instance="bad"}', values: 0x20 1x29 }
+      - { series: 'onetrip_node_slow{instance="bad"}', values: 0x50 }
       - { series: 'onetrip_peer_up{instance="bad", peer="good"}', values: 1x8 0 1x38 0 1 }
       - { series: 'onetrip_peer_up{instance="good", peer="bad"}', values: 1x10 0x40 }
       - { series: 'onetrip_peer_up{instance="bad", peer="bad"}', values: 1x50 }
@@ -78,6 +82,7 @@ tests:
           - { value: 1, labels: '{alertname="OnetripLeaderDiedWithBacklog"}' }
           - { value: 1, labels: '{alertname="OnetripNodeDown", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripNodeCutOff", peer="bad"}' }
+          - { value: 1, labels: '{alertname="OnetripNodeUnwell", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripRequestsFailing", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripWritesFarFromFloor", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripFrequentElections", shard="1"}' }

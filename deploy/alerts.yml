@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "Some nodes get no heartbeats from {{ $labels.peer }}"
 
+      - alert: OnetripNodeUnwell
+        expr: onetrip_node_stalled + onetrip_node_slow > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is stalled or slow, and others lead in its place"
+
       - alert: OnetripRequestsFailing
         expr: sum by (instance) (rate(onetrip_request_failures_total[1m])) > 1
         for: 1m

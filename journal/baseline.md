@@ -1,14 +1,16 @@
 # The baseline, and comparisons since
 
-The baseline is `4e8a07c73c0d60cfc947f0d1371e5ff3e38f5dc4`, the first commit with both a serving cluster and the load
-generator. On a fresh machine, install `libclang1-14` before building it: its install script fails to. "After" is `3929ca6`,
-so it includes the protocol's changes ([leader-under-load.md](leader-under-load.md)) as well as those in [cpu.md](cpu.md).
+The baseline is `4e8a07c73c0d60cfc947f0d1371e5ff3e38f5dc4`, the first commit with both a serving
+cluster and the load generator. On a fresh machine, install `libclang1-14` before building it: its
+install script fails to. "After" is `3929ca6`, so it includes the protocol's changes
+([leader-under-load.md](leader-under-load.md)) as well as those in [cpu.md](cpu.md).
 
     nice -n -9 onetrip-lab up --dir .lab/a &
     nice -n -9 onetrip-lab bench --cluster .lab/a/cluster.json --rate 50000 --seconds 15 --timeline
 
-One 32-core virtual machine ran everything, with default settings, and each commit used its own lab. Other jobs ran beside
-it at times, hence the `nice`. These are all the runs of the comparison, in order. Latencies are of player writes, in ms.
+One 32-core virtual machine ran everything, with default settings, and each commit used its own lab.
+Other jobs ran beside it at times, hence the `nice`. These are all the runs of the comparison, in
+order. Latencies are of player writes, in ms.
 
 | | offered/s | seconds | done/s | refused | µs a write | p50: us-east, us-west, eu, asia, sa | p99 |
 |---|---|---|---|---|---|---|---|
@@ -23,17 +25,20 @@ it at times, hence the `nice`. These are all the runs of the comparison, in orde
 | after | 10,000 | 15 | 9,982 | 0 | 1,106 | 92.9, 102.9, 143.1, 153.2, 178.0 | 95.1, 105.5, 145.8, 155.9, 180.9 |
 | after | 100,000 | 20 | 100,054 | 0 | 186 | 99.8, 108.3, 149.4, 165.1, 182.9 | 482, 509, 553, 602, 561 |
 
-- **Gained:** the baseline could not carry 50,000 writes/s. Now twice that is carried without a refusal.
+- **Gained:** the baseline could not carry 50,000 writes/s. Now twice that is carried without a
+  refusal.
 - **Lost:** a lightly loaded cluster uses more processor time, since twice as many threads wake up.
-- **Met:** p99 within 10 ms at 10,000/s. At 50,000/s it was met in one run, missed by 0.8 ms in asia in another, and far off in the third.
-- **Missed:** p50 is 2.9 to 3.2 ms over the floor at 10,000/s and 3.7 to 5.1 at 50,000/s, against 3. At 100,000/s a write
-  costs 186 µs against 150 (156 to 175 in earlier runs), and p99 is hundreds of milliseconds over, against 25: in that run
-  257 of one follower's 15,032 fsyncs took over 25 ms.
+- **Met:** p99 within 10 ms at 10,000/s. At 50,000/s it was met in one run, missed by 0.8 ms in asia
+  in another, and far off in the third.
+- **Missed:** p50 is 2.9 to 3.2 ms over the floor at 10,000/s and 3.7 to 5.1 at 50,000/s, against 3.
+  At 100,000/s a write costs 186 µs against 150 (156 to 175 in earlier runs), and p99 is hundreds of
+  milliseconds over, against 25: in that run 257 of one follower's 15,032 fsyncs took over 25 ms.
 
 ## The second comparison
 
-d170d30 against the baseline, alternately, on a fresh 32-core machine that ran nothing else. Its cores are slower than those above,
-and its disk stalls under long writing. Runs of 15 s, in order; ranges are over the five regions, in ms over the floor.
+d170d30 against the baseline, alternately, on a fresh 32-core machine that ran nothing else. Its
+cores are slower than those above, and its disk stalls under long writing. Runs of 15 s, in order;
+ranges are over the five regions, in ms over the floor.
 
 | | offered/s | refused | µs a write | p50 | p99 |
 |---|---|---|---|---|---|
@@ -47,13 +52,15 @@ and its disk stalls under long writing. Runs of 15 s, in order; ranges are over 
 | now | 50,000 | 0 | 316 | 4.7 to 5.5 | 10 to 13 |
 | now | 100,000 | 88,515 | 180 | 11 to 55 | failed |
 
-That machine does not hold 100,000/s. The faster one did at 161 µs with none refused, and p99 13 to 76 over. In most of its
-seconds p99 was within 15 ms; the others, which hit asia hardest, were [explained later](cores.md).
+That machine does not hold 100,000/s. The faster one did at 161 µs with none refused, and p99 13 to
+76 over. In most of its seconds p99 was within 15 ms; the others, which hit asia hardest, were
+[explained later](cores.md).
 
 ## The third comparison
 
-b5dd6fc against 7d64a0e, which adds [cores of their own](cores.md), link-time optimisation and shorter slots. Alternate runs of 12 s on the slower
-kind of machine, whose host was short of cores throughout.
+b5dd6fc against 7d64a0e, which adds [cores of their own](cores.md), link-time optimisation and
+shorter slots. Alternate runs of 12 s on the slower kind of machine, whose host was short of cores
+throughout.
 
 | | waited for the host, core-seconds | at 50,000/s: µs a write | p50 | p99 | at 75,000/s: µs a write | refused |
 |---|---|---|---|---|---|---|
@@ -64,13 +71,16 @@ kind of machine, whose host was short of cores throughout.
 | before | 101 | 315 | 4 to 5 | 9 to 11 | 244 | 549,693 |
 | after | 128 | 255 | 9 to 11 | 24 to 33 | 217 | 130,409 |
 
-A write is 14 to 23% cheaper, but **latency was worse in two pairs of three**, and the host kept us waiting for longer.
-[cores.md](cores.md#when-the-host-is-short-of-cores) has what we did about it. Neither commit holds 75,000/s there.
+A write is 14 to 23% cheaper, but **latency was worse in two pairs of three**, and the host kept us
+waiting for longer. [cores.md](cores.md#when-the-host-is-short-of-cores) has what we did about it.
+Neither commit holds 75,000/s there.
 
 ## The fourth comparison
 
-e2be4e5 against 6c18c2d, which adds [cheaper allocations](cpu.md#waiting-for-memory), [slack](slack.md) and [courtesy on the disk](disk-stalls.md#sharing-a-slow-disk). Alternate runs of 15 s on
-the slower kind of machine, in order; ms over the floor. No answer was wrong, and nothing was refused at 50,000/s.
+e2be4e5 against 6c18c2d, which adds [cheaper allocations](cpu.md#waiting-for-memory),
+[slack](slack.md) and [IO priority](disk-stalls.md#sharing-a-slow-disk). Alternate runs of
+15 s on the slower kind of machine, in order; ms over the floor. No answer was wrong, and nothing
+was refused at 50,000/s.
 
 | | waited for the host, core-seconds | at 50,000/s: µs a write | p50 | p99 | at 100,000/s: µs a write | p50 | refused |
 |---|---|---|---|---|---|---|---|
@@ -83,12 +93,15 @@ the slower kind of machine, in order; ms over the floor. No answer was wrong, an
 | before | 66 | 267 | 6.3 to 7.7 | 30 to 55 | 250 | 2,725 to 3,873 | 1,212,677 |
 | after | 8 | 237 | 3.3 to 3.6 | 12 to 14 | 175 | 423 to 505 | 744,828 |
 
-Latency was better in every pair at 50,000/s, but so was the host in three of them. The costs at 100,000/s are mostly those of an overloaded cluster. Neither commit meets the targets on that machine.
-On the faster one, a single pair at 50,000/s on a RAM disk went the other way: 173 µs before and 184 at 2033bf2, both with p99 under 4 ms over.
+Latency was better in every pair at 50,000/s, but so was the host in three of them. The costs at
+100,000/s are mostly those of an overloaded cluster. Neither commit meets the targets on that
+machine. On the faster one, a single pair at 50,000/s on a RAM disk went the other way: 173 µs
+before and 184 at 2033bf2, both with p99 under 4 ms over.
 
 ## Against the baseline again
 
-4e8a07c against 6c18c2d, alternately, for 15 s each, on a fresh machine whose host was short of cores. Latencies are ms over the floor, as ranges over the regions. No answer was wrong.
+4e8a07c against 6c18c2d, alternately, for 15 s each, on a fresh machine whose host was short of
+cores. Latencies are ms over the floor, as ranges over the regions. No answer was wrong.
 
 | | waited for the host, core-seconds | at 10,000/s: µs a write | p50 | p99 | at 50,000/s: done a second | refused | µs a write | p50 | p99 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -99,5 +112,6 @@ On the faster one, a single pair at 50,000/s on a RAM disk went the other way: 1
 | baseline | 13 | 937 | 3.6 to 4.1 | 8 to 9 | 26,999 | 727,334 | 539 | 85 to refused | refused |
 | now | 123 | 679 | 2.9 to 3.3 | 6 to 7 | 49,640 | 0 | 297 | 15 to 20 | 237 to 338 |
 
-A write is a quarter cheaper at the light load, and the machine carries about twice as many. But its p99 at 50,000/s is far from the target there, and at 10,000/s we write more to the disk than the
+A write is a quarter cheaper at the light load, and the machine carries about twice as many. But its
+p99 at 50,000/s is far from the target there, and at 10,000/s we write more to the disk than the
 baseline did: 5.4 to 7.2 kB a write against 4.4 to 4.5. We traced neither.

@@ -2,60 +2,296 @@
 
 One line each: what went wrong, what found it, and its regression test.
 
-- A voter that was being replaced could be elected with the end of its swap uncommitted; committing it left a leader that Raft would not let log, and the node panicked. It now steps down. Found by review. `crates/sim/scenarios/replaced_voter_that_is_elected_steps_down.txt`
-- Recovery took the leader's own record of an older term for the body, but that record goes when the inherited barrier commits, which could happen halfway through a replay of more than 256 writes and panic. Found by review; the test shows the fetch, not the panic. `crates/sim/scenarios/recovery_fetches_a_body_it_holds_from_an_older_term.txt`
-- A request sent after a key's time to live, while the shard had no leader, saw the dead value: it reached only witnesses, and replay never expired anything. Replay now expires what is overdue by the request's own clock, and the leader gives no fast verdict where that clock and its own disagree. Found by `onetrip-lab check`. `crates/sim/scenarios/replay_does_not_revive_an_expired_key.txt` and `key_overdue_by_the_clients_clock_alone_is_not_fast.txt`
-- On an idle shard, a learner that had the whole log stayed in Raft's probing state, so it was never made a voter and a wiped node did not become whole until the next write. Found by wiping the leader of an idle lab cluster (2 runs in 6). `crates/sim/scenarios/learner_of_an_idle_shard_is_let_in.txt`
-- `onetrip node replace` could fail at its last step, because leaders were moving to the new node and a shard between leaders counted as still needing the old one. It now waits that out. Found by `onetrip-lab check`. `a_dead_leader_is_replaced_under_load` sets up the race, but can't force it.
-- Every snapshot install panicked: raft 0.7 refuses to be told that an index is applied before it is synced. Found by the simulator's first run. `crates/sim/scenarios/snapshot_frees_witness_records.txt`
-- A move never finished if the shard's leader was on the node being drained, since a newcomer knocked only at the nodes in the map. Such a leader now invites them. Found by the simulator. `crates/sim/scenarios/leader_on_a_drained_node_lets_its_heir_in.txt`
-- **A one-node cluster could lose an acknowledged write.** A lone voter wins its election before the term is on disk, so after a power loss it led the same term again, and a client took the commit of another entry for that of its own. It now leads only once the term is synced. Found by the simulator (6 schedules in 20,000). `crates/sim/scenarios/lone_voter_leads_only_once_its_term_is_on_disk.txt`
-- Of two pipelined reads, the first could see more than the second: closing the session let the second run without the first one's logged copy, and the first one's retry still counted. Found by the simulator (2 in 3,000). `crates/sim/scenarios/read_does_not_answer_from_behind_a_closed_session.txt`
-- With a tail smaller than a checkpoint, committed entries filled it while they waited for a lazy checkpoint, and an idle shard refused writes for seconds. Found by the simulator. `crates/sim/scenarios/lazy_checkpoints_do_not_fill_the_tail.txt`
-- Two regions that were equally good for a leader could hand it back and forth for ever, since each node's distances differ by noise and placement weighs them twentyfold. The incumbent now gets the benefit of the doubt. Found by the simulator (1 schedule in 60,000). `geography::tests::noise_does_not_move_a_leader`
-- A leader with no room for an orphan told its client so, and that client, with nothing under way, refused all requests for a second each time. Found by the simulator. `admission::tests::a_full_log_holds_back_only_a_client_that_is_waiting_for_it`
-- A dead gateway's locks lasted 7.5 s with a majority up, because the patrol moves with the leader and each new one started its 2.2 s afresh: once at the failover, and again when the leader moved back. An attempt is now dated from the patrol's previous survey, with 0.7 s of grace. Found by `onetrip-lab check`. `a_dead_gateways_lock_does_not_outlast_a_series_of_leaders`
-- A client whose clock was further behind than the session's time to live was refused anew each time the shard's horizon moved, with UNKNOWN. The leader now names a horizon with room to spare, and the client lets it run on with its ticks. Found by the simulator. `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
-- A client that lied about which of its writes had completed could leave a witness record that no entry would ever free, which kept its keys off the fast path. Found by the simulator's hostile client (5 schedules in 5,000). `crates/sim/tests/lying_client.rs`
-- A script that made many long, similar strings ran for minutes within its limits, because they collide in Lua's string table. Found by a slow test. `a_runaway_script_is_stopped_and_changes_nothing`
-- A command pipelined behind a transaction could overtake the one before it, if that one left the coordinator as a plain command after both had started. Found by the simulator. `nothing_overtakes_a_command_that_left_the_queue_as_a_plain_one`
-- In a batch of transactions, one could read a value that an earlier one had set with a time already past. Found by the simulator. `a_batch_does_not_show_a_value_that_is_past_its_time`
-- A leader full of writes that waited for an abandoned lock made clients refuse their own patrol, so the lock stayed for ever. Found by the simulator (5 in 6,000). `a_full_leader_does_not_stop_the_patrol`
-- A move that was called off and ordered again within an election timeout could hang: the newcomer ignored the invitation of a leader that it had heard of before. Found by the simulator (2 schedules in 150,000). `crates/sim/scenarios/newcomer_that_was_turned_away_is_let_in_later.txt`
-- A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because clients backed off as if their requests were lost. Found by the simulator. `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`
-- A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests refused, and nothing bounded the replies that one turn could produce. Found by, and tested in, `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long batch in `crates/transport/tests/links/delivery.rs`.
-- `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in, `crates/lab/tests/clients/differential.rs`.
-- Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a later write to one could uncover the other. Such places are now pinned to their record. Found by review. `writing_one_key_again_does_not_uncover_another_with_its_hash`
-- A hand-over to a distant follower could time out while the order to stand was on its way. The leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000). Hand-overs have since lost their election altogether. `crates/sim/scenarios/late_hand_over_needs_no_election.txt`
-- 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each was stopped in time, but they ran back to back, and each new leader replayed them. Found by review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
-- A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the leader dropped reads beyond 32 MB a turn. They now wait. Found by review. `a_pipeline_of_long_reads_is_answered_in_full`
-- A follower that needed a snapshot under heavy load could need one after another, because the leader dropped the entries logged during each transfer. It now keeps eight times as much log for such a follower. Found on real machines during a bulk preload. `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`
-- While the region in `leader_regions` was down, a badly placed leader never moved. Found by `onetrip-lab experiment leader-backlog`. `distance_still_counts_while_the_pinned_region_is_down`
-- A backup could have sealed its cut although another leader had answered clients meanwhile, if a term was passed on and came back within the cut. Found by reading, before any check met it. `a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back`
-- Keys or strings made to collide in Lua's tables held a shard's thread for over a second, through a script's own loop, its arguments, JSON or source. Found by review. `crates/commands/tests/collisions.rs`
-- Histograms on `/metrics` had no `+Inf` bucket, so Prometheus gave no quantiles, and two alerts could never fire. Found by comparing the inputs of the rules' test with a real node. `every_metric_that_alerts_and_the_guide_name_exists`
-- A starting node turned TLS clients away in plain text, and one that waited to be added never answered on its HTTP port. Found by following the guide. `a_cluster_made_by_init_lets_in_only_its_own`
-- A read waited behind the logged copies of another connection's long reads of its key, for up to its whole 10 s. Found by `a_bad_client_is_cut_off_and_others_carry_on`. `crates/sim/scenarios/read_passes_another_connections_shadow.txt`
-- A restored key could read as absent, and a write to it be undone, if its leader died just as the restore ended. A restore's writes do not name the keys that they fill, so a new leader that serves during replay let requests pass them. A restore now ends only once its writes are committed. Found by review. `crates/sim/tests/restore.rs`
-- A read of old log entries that stalled while their file was purged and shredded would have come back short, on which raft-engine panics. It now fails, and the entries are looked up again. Found by review; the race itself was never seen. `a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short`
-- A new leader ran its whole queue of waiting requests in one turn of its thread, with no heartbeats meanwhile. Found by reading; see [failover.md](failover.md). There is no test, since the simulator charges nothing for computing; `onetrip-lab experiment leader-twice` measures it.
-- A full link dropped a gateway's short answers along with its long ones. Found by reading, in search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`
-- A client with a slow clock could still be refused several times running, with UNKNOWN: the horizon that it was told could be long out of date, and then leap past its new session. It is now told the leader's time at the least. Found by the simulator (1 restless schedule in 150,000). `crates/sim/scenarios/slow_clock_is_refused_once_though_the_horizon_leaps.txt`
-- Under overload, thousands of Redis connections starved the links on their threads: heartbeats were lost, and leaders with them. Found by `experiment overload`. Test `endless_input_on_many_connections_leaves_short_passes_and_starves_none`
-- A shard could be left with no leader for good after losing one disk. Its leader had ended a swap, and told the replaced voter to delete itself (or called the shard settled), before any follower had saved that the end was committed; they still needed that voter to elect another. Both now wait for an entry logged afterwards. It came in when swaps stopped pausing, and was found by the simulator, in 5 schedules of a million. `crates/sim/scenarios/replaced_voter_stays_until_a_majority_knows.txt`
-- A shard could refuse writes for good: its room for waiting requests was full of writes that followed a long script, which itself had to wait there for its turn. Such a wait now always has one place. Found by the simulator, in 5 schedules of a million, once its workload had long scripts. `crates/sim/scenarios/long_script_finds_room_among_its_followers.txt`
-- A founder with an empty disk never rejoined if no other founder that knew the cluster was left: it had no address at which to answer the members that dialled it. Found by `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)), and fixed as [old-disks.md](old-disks.md#outliving-the-founders) tells. `emptied_nodes_are_found_when_all_that_their_configs_name_are_gone`, `crates/sim/scenarios/emptied_founder_is_found_by_those_who_came_later.txt`
-- The same befell an emptied node that had been added, and one that came back with a map of nodes that had all been replaced. And founders that were all empty, the removed ones included, founded a second cluster beside the live one. Found by reading, after the last. `crates/protocol/src/node/tests/contacts.rs`
-- Wrong answers: empty founders founded a second cluster, and answered from it, if no member reached them within a second; a lone founder did not even wait. Found by an independent check with real processes, and fixed as [old-disks.md](old-disks.md#no-second-cluster) tells. `a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster`, `emptied_founders_start_no_second_cluster_while_the_members_are_paused`, `emptied_founders_wait_for_their_cluster_however_long_it_is_silent`
-- Founders with a changed charter that had once heard a node of the old cluster founded nothing until they were restarted. Found by the same check. `founders_with_a_new_charter_start_once_the_old_cluster_has_gone`
-- Writes could wait over 5 s in a calm cluster: a leader read a lagging follower's entries on its shard's thread, was deposed for its silence, and stalled its successor in turn. Found by `onetrip-lab check --seed 8202 --nodes-per-region 2 --tls`, and fixed as [disk-stalls.md](disk-stalls.md#a-cheaper-fsync-and-what-it-cost) tells. `entries_for_a_follower_are_fetched_while_the_replica_carries_on`
-- A healthy node could have set its disk aside as damaged: a fetch that a compaction overtook gave the log's writer only 200 ms to say so. Found by review, and never seen. `no_entry_goes_while_the_record_still_claims_it`, `damage_that_a_fetch_for_a_follower_meets_is_reported`
-- After a restart, a leader could read the disk on its shard's thread once for each index that Raft probed, and be deposed for its silence. Found by review, and never seen. `a_reopened_log_knows_every_term_without_reading_the_disk`
-- A power cut in a large commit could have made a healthy node set its disk aside as damaged. The commit was several batches with one sync, and raft-engine looks for a torn write only in the last. Each is now synced before the next. Found by review, and never seen; there is no test, since we can't make a disk reorder writes.
-- A calm shard could go without a serving leader again and again. The leader named an heir whose next entries it had compacted, so the bequest arrived inside a snapshot, unseen; it was then re-elected, and did the same. Now an heir must be within the log, and nothing is compacted while it is awaited. An heir that is merely too slow still costs an election. Found by seed 4100975412, which retains no log. `heir_that_needs_a_snapshot_is_not_named`, `log_is_kept_for_the_heir`
-- Leaders could hand a shard back and forth for ever, serving meanwhile, because their nodes disagreed on a distance by far more than noise. A node counted only its fresh samples, while its peers counted the figure that it kept telling them. With clocks 20% off, a round trip can come out negative and be dropped, so a short old figure stayed with everyone but its author. A node now counts its own report too. Found by the simulator (seed 4100313110, 1 schedule in a million). `a_node_believes_the_distances_that_it_tells_its_peers`
-- The same cause kept two regions 4 ms apart trading a shard, so that no leader was ever content (seed 4100537024). The same fix and test. **Still so:** nodes can disagree until an old least figure has expired everywhere, which takes up to 40 s, and a leader may move to and fro until then. In these two seeds the last hand-over now comes 12 and 17 s after the faults end.
-- Trades on three wallets could all stand still until a patrol aborted one, some 3 s later. A pipelined trade kept its locks for as long as its decision was refused as out of turn, while the one that it followed was blocked by an older trade that wanted those locks. It now lets go at the second refusal. Found by `onetrip-lab check --seed 11505 --set link_rest_us=2000`, and traced in the simulator; see [transactions.md](transactions.md#a-circle-through-a-pipeline). `a_pipelined_trade_gives_up_its_locks_when_the_one_before_it_stays_blocked`
-- **Open, in the simulator only:** with no circle, a trade can still queue for over 6 s when four regions do nothing but fight over three wallets: 8 of 28,836 did, the slowest for 6.6 s. The fault check would call that stuck. The same section has the remedies tried.
-- **Open, by reading only:** a founder's word that it knows of no cluster never expires. A contrived order of wipes and cuts over all five founders could leave two of them in a new cluster with no majority. It would answer nothing.
-- A shard could be left with no leader for good after losing two disks. The only one to know that a swap had ended was the replaced voter. Its log was the longest, so it refused every candidate, and they ignored what it said was committed, since its term was old. They now heed it. Found by the simulator (seed 4100755024). `crates/sim/scenarios/replaced_voter_of_an_old_term_tells_that_its_swap_ended.txt`
+- A voter that was being replaced could be elected with the end of its replacement uncommitted;
+  committing it left a leader that Raft would not let log, and the node panicked. It now steps down.
+  Found by review. `crates/sim/scenarios/replaced_voter_that_is_elected_steps_down.txt`
+- Recovery took the leader's own record of an older term for the body, but that record goes when the
+  inherited barrier commits, which could happen halfway through a replay of more than 256 writes and
+  panic. Found by review; the test shows the fetch, not the panic.
+  `crates/sim/scenarios/recovery_fetches_a_body_it_holds_from_an_older_term.txt`
+- A request sent after a key's time to live, while the shard had no leader, saw the dead value: it
+  reached only witnesses, and replay never expired anything. Replay now expires what is overdue by
+  the request's own clock, and the leader denies the fast path where that clock and its own
+  disagree. Found by `onetrip-lab check`.
+  `crates/sim/scenarios/replay_does_not_revive_an_expired_key.txt` and `key_overdue_by_the_clients_clock_alone_is_not_fast.txt`
+- On an idle shard, a learner that had the whole log stayed in Raft's probing state, so it was never
+  made a voter and a wiped node did not become whole until the next write. Found by wiping the
+  leader of an idle lab cluster (2 runs in 6).
+  `crates/sim/scenarios/learner_of_an_idle_shard_is_let_in.txt`
+- `onetrip node replace` could fail at its last step, because leaders were moving to the new node
+  and a shard between leaders counted as still needing the old one. It now waits that out. Found by
+  `onetrip-lab check`. `a_dead_leader_is_replaced_under_load` sets up the race, but can't force it.
+- Every snapshot install panicked: raft 0.7 refuses to be told that an index is applied before it is
+  synced. Found by the simulator's first run.
+  `crates/sim/scenarios/snapshot_frees_witness_records.txt`
+- A move never finished if the shard's leader was on the node being drained, since a newcomer sent
+  its join request only to the nodes in the map. Such a leader now invites them. Found by the
+  simulator. `crates/sim/scenarios/leader_on_a_drained_node_lets_its_replacement_in.txt`
+- **A one-node cluster could lose an acknowledged write.** A lone voter wins its election before the
+  term is on disk, so after a power loss it led the same term again, and a client took the commit of
+  another entry for that of its own. It now leads only once the term is synced. Found by the
+  simulator (6 schedules in 20,000).
+  `crates/sim/scenarios/lone_voter_leads_only_once_its_term_is_on_disk.txt`
+- Of two pipelined reads, the first could see more than the second: closing the session let the
+  second run without the first one's logged copy, and the first one's retry still counted. Found by
+  the simulator (2 in 3,000).
+  `crates/sim/scenarios/read_does_not_answer_from_behind_a_closed_session.txt`
+- With a tail smaller than an apply batch, committed entries filled it while they waited for a lazy
+  apply batch, and an idle shard refused writes for seconds. Found by the simulator.
+  `crates/sim/scenarios/lazy_applying_does_not_fill_the_tail.txt`
+- Two regions that were equally good for a leader could hand it back and forth for ever, since each
+  node's distances differ by noise and placement weighs them twentyfold. The incumbent now gets the
+  benefit of the doubt. Found by the simulator (1 schedule in 60,000).
+  `geography::tests::noise_does_not_move_a_leader`
+- A leader with no room for an orphan told its client so, and that client, with nothing under way,
+  refused all requests for a second each time. Found by the simulator.
+  `admission::tests::a_full_log_holds_back_only_a_client_that_is_waiting_for_it`
+- A dead gateway's locks lasted 7.5 s with a majority up, because the lock resolver moves with the
+  leader and each new one started its 2.2 s afresh: once at the failover, and again when the leader
+  moved back. An attempt is now dated from the lock resolver's previous ledger scan, with 0.7 s of
+  grace. Found by `onetrip-lab check`. `a_dead_gateways_lock_does_not_outlast_a_series_of_leaders`
+- A client whose clock was further behind than the session's time to live was refused anew each time
+  the shard's horizon moved, with UNKNOWN. The leader now names a horizon with room to spare, and
+  the client lets it run on with its ticks. Found by the simulator.
+  `crates/sim/scenarios/client_with_a_slow_clock_is_not_refused_for_ever.txt`
+- A client that lied about which of its writes had completed could leave a witness record that no
+  entry would ever free, which kept its keys off the fast path. Found by the simulator's hostile
+  client (5 schedules in 5,000). `crates/sim/tests/lying_client.rs`
+- A script that made many long, similar strings ran for minutes within its limits, because they
+  collide in Lua's string table. Found by a slow test.
+  `a_runaway_script_is_stopped_and_changes_nothing`
+- A command pipelined behind a transaction could overtake the one before it, if that one left the
+  coordinator as a plain command after both had started. Found by the simulator.
+  `nothing_overtakes_a_command_that_left_the_queue_as_a_plain_one`
+- In a batch of transactions, one could read a value that an earlier one had set with a time already
+  past. Found by the simulator. `a_batch_does_not_show_a_value_that_is_past_its_time`
+- A leader full of writes that waited for an abandoned lock made clients refuse their own lock
+  resolver, so the lock stayed for ever. Found by the simulator (5 in 6,000).
+  `a_full_leader_does_not_stop_the_lock_resolver`
+- A move that was called off and ordered again within an election timeout could hang: the newcomer
+  ignored the invitation of a leader that it had heard of before. Found by the simulator (2
+  schedules in 150,000). `crates/sim/scenarios/newcomer_that_was_turned_away_is_let_in_later.txt`
+- A backlog at a full leader drained by one tail every 1.4 s, with the log idle in between, because
+  clients backed off as if their requests were lost. Found by the simulator.
+  `crates/sim/scenarios/backlog_drains_as_fast_as_the_log.txt`
+- A pipeline of 600 GETs of a 1 MB value kept its shard's log full, and every client's requests
+  refused, and nothing bounded the replies that one turn could produce. Found by, and tested in,
+  `crates/lab/tests/clients/gateway.rs` (`a_bad_client_is_cut_off_and_others_carry_on`); the long
+  batch in `crates/transport/tests/links/delivery.rs`.
+- `SELECT` of a number beyond 32 bits gave another error than Redis does. Found by, and tested in,
+  `crates/lab/tests/clients/differential.rs`.
+- Two keys of one request with the same 32-bit hash shared one place in the witness's index, so a
+  later write to one could uncover the other. Such places are now pinned to their record. Found by
+  review. `writing_one_key_again_does_not_uncover_another_with_its_hash`
+- A handoff to a distant follower could time out while the order to stand was on its way. The
+  leader logged again, the successor lost, the leader was re-elected and tried again, for ever. The
+  timeout now starts afresh when the order is sent. Found by the simulator (1 schedule in 100,000).
+  Handoffs have since lost their election altogether.
+  `crates/sim/scenarios/late_handoff_needs_no_election.txt`
+- 300 pipelined endless scripts took their shard, and the others on its thread, out of service: each
+  was stopped in time, but they ran back to back, and each new leader replayed them. Found by
+  review. `runaway_scripts_fail_nobody_else_and_unseat_no_leader`
+- A third of 100 pipelined GETs of a 1 MB value got `TRYAGAIN` from an idle cluster, because the
+  leader dropped reads beyond 32 MB a turn. They now wait. Found by review.
+  `a_pipeline_of_long_reads_is_answered_in_full`
+- A follower that needed a snapshot under heavy load could need one after another, because the
+  leader dropped the entries logged during each transfer. It now keeps eight times as much log for
+  such a follower. Found on real machines during a bulk preload.
+  `crates/sim/scenarios/log_is_kept_while_a_snapshot_is_on_its_way.txt`
+- While the region in `leader_regions` was down, a badly placed leader never moved. Found by
+  `onetrip-lab experiment leader-backlog`. `distance_still_counts_while_the_pinned_region_is_down`
+- A backup could have sealed its cut although another leader had answered clients meanwhile, if a
+  term was passed on and came back within the cut. Found by reading, before any check met it.
+  `a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back`
+- Keys or strings made to collide in Lua's tables held a shard's thread for over a second, through a
+  script's own loop, its arguments, JSON or source. Found by review.
+  `crates/commands/tests/collisions.rs`
+- Histograms on `/metrics` had no `+Inf` bucket, so Prometheus gave no quantiles, and two alerts
+  could never fire. Found by comparing the inputs of the rules' test with a real node.
+  `every_metric_that_alerts_and_the_guide_name_exists`
+- A starting node turned TLS clients away in plain text, and one that waited to be added never
+  answered on its HTTP port. Found by following the guide.
+  `a_cluster_made_by_init_lets_in_only_its_own`
+- A read waited behind the logged copies of another connection's long reads of its key, for up to
+  its whole 10 s. Found by `a_bad_client_is_cut_off_and_others_carry_on`.
+  `crates/sim/scenarios/read_passes_another_connections_logged_read.txt`
+- A restored key could read as absent, and a write to it be undone, if its leader died just as the
+  restore ended. A restore's writes do not name the keys that they fill, so a new leader that serves
+  during replay let requests pass them. A restore now ends only once its writes are committed. Found
+  by review. `crates/sim/tests/restore.rs`
+- A read of old log entries that stalled while their file was purged and shredded would have come
+  back short, on which raft-engine panics. It now fails, and the entries are looked up again. Found
+  by review; the race itself was never seen.
+  `a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short`
+- A new leader ran its whole queue of waiting requests in one turn of its thread, with no heartbeats
+  meanwhile. Found by reading; see [failover.md](failover.md). There is no test, since the simulator
+  charges nothing for computing; `onetrip-lab experiment leader-twice` measures it.
+- A full link dropped a gateway's short answers along with its long ones. Found by reading, in
+  search of why `a_bad_client_is_cut_off_and_others_carry_on` failed one run in six; that had
+  another cause too, above. `a_short_answer_gets_through_among_long_ones_that_are_dropped`
+- A client with a slow clock could still be refused several times running, with UNKNOWN: the horizon
+  that it was told could be long out of date, and then leap past its new session. It is now told the
+  leader's time at the least. Found by the simulator (1 restless schedule in 150,000).
+  `crates/sim/scenarios/slow_clock_is_refused_once_though_the_horizon_leaps.txt`
+- Under overload, thousands of Redis connections starved the links on their threads: heartbeats were
+  lost, and leaders with them. Found by `experiment overload`. Test
+  `endless_input_on_many_connections_leaves_short_passes_and_starves_none`
+- A shard could be left with no leader for good after losing one disk. Its leader had ended a
+  replacement, and told the replaced voter to delete itself (or called the shard settled), before
+  any follower had saved that the end was committed; they still needed that voter to elect another.
+  Both now wait for an entry logged afterwards. It came in when replacements stopped pausing, and
+  was found by the simulator, in 5 schedules of a million.
+  `crates/sim/scenarios/replaced_voter_stays_until_a_majority_knows.txt`
+- A shard could refuse writes for good: its room for waiting requests was full of writes that
+  followed a long script, which itself had to wait there for its turn. Such a wait now always has
+  one place. Found by the simulator, in 5 schedules of a million, once its workload had long
+  scripts. `crates/sim/scenarios/long_script_finds_room_among_its_followers.txt`
+- A bootstrap node with an empty disk never rejoined if no other bootstrap node that knew the
+  cluster was left: it had no address at which to answer the members that dialled it. Found by
+  `onetrip-lab check --seed 7108` ([fault-check.md](fault-check.md)), and fixed as
+  [old-disks.md](old-disks.md#outliving-the-bootstrap-nodes) tells.
+  `emptied_nodes_are_found_when_all_that_their_configs_name_are_gone`, `crates/sim/scenarios/emptied_bootstrap_node_is_found_by_later_nodes.txt`
+- The same befell an emptied node that had been added, and one that came back with a map of nodes
+  that had all been replaced. And bootstrap nodes that were all empty, the removed ones included,
+  created a second cluster beside the live one. Found by reading, after the last.
+  `crates/protocol/src/node/tests/contacts.rs`
+- Wrong answers: empty bootstrap nodes created a second cluster, and answered from it, if no member
+  reached them within a second; a lone bootstrap node did not even wait. Found by an independent
+  check with real processes, and fixed as [old-disks.md](old-disks.md#no-second-cluster) tells.
+  `a_lone_bootstrap_node_that_was_drained_and_emptied_starts_no_second_cluster`, `emptied_bootstrap_nodes_start_no_second_cluster_while_the_members_are_paused`, `emptied_bootstrap_nodes_wait_for_their_cluster_however_long_it_is_silent`
+- Bootstrap nodes with a changed bootstrap config that had once heard a node of the old cluster
+  created nothing until they were restarted. Found by the same check.
+  `bootstrap_nodes_with_a_new_config_start_once_the_old_cluster_has_gone`
+- Writes could wait over 5 s in a calm cluster: a leader read a lagging follower's entries on its
+  shard's thread, was deposed for its silence, and stalled its successor in turn. Found by
+  `onetrip-lab check --seed 8202 --nodes-per-region 2 --tls`, and fixed as
+  [disk-stalls.md](disk-stalls.md#a-cheaper-fsync-and-what-it-cost) tells.
+  `entries_for_a_follower_are_fetched_while_the_replica_carries_on`
+- A healthy node could have set its disk aside as damaged: a fetch that a compaction overtook gave
+  the log's writer only 200 ms to say so. Found by review, and never seen.
+  `no_entry_goes_while_the_record_still_claims_it`,
+  `damage_that_a_fetch_for_a_follower_meets_is_reported`
+- After a restart, a leader could read the disk on its shard's thread once for each index that Raft
+  probed, and be deposed for its silence. Found by review, and never seen.
+  `a_reopened_log_knows_every_term_without_reading_the_disk`
+- A power cut in a large commit could have made a healthy node set its disk aside as damaged. The
+  commit was several batches with one sync, and raft-engine looks for a torn write only in the last.
+  Each is now synced before the next. Found by review, and never seen.
+  `a_power_cut_in_a_large_commit_is_no_damage_and_loses_nothing_confirmed`
+- A calm shard could go without a serving leader again and again. The leader named a transferee
+  whose next entries it had compacted, so the handoff entry arrived inside a snapshot, unseen; it
+  was then re-elected, and did the same. Now a transferee must be within the log, and nothing is
+  compacted while it is awaited. A transferee that is merely too slow still costs an election. Found
+  by seed 4100975412, which retains no log. `transferee_that_needs_a_snapshot_is_not_named`,
+  `log_is_kept_for_the_transferee`
+- Leaders could hand a shard back and forth for ever, serving meanwhile, because their nodes
+  disagreed on a distance by far more than noise. A node counted only its fresh samples, while its
+  peers counted the figure that it kept telling them. With clocks 20% off, a round trip can come out
+  negative and be dropped, so a short old figure stayed with everyone but its author. A node now
+  counts its own report too. Found by the simulator (seed 4100313110, 1 schedule in a million).
+  `a_node_believes_the_distances_that_it_tells_its_peers`
+- The same cause kept two regions 4 ms apart trading a shard, so that no leader was ever content
+  (seed 4100537024). The same fix and test. **Still so:** nodes can disagree until an old least
+  figure has expired everywhere, which takes up to 40 s, and a leader may move to and fro until
+  then. In these two seeds the last handoff now comes 12 and 17 s after the faults end.
+- Trades on three wallets could all stand still until a lock resolver aborted one, some 3 s later. A
+  pipelined trade kept its locks for as long as its decision was refused as out of turn, while the
+  one that it followed was blocked by an older trade that wanted those locks. It now lets go at the
+  second refusal. Found by `onetrip-lab check --seed 11505 --set link_rest_us=2000`, and traced in
+  the simulator; see [transactions.md](transactions.md#a-circle-through-a-pipeline).
+  `a_pipelined_trade_gives_up_its_locks_when_the_one_before_it_stays_blocked`
+- With no circle, a trade could still queue for over 6 s when four regions did nothing but fight
+  over three wallets. Since the leaders see trades through themselves, the slowest of 40,177 took
+  2.1 s; with ten such clients it is 4.6 s ([trades.md](trades.md)).
+  `no_trade_waits_over_three_seconds_when_every_request_contends`
+- **Now possible only while `onetrip bootstrap` runs, which then fails**
+  ([vouching-and-bootstrap.md](vouching-and-bootstrap.md)): a bootstrap node's word that it knows of
+  no cluster never expires. A contrived order of wipes and cuts over all five bootstrap nodes could
+  leave two of them in a new cluster with no majority. It would answer nothing.
+- A shard could be left with no leader for good after losing two disks. The only one to know that a
+  replacement had ended was the replaced voter. Its log was the longest, so it refused every
+  candidate, and they ignored what it said was committed, since its term was old. They now heed it.
+  Found by the simulator (seed 4100755024).
+  `crates/sim/scenarios/replaced_voter_of_an_old_term_tells_that_it_was_replaced.txt`
+- With small batches and a narrow window, a backlog drained at one or two writes a round trip, in
+  the log and in replay alike, so a shard could take over a minute to settle. No server has such
+  settings. Found by the simulator (seeds 3219011123 and 4200077128, `--restless`), and fixed as
+  [simulator.md](simulator.md#restless-schedules) tells. `crates/sim/tests/backlog.rs`
+- A follower with a smaller bound on its tail than its leader's took a long uncommitted backlog at
+  one message for each round of probing, and the shard committed nothing meanwhile. It dropped
+  entries whenever its tail was long and any save was under way. Nodes of unequal memory could meet
+  this; the simulator gave all nodes the same settings, and found it once it did not.
+  `a_follower_takes_an_uncommitted_tail_that_is_longer_than_its_own_bound`
+- In a very small log, pipelined reads whose replies each filled it kept writes waiting for over a
+  minute. No server has so small a log. Found by the simulator's dense schedules.
+  `pipelined_reads_of_a_value_that_is_larger_than_the_log_do_not_crowd_out_writes`
+- One script could make Lua call `exit`, or hang, on leader after leader, and so could any panic in
+  a command. We priced Lua by hand and tested only the holes that we knew. Found by review.
+  [script-sandbox.md](script-sandbox.md) has the tests.
+- After a burst of requests was lost or refused, a client with no new traffic sent only 16 of them
+  again in each retry period, so a thousand took over a minute. The answers to one round made the
+  rest look queued, and the allowance that those answers had earned lapsed meanwhile. It is now kept
+  until it is used. Ordinary schedules never had so many requests waiting; a dense one found it (1
+  in 30,000). `a_client_sends_a_lost_burst_again_in_growing_rounds`
+- With links down, a leader whose only quorum included a slow node kept the lead from the regions
+  that it could not reach, for seconds or for good: each lag of its log began its wait before
+  handing over afresh. Found by the simulator (seed 35905).
+  `a_lagging_log_does_not_keep_the_lead_from_regions_that_are_cut_off`
+- `onetrip bootstrap` could report success for bootstrap nodes that had just been stranded, since a
+  leader says that it serves for a moment after it has lost its majority. Found by, and tested in,
+  `a_bootstrap_fails_while_bootstrap_nodes_are_stranded_and_its_advice_works`
+- With one node paused and one link down, two leaders could hand a shard back and forth for ever, if
+  the election timeout was longer than the placement delay. Each new leader took the paused node for
+  up for one timeout, and by that reckoning the other was better placed. Found by the simulator
+  (seed 202717, and 221999 with `--harsh`).
+  `leaders_do_not_trade_a_shard_while_each_in_turn_takes_a_paused_node_for_up`
+- Busy leaders could hand a shard back and forth for ever if two regions were on the edge of sharing
+  the leading, and their nodes counted different ones in. The incumbent kept the shard only if it
+  was its turn with all of them or with none. It now keeps it with any of them. Found by the
+  simulator (seed 543212).
+  `a_leader_keeps_a_shard_that_it_was_dealt_by_a_node_which_counted_one_region_more`
+- The same befell idle leaders where three regions nearly tie as their place (seeds 3060075 and
+  3092336). `gathered_leaders_stay_unless_an_earlier_region_surely_ties`
+- With one node paused and one link down, a region could keep a witness that it did not reach, and
+  so lose its fast path, for as long as the only other candidate was catching up. Found by the
+  simulator (seed 569252).
+  `a_region_names_a_witness_that_is_behind_rather_than_one_that_it_cannot_reach`
+- That fix let a new leader name a dead voter for one election timeout, since it takes all followers
+  for up at first. Found by the simulator (seeds 2008810 and 2012394).
+  `a_new_leader_does_not_name_a_dead_voter_as_a_witness_again`
+- To reach a region that had no majority, the lead went to the one node that still reached it,
+  however slow. That node could lose its quorum, and its successor handed it the lead again. Such a
+  region now counts only as far away. Found by the simulator (seed 1015823).
+  `the_lead_does_not_go_to_a_slow_node_for_the_sake_of_a_region_with_no_majority`
+- The lead could go, again and again, to a slow node whose round trips outlasted the election
+  timeout, and each time cost an election. Raft deposed it before its first answers came, so a new
+  leader now has two timeouts for those. Found by the simulator (seed 4206543 at 7f67717); see
+  [health.md](health.md#elections-with-no-vote-to-spare).
+  `crates/sim/scenarios/new_leader_outlasts_a_slow_first_round_trip.txt`
+- With three of seven regions out of action, an election took 5.5 s. A voter whose disk hung gave a
+  candidate too few entries, and the one voter that could then win stood last. Found by the
+  simulator (seed 5102522 with `--restless` at 5ae57d5); the same section has both fixes.
+  `crates/sim/scenarios/hung_voter_catches_no_candidate_up.txt` and
+  `voter_with_the_longest_log_campaigns_next.txt`
+- 60 pipelined GETs of 1 MB got `TRYAGAIN` from a single node whenever its disk was slower than the
+  pace of long reads, since they were refused as soon as they filled half the log. They now wait for
+  room, and are refused only once that has gone on for 2.5 s. Found by
+  `a_pipeline_of_long_reads_is_answered_in_full` on a busy machine.
+  `a_few_pipelined_long_reads_wait_for_room_in_the_log`
+- Runaway scripts unseated the leaders of a node that was short of cores: with a tenth of a core, a
+  script's 50 ms of processor time last an election timeout. A script that has used 10 ms is now
+  also stopped after 200 ms by the clock. Found by
+  `runaway_scripts_fail_nobody_else_and_unseat_no_leader` on a busy machine, and reproduced by
+  running it on one core beside ten busy loops.
+  `on_a_starved_thread_a_costly_run_is_stopped_early_and_a_cheap_one_is_not`
+- A long pipeline that had to wait at the leader crawled, and was still draining after 60 s. The
+  leader's room for waiting requests filled with the pipeline's end, so its start was turned away,
+  and the leader then took the gap for a dead client and closed the session. A write now displaces
+  later ones of its own session, and a session that is being refused is not closed. Either remedy
+  alone still missed the limit, and so did charging less for long reads. Found by the simulator
+  (seed 9303478 with `--restless --harsh`, one of 6,000), which now settles 52 s after its faults
+  end; about 30 s of that is its pace of reads.
+  `a_write_displaces_only_later_ones_of_its_own_session_and_the_last_first`, `a_refusal_is_remembered_for_a_while_if_its_session_has_writes_parked`.
+  Two drafts of that exemption left the room full for ever, and the simulator caught both: one
+  counted the orphans that witnesses resend as a live client, and one did not even wake the waiting
+  writes.

@@ -1,9 +1,11 @@
 # Following the operator's guide
 
-Someone who had not written [the guide](../docs/operating.md) followed it on six fresh 2-core machines, with a seventh as the
-operator's desk, at dfa7683. The three regions were 70, 90 and 150 ms apart. The machines do not boot systemd themselves, so each ran a
-minimal Debian 12 under `systemd-nspawn`, on the machine's own network, and the commands were typed there as root.
-`onetrip init` ran on an eighth. Thirty redis-py players made purchases under `ONCE` and checked every reply.
+Someone who had not written [the guide](../docs/operating.md) followed it on six fresh 2-core
+machines, with a seventh as the operator's desk, at dfa7683. The three regions were 70, 90 and 150
+ms apart. The machines do not boot systemd themselves, so each ran a minimal Debian 12 under
+`systemd-nspawn`, on the machine's own network, and the commands were typed there as root.
+`onetrip init` ran on an eighth. Thirty redis-py players made purchases under `ONCE` and checked
+every reply.
 
 ## What was run
 
@@ -20,44 +22,52 @@ minimal Debian 12 under `systemd-nspawn`, on the machine's own network, and the 
 
 None of 278,751 purchases was lost or doubled, and `verify` passed whenever all nodes were up.
 
-Not run: five regions, a damaged file, a reboot of the machine itself, and the unit's limit of 65,536 open files, since the
-machines allow 20,000.
+Not run: five regions, a damaged file, a reboot of the machine itself, and the unit's limit of
+65,536 open files, since the machines allow 20,000.
 
 ## What it found
 
 Only the first two fixes were tried on those machines.
 
-- `onetrip status` at a starting node said "corrupt message of type InvalidContentType": the node explained itself in plain text
-  on a TLS port.
-- A node that waited for `node add` accepted HTTP connections and never answered, so `curl` hung, as a load balancer's probe would.
+- `onetrip status` at a starting node said "corrupt message of type InvalidContentType": the node
+  explained itself in plain text on a TLS port.
+- A node that waited for `node add` accepted HTTP connections and never answered, so `curl` hung, as
+  a load balancer's probe would.
 - `ONETRIP_AT` named one node, and the guide's own steps lose or remove nodes. It now takes a list.
-- A typo in the config leaves `systemctl restart` successful and the node in a loop of restarts. The guide now checks first.
-- `init --add` named only the founders as contacts, though all may have been replaced. `node remove` undercounted the bytes copied.
-- The guide did not say where the data goes, who needs port 8001, that clients need a timeout, or that a removed node must be
-  disabled. Four alerts had no advice, and the example's node names were not those that `init` gives.
+- A typo in the config leaves `systemctl restart` successful and the node in a loop of restarts. The
+  guide now checks first.
+- `init --add` named only the bootstrap nodes as contacts, though all may have been replaced.
+  `node remove` undercounted the bytes copied.
+- The guide did not say where the data goes, who needs port 8001, that clients need a timeout, or
+  that a removed node must be disabled. Four alerts had no advice, and the example's node names were
+  not those that `init` gives.
 - Left as it is: a removed node is not told so, and complains of missing peers until it is stopped.
 
 ## Again, at 7d64a0e
 
-The unit had changed, since founders now write `onetrip.toml.grown`. So someone who had written neither followed the guide again, in the same kind of
-container, on five machines and a desk, with three regions 70 to 90 ms apart and thirty players.
+The unit had changed, since bootstrap nodes now write `onetrip.toml.grown`. So someone who had
+written neither followed the guide again, in the same kind of container, on five machines and a
+desk, with three regions 70 to 90 ms apart and thirty players.
 
 | Step | Outcome |
 |---|---|
 | Deploy with TLS, from an earlier build; rolling upgrade to this one | As written. Slowest write 1.4 s |
-| Add a node; replace a live founder; remove another | 24, 44 and 26 s. All three founders wrote the note, under the unit's restrictions |
-| All founders emptied and started, the two removed ones too, while the added nodes were paused for 25 s | They answered `TRYAGAIN` and named the note. The one that was a member caught up afterwards |
+| Add a node; replace a live bootstrap node; remove another | 24, 44 and 26 s. All three bootstrap nodes wrote the note, under the unit's restrictions |
+| All bootstrap nodes emptied and started, the two removed ones too, while the added nodes were paused for 25 s | They answered `TRYAGAIN` and named the note. The one that was a member caught up afterwards |
 | The same with `join` set and the notes deleted | Likewise, and it wrote its note again |
 | Backup under load; a last one restored on the old machines | **Stuck as written**: the guide says to set `join`, and its restore did not say to unset it. The log did name `join`. Without it, every wallet and inventory was right |
 
-None of 54,365 purchases was lost or doubled, and `verify` passed each time. Also corrected: Deploy never mentioned `join`; a `join` at the end of the
-config lands in a `[[users]]` table and is refused; an upgrade did not mention the unit; and a replaced node must be disabled too.
-Left as it is: when no node of `ONETRIP_AT` serves, `status` gave only the last one's "connection refused", though others could have said why they were waiting.
+None of 54,365 purchases was lost or doubled, and `verify` passed each time. Also corrected: Deploy
+never mentioned `join`; a `join` at the end of the config lands in a `[[users]]` table and is
+refused; an upgrade did not mention the unit; and a replaced node must be disabled too. Left as it
+is: when no node of `ONETRIP_AT` serves, `status` gave only the last one's "connection refused",
+though others could have said why they were waiting.
 
 ## The alerts
 
-A real Prometheus watched the first cluster. `OnetripNodeDown`, `OnetripNodeCutOff` and `OnetripShardNotServing` fired when they should.
-`deploy/alerts.test.yml` makes all eleven fire, each beside a node that stays just short. That alone would have proved little: it
-passed while the two rules on quantiles could never fire, because real histograms lacked their `+Inf` bucket. So a test also
-compares its inputs with a real node's `/metrics`. After the fix, against a lab cluster with its log stalled, Prometheus gave both
-quantiles and `OnetripLogLagging` fired.
+A real Prometheus watched the first cluster. `OnetripNodeDown`, `OnetripNodeCutOff` and
+`OnetripShardNotServing` fired when they should. `deploy/alerts.test.yml` makes all eleven fire,
+each beside a node that stays just short. That alone would have proved little: it passed while the
+two rules on quantiles could never fire, because real histograms lacked their `+Inf` bucket. So a
+test also compares its inputs with a real node's `/metrics`. After the fix, against a lab cluster
+with its log stalled, Prometheus gave both quantiles and `OnetripLogLagging` fired.

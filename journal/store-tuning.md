@@ -1,18 +1,19 @@
 # What the store costs, and how it is tuned
 
-Every write is applied on five replicas, so a microsecond here is five in the budget of 150. All figures
-come from one program, which writes the reference workload's cells in sorted batches of 400 writes, at
-150,000 writes/s over a million players:
+Every write is applied on five replicas, so a microsecond here is five in the budget of 150. All
+figures come from one program, which writes the reference workload's cells in sorted batches of 400
+writes, at 150,000 writes/s over a million players:
 
     cargo run --release -p onetrip-storage --example store_cost -- 6 640 reads
 
-Options were varied by editing `store/tuning.rs`. These are single runs, four at a time, on a machine that
-was also compiling; compare within a table, and ignore differences under about 15%. Times are µs a write.
+Options were varied by editing `store/tuning.rs`. These are single runs, four at a time, on a
+machine that was also compiling; compare within a table, and ignore differences under about 15%.
+Times are µs a write.
 
 ## A shallow tree: 6 million writes, 640 MB of memory
 
-Each write first reads its key, as a leader would. A miss is a read that was not in RocksDB's cache; on a
-node it also costs a dry run on another thread.
+Each write first reads its key, as a leader would. A miss is a read that was not in RocksDB's cache;
+on a node it also costs a dry run on another thread.
 
 | | insert | flush and compact | read | missed | write amplification | on disk, MB |
 |---|---|---|---|---|---|---|
@@ -34,8 +35,8 @@ node it also costs a dry run on another thread.
 | blobs from 512 B | 3.0 | 7.5 | 2.7 | 3,556 |
 | blobs from 128 B | 3.1 | 7.1 | 2.0 | 3,933 |
 
-All four of these stalled once for 1 to 2 s. They shared one disk, with write buffers of 16 MB; the cause
-was not looked into. No run in the first table stalled for more than 88 ms.
+All four of these stalled once for 1 to 2 s. They shared one disk, with write buffers of 16 MB; the
+cause was not looked into. No run in the first table stalled for more than 88 ms.
 
 ## Reads, with blobs from 512 B (first table's sizes, on a busier machine)
 
@@ -48,17 +49,19 @@ was not looked into. No run in the first table stalled for more than 88 ms.
 
 ## Chosen
 
-- **Blobs from 512 B, with levels.** We expected blobs to save processor time. They do not: compaction
-  pays by the key, not by the byte. They do halve the bytes written and the misses, for 17% more space.
-  128 B is better still, but puts each 200 B item in a blob, so a cold HGETALL would be one disk read an
-  item. Universal compaction gains little and needs room for a second copy of everything.
-- **Partitioned indexes and filters**, although whole ones read a quarter faster. A whole filter that
-  falls out of the cache costs megabytes to bring back, and the memory bound must hold at any size of data.
-- **The clock cache**, not for speed but because it takes no locks: compaction runs at low priority, and
-  must not be able to hold up a shard.
-- **Checkpoints are sorted and keep only each cell's last value.** Insert hints then gain nothing that we
-  could measure; they are left on because they cost nothing.
-- **We start every flush ourselves.** What was stored before a flush began is durable when it ends. That
-  replaced the first plan, of matching RocksDB's flush events to sequence numbers.
+- **Blobs from 512 B, with levels.** We expected blobs to save processor time. They do not:
+  compaction pays by the key, not by the byte. They do halve the bytes written and the misses, for
+  17% more space. 128 B is better still, but puts each 200 B item in a blob, so a cold HGETALL would
+  be one disk read an item. Universal compaction gains little and needs room for a second copy of
+  everything.
+- **Partitioned indexes and filters**, although whole ones read a quarter faster. A whole filter
+  that falls out of the cache costs megabytes to bring back, and the memory bound must hold at any
+  size of data.
+- **The clock cache**, not for speed but because it takes no locks: compaction runs at low priority,
+  and must not be able to hold up a shard.
+- **Apply batches are sorted and keep only each cell's last value.** Insert hints then gain nothing
+  that we could measure; they are left on because they cost nothing.
+- **We start every flush ourselves.** What was stored before a flush began is durable when it ends.
+  That replaced the first plan, of matching RocksDB's flush events to sequence numbers.
 
 So a write costs about 7.5 µs on each replica, and more as the tree deepens.

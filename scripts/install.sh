@@ -4,15 +4,18 @@ as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# Takes PACKAGE=PROOF pairs. A proof is a command or a file pattern; its absence calls for the package.
+# Takes PACKAGE=PROOF pairs. A proof is a command or a file pattern; its absence calls for the
+# package.
 need_packages() {
   local pair missing=()
   for pair in "$@"; do
-    command -v "${pair#*=}" >/dev/null || compgen -G "${pair#*=}" >/dev/null || missing+=("${pair%%=*}")
+    command -v "${pair#*=}" >/dev/null || compgen -G "${pair#*=}" >/dev/null ||
+      missing+=("${pair%%=*}")
   done
   ((${#missing[@]} > 0)) || return 0
   if ! command -v apt-get >/dev/null; then
-    echo "note: without apt-get, these must be installed by hand if the build asks for them: ${missing[*]}" >&2
+    echo "note: without apt-get, these must be installed by hand if the build asks for them:" \
+      "${missing[*]}" >&2
     return 0
   fi
   echo "Installing ${missing[*]}" >&2
@@ -33,7 +36,8 @@ need_rust() {
     curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path >&2 || return
   fi
   for component in "$@"; do
-    cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component" >&2 || return
+    cargo "${component#rust}" --version >/dev/null 2>&1 ||
+      rustup component add "$component" >&2 || return
   done
 }
 

@@ -1,13 +1,19 @@
-//! Builds Lua 5.1 from its unchanged sources, with `src/lua/hops.h` put before each of them.
+//! Compiles `guest/lua.wasm` to machine code, so that a node neither carries a compiler nor waits
+//! for one.
 
-fn main() {
-    println!("cargo:rerun-if-changed=src/lua/hops.h");
-    // `lua_src` takes no flags of ours, but its compiler driver adds these.
-    let flags = format!("{} -include hops.h", std::env::var("CFLAGS").unwrap_or_default());
-    // SAFETY: there is no other thread yet.
-    unsafe {
-        std::env::set_var("CFLAGS", flags);
-        std::env::set_var("CPATH", std::env::current_dir().expect("the crate's folder").join("src/lua"));
-    }
-    lua_src::Build::new().build(lua_src::Lua51).print_cargo_metadata();
+use std::path::PathBuf;
+use std::{env, fs};
+
+#[path = "src/lua/config.rs"]
+mod config;
+
+fn main() -> wasmtime::Result<()> {
+    println!("cargo:rerun-if-changed=guest/lua.wasm");
+    let mut config = config::config();
+    // Naming the target keeps out instructions that only the building machine may have.
+    config.target(&env::var("TARGET")?)?;
+    // Processors differ in the bits of the NaNs that they produce, and a script can print the sign.
+    config.cranelift_nan_canonicalization(true);
+    let code = wasmtime::Engine::new(&config)?.precompile_module(&fs::read("guest/lua.wasm")?)?;
+    Ok(fs::write(PathBuf::from(env::var("OUT_DIR")?).join("lua.cwasm"), code)?)
 }

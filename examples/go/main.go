@@ -37,7 +37,9 @@ func worthRetrying(err error) bool {
 
 func main() {
 	ctx := context.Background()
-	store := redis.NewClient(must(redis.ParseURL(cmp.Or(os.Getenv("REDIS_URL"), "redis://127.0.0.1:7001"))))
+	options := must(redis.ParseURL(cmp.Or(os.Getenv("REDIS_URL"), "redis://127.0.0.1:7001")))
+	options.ReadTimeout = 15 * time.Second
+	store := redis.NewClient(options)
 	player := rand.Text()
 	must(store.Set(ctx, "{"+player+"}:gold", 100, 0).Result())
 

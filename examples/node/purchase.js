@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
 const BUY = readFileSync("../buy.lua", "utf8");
-const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001");
+const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001", { commandTimeout: 15_000 });
 
 // The order's id is the ONCE token, so however often this is sent, the player pays once. That matters
 // even without this loop: ioredis sends unanswered commands again by itself when it reconnects.

@@ -8,7 +8,8 @@ from pathlib import Path
 import redis
 
 BUY = Path("../buy.lua").read_text()
-store = redis.Redis.from_url(os.environ.get("REDIS_URL", "redis://127.0.0.1:7001"), decode_responses=True)
+url = os.environ.get("REDIS_URL", "redis://127.0.0.1:7001")
+store = redis.Redis.from_url(url, decode_responses=True, socket_timeout=15)
 
 
 def buy(order, player, item, price):

@@ -17,13 +17,19 @@ const BUY: &str = "
     return redis.call('DECRBY', KEYS[1], price)";
 
 /// The order's id is the token, so however often this is repeated, the player pays once.
-async fn buy(store: &Pipeline, order: &str, player: &str, item: &str, price: &str) -> Result<Reply, Error> {
+async fn buy(
+    store: &Pipeline,
+    order: &str,
+    player: &str,
+    item: &str,
+    price: &str,
+) -> Result<Reply, Error> {
     let (wallet, inventory) = (format!("{{{player}}}:gold"), format!("{{{player}}}:items"));
     let mut attempts = 0;
     loop {
         match store.once(order, &["EVAL", BUY, "2", &wallet, &inventory, item, price]).await {
             Err(Error::TryAgain(_) | Error::Unknown(_)) if attempts < 10 => attempts += 1,
-            settled => return settled,
+            for_cluster => return for_cluster,
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -42,7 +48,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     assert_eq!(buy(&store, "order-1", &player, "sword", "70").await?, Reply::Int(30));
     assert!(matches!(buy(&store, "order-2", &player, "shield", "70").await, Err(Error::Failed(_))));
-    assert_eq!(store.call(&["HGET", &format!("{{{player}}}:items"), "sword"]).await?, Reply::bulk("1"));
+    assert_eq!(
+        store.call(&["HGET", &format!("{{{player}}}:items"), "sword"]).await?,
+        Reply::bulk("1")
+    );
     println!("repeating the order charged nothing, and a second one was more than the wallet held");
     Ok(())
 }

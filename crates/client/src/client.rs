@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use onetrip_commands::{Command, Placement};
-use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::{Access, Endpoint};
+use onetrip_transport::Endpoint;
 
 use crate::shards::{Network, Shards};
 use crate::{ClientSettings, Pending, Recipient, Stats};
@@ -18,8 +18,8 @@ pub struct Client {
     settings: Arc<ClientSettings>,
 }
 
-/// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one stream
-/// on one key take effect in the order in which they were submitted.
+/// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one
+/// stream on one key take effect in the order in which they were submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamId(pub u64);
 
@@ -32,35 +32,52 @@ impl StreamId {
 }
 
 impl Client {
-    pub(crate) fn start(network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Client {
-        Client { shards: Shards::start(network, map, settings), settings: Arc::new(settings.clone()) }
+    pub(crate) fn start(
+        network: Network,
+        map: Arc<ClusterMap>,
+        settings: &ClientSettings,
+    ) -> Client {
+        Client {
+            shards: Shards::start(network, map, settings),
+            settings: Arc::new(settings.clone()),
+        }
     }
 
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
     /// change of the map with [`Client::set_map`].
     pub fn embedded(host: &Endpoint, map: Arc<ClusterMap>, settings: ClientSettings) -> Client {
-        let (dialer, pool, region) = (host.dialer(), host.pool().clone(), host.membership().region);
-        Client::start(
-            Network { dialer, pool, region, access: Access::Member, host: Some(host.clone()) },
-            map,
-            &settings,
-        )
+        Client::start(Network::Hosted(host.clone()), map, &settings)
     }
 
+    /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
+    pub fn avoid(&self, nodes: Vec<NodeId>) {
+        self.shards.avoid(nodes);
+    }
+
+    /// The newest cluster map that the client has seen.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.shards.map()
     }
 
+    /// Takes a newer cluster map. A native client is sent them by the nodes, so only a node's own
+    /// client needs this.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         self.shards.set_map(map);
     }
 
+    /// The settings that it was made with.
     pub fn settings(&self) -> &ClientSettings {
         &self.settings
     }
 
+    /// How its commands have ended so far.
     pub fn stats(&self) -> Stats {
         self.shards.stats()
+    }
+
+    /// Counts, in [`Stats::try_again`], a command that the caller refused without submitting it.
+    pub fn note_refused(&self) {
+        self.shards.note_refused();
     }
 
     /// Sends a command now, in no order with any other.
@@ -77,7 +94,13 @@ impl Client {
 
     /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
     /// passes through here.
-    pub fn submit_to(&self, stream: StreamId, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
+    pub fn submit_to(
+        &self,
+        stream: StreamId,
+        command: Command,
+        recipient: Arc<dyn Recipient>,
+        ticket: u64,
+    ) {
         let shard = match command.placement(self.shards.count()) {
             Placement::Shard(shard) => Some(shard),
             Placement::Anywhere => Some((stream.0 % u64::from(self.shards.count())) as ShardId),
@@ -86,7 +109,8 @@ impl Client {
         self.shards.submit(shard, stream.0, command, recipient, ticket);
     }
 
-    /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's choice.
+    /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's
+    /// choice.
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new();

@@ -8,7 +8,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::Region;
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, IoPool, NODE_CHANNEL, Secret, Welcome};
+use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, NODE_CHANNEL, Secret, Welcome};
 
 use crate::shards::Network;
 use crate::{Client, ClientSettings, ConnectError};
@@ -21,17 +21,19 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Options {
     /// Peer addresses (not Redis addresses) of some nodes, tried in order. The rest are learned.
     pub seeds: Vec<String>,
-    /// Where this program runs, which decides which witnesses it uses. If unset, it is taken to be in
-    /// the region of the first seed that answers.
+    /// Where this program runs, which decides which witnesses it uses. If unset, it is taken to be
+    /// in the region of the first seed that answers.
     pub region: Option<String>,
     /// A user's name and password.
     pub login: Option<(String, Secret)>,
     /// The PEM file of the cluster's certificate authority. Turns TLS on.
     pub tls_ca: Option<PathBuf>,
+    /// Timeouts, and bounds on the commands under way.
     pub settings: ClientSettings,
 }
 
 impl Options {
+    /// Connects through these peer addresses, with no login, no TLS and the default settings.
     pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Options {
         Options { seeds: seeds.into_iter().map(Into::into).collect(), ..Options::default() }
     }
@@ -46,9 +48,11 @@ impl Client {
         let mut failure = ConnectError::NoSeeds;
         for address in options.seeds {
             match fetch_map(&dialer, &address).await {
-                Ok((map, Welcome { from: seed, access })) => {
-                    let region = options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
-                    let network = Network { dialer, pool: IoPool::current(), region, access, host: None };
+                Ok((map, Welcome { from: seed, access, .. })) => {
+                    let region =
+                        options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
+                    let network =
+                        Network::outside(dialer.for_cluster(map.cluster, region), region, access);
                     return Ok(Client::start(network, map, &options.settings));
                 }
                 Err(source) => failure = ConnectError::Unreachable { address, source },
@@ -59,7 +63,8 @@ impl Client {
 }
 
 fn region_named(map: &ClusterMap, name: String) -> Result<Region, ConnectError> {
-    map.region_named(&name).ok_or_else(|| ConnectError::UnknownRegion { name, known: map.regions.join(", ") })
+    map.region_named(&name)
+        .ok_or_else(|| ConnectError::UnknownRegion { name, known: map.regions.join(", ") })
 }
 
 async fn fetch_map(

@@ -28,7 +28,9 @@ impl From<Failure> for Error {
     }
 }
 
+/// Why a client could not be made.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
 pub enum ConnectError {
     #[error("no seed address was given; pass the peer address of at least one node")]
     NoSeeds,

@@ -1,9 +1,9 @@
 //! The Rust client, which speaks to leaders and witnesses itself.
 //!
-//! A write goes to its shard's leader and to its witnesses at once, and is complete after one round trip
-//! to the nearest majority unless it conflicts with another. The client retries under the same request
-//! id until it is answered, so a failover never applies a command twice. Every node's Redis gateway is
-//! built on this library.
+//! A write goes to its shard's leader and to its witnesses at once, and is complete after one round
+//! trip to the nearest majority unless it conflicts with another. The client retries under the same
+//! request id until it is answered, so a failover never applies a command twice. Every node's Redis
+//! gateway is built on this library.
 //!
 //! ```no_run
 //! use onetrip_client::{Client, Options, Reply};
@@ -31,6 +31,8 @@
 //! | `Unknown` | Perhaps, or perhaps later | Repeat it with the same [`Pipeline::once`] token |
 //! | `Invalid` | No | Fix the command |
 //! | `Failed` | It ran, to an error such as `WRONGTYPE` | As with Redis |
+
+#![warn(missing_docs)]
 
 mod client;
 mod connect;

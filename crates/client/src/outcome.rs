@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{Completion, Error};
 
+/// How a command ended: with its encoded reply, or with the reason why there is none.
 pub type Outcome = Result<Completion, Error>;
 
 /// Takes the outcomes of many commands, so that a busy caller needs no future for each.

@@ -17,8 +17,8 @@ pub fn moment() -> Moment {
 
 /// An ordered sequence of commands, like a Redis connection but free to make.
 ///
-/// Each method sends its command before it returns, without waiting for earlier ones. Commands on the
-/// same key take effect in the order of the calls, whichever is awaited first.
+/// Each method sends its command before it returns, without waiting for earlier ones. Commands on
+/// the same key take effect in the order of the calls, whichever is awaited first.
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
@@ -27,8 +27,13 @@ pub struct Pipeline {
 }
 
 impl Client {
+    /// A new pipeline, whose commands have no order relative to those of any other.
     pub fn pipeline(&self) -> Pipeline {
-        Pipeline { client: self.clone(), stream: StreamId::fresh(), once_ttl: Duration::from_secs(600) }
+        Pipeline {
+            client: self.clone(),
+            stream: StreamId::fresh(),
+            once_ttl: Duration::from_secs(600),
+        }
     }
 }
 
@@ -38,21 +43,22 @@ impl Pipeline {
         Pipeline { once_ttl, ..self }
     }
 
-    /// Runs one command, such as `["INCRBY", "{ada}:gold", "5"]`. Scripts go by `EVAL`: a request always
-    /// carries its script, so `EVALSHA` would save nothing here.
+    /// Runs one command, such as `["INCRBY", "{ada}:gold", "5"]`. Scripts go by `EVAL`: a request
+    /// always carries its script, so `EVALSHA` would save nothing here.
     pub fn call(&self, words: &[impl AsRef<[u8]>]) -> Answer {
         self.send(parse(words).and_then(|op| Command::single(&op, None, moment())))
     }
 
-    /// Runs a command at most once for `token`, from any client, and answers a repeat with the first
-    /// reply. This makes it safe to repeat after [`Error::Unknown`], or after the caller's own crash.
+    /// Runs a command at most once for `token`, from any client, and answers a repeat with the
+    /// first reply. This makes it safe to repeat after [`Error::Unknown`], or after the caller's
+    /// own crash.
     pub fn once(&self, token: impl AsRef<[u8]>, words: &[impl AsRef<[u8]>]) -> Answer {
         let once = self.token(token.as_ref());
         self.send(parse(words).and_then(|op| Command::single(&op, Some(&once), moment())))
     }
 
-    /// Runs several commands as one atomic step, as MULTI and EXEC do, and answers an array of their
-    /// replies. A `token` works as in [`Pipeline::once`].
+    /// Runs several commands as one atomic step, as MULTI and EXEC do, and answers an array of
+    /// their replies. A `token` works as in [`Pipeline::once`].
     pub fn atomically<W: AsRef<[u8]>>(&self, token: Option<&[u8]>, commands: &[&[W]]) -> Answer {
         let once = token.map(|token| self.token(token));
         let ops: Result<Vec<Op>, Reply> = commands.iter().map(|words| parse(words)).collect();

@@ -9,32 +9,55 @@ use crate::{Error, Outcome, Path};
 /// Totals since the client was made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
+    /// Writes that completed on their witnesses' answers, before their log entries committed.
     pub fast_writes: Histogram,
+    /// Writes that completed once their log entries had committed.
     pub ordered_writes: Histogram,
+    /// Reads that did not wait for any log entry.
     pub fast_reads: Histogram,
+    /// Reads that waited for a log entry to commit.
     pub ordered_reads: Histogram,
+    /// Commands that ended with [`Error::TryAgain`].
     pub try_again: u64,
+    /// Commands that ended with [`Error::Unknown`].
     pub unknown: u64,
     /// Commands under way now.
     pub pending: u64,
+    /// The commands so far whose keys were in several shards.
+    pub across_shards: u64,
+}
+
+impl Stats {
+    /// How many commands have been asked for, however they ended, or have yet to.
+    pub fn offered(&self) -> u64 {
+        let completed =
+            [&self.fast_writes, &self.ordered_writes, &self.fast_reads, &self.ordered_reads];
+        completed.into_iter().map(Histogram::count).sum::<u64>()
+            + self.try_again
+            + self.unknown
+            + self.pending
+    }
 }
 
 /// Time from submission to completion.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram {
-    /// How many fell at or below each of [`Histogram::BOUNDS_MS`] and above the one before; and last,
-    /// how many fell beyond them all.
+    /// How many fell at or below each of [`Histogram::BOUNDS_MS`] and above the one before; and
+    /// last, how many fell beyond them all.
     pub buckets: Vec<u64>,
+    /// The sum of all the times.
     pub sum_us: u64,
 }
 
 impl Histogram {
     /// Closest together where round trips between regions lie.
     pub const BOUNDS_MS: [u64; 40] = [
-        1, 2, 5, 10, 20, 30, 40, 50, 60, 70, 80, 90, 95, 100, 105, 110, 120, 130, 140, 145, 150, 155, 160,
-        170, 180, 190, 200, 210, 225, 250, 275, 300, 350, 400, 500, 750, 1000, 2000, 5000, 10_000,
+        1, 2, 5, 10, 20, 30, 40, 50, 60, 70, 80, 90, 95, 100, 105, 110, 120, 130, 140, 145, 150,
+        155, 160, 170, 180, 190, 200, 210, 225, 250, 275, 300, 350, 400, 500, 750, 1000, 2000,
+        5000, 10_000,
     ];
 
+    /// How many times were recorded.
     pub fn count(&self) -> u64 {
         self.buckets.iter().sum()
     }
@@ -47,13 +70,17 @@ struct LiveHistogram {
 
 impl Default for LiveHistogram {
     fn default() -> LiveHistogram {
-        LiveHistogram { buckets: std::array::from_fn(|_| AtomicU64::new(0)), sum_us: AtomicU64::new(0) }
+        LiveHistogram {
+            buckets: std::array::from_fn(|_| AtomicU64::new(0)),
+            sum_us: AtomicU64::new(0),
+        }
     }
 }
 
 impl LiveHistogram {
     fn record(&self, took_us: u64) {
-        self.buckets[Histogram::BOUNDS_MS.partition_point(|ms| ms * 1000 < took_us)].fetch_add(1, Relaxed);
+        self.buckets[Histogram::BOUNDS_MS.partition_point(|ms| ms * 1000 < took_us)]
+            .fetch_add(1, Relaxed);
         self.sum_us.fetch_add(took_us, Relaxed);
     }
 
@@ -71,6 +98,7 @@ pub(crate) struct LiveStats {
     ordered_reads: LiveHistogram,
     try_again: AtomicU64,
     unknown: AtomicU64,
+    pub across_shards: AtomicU64,
 }
 
 impl LiveStats {
@@ -95,6 +123,7 @@ impl LiveStats {
             try_again: self.try_again.load(Relaxed),
             unknown: self.unknown.load(Relaxed),
             pending: pending as u64,
+            across_shards: self.across_shards.load(Relaxed),
         }
     }
 }

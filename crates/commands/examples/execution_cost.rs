@@ -8,7 +8,8 @@ use bytes::Bytes;
 use onetrip_commands::{Cells, Command, Executor, Moment, Outcome, Version};
 
 const RUNS: usize = 200_000;
-const PURCHASE: &str = "if tonumber(redis.call('GET', KEYS[1]) or 0) < tonumber(ARGV[1]) then return -1 end
+const PURCHASE: &str =
+    "if tonumber(redis.call('GET', KEYS[1]) or 0) < tonumber(ARGV[1]) then return -1 end
     local left = redis.call('DECRBY', KEYS[1], ARGV[1])
     redis.call('HSET', KEYS[2], ARGV[2], ARGV[3])
     return left";
@@ -32,7 +33,9 @@ fn main() {
         let command = Command::parse(words, Moment { now_ms, seed: 1 }).expect("a valid command");
         let started = Instant::now();
         let outcome = executor.execute(&command, Version::default(), now_ms, cells);
-        let Outcome::Done { effects, .. } = outcome else { unreachable!("nothing is overdue or locked") };
+        let Outcome::Done { effects, .. } = outcome else {
+            unreachable!("nothing is overdue or locked")
+        };
         (started.elapsed(), effects)
     };
     let (item, blob) = ("i".repeat(200), "b".repeat(750));

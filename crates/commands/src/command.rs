@@ -1,16 +1,15 @@
 //! What a client asks for, in the form that travels and is replayed.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::key::Space;
 use crate::op::check_script_size;
-use crate::program::{self, kind};
+use crate::program::{self, Program, kind};
 use crate::wire::{Put, Reader};
-use crate::{Key, Op, Reply, limits, sha1_hex};
+use crate::{Key, Op, Reply, limits, sha1_hex, token};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Command {
     /// Every key that it may read or write, hidden ones included: sorted, distinct, and all in one
     /// shard by the time the protocol sees it. Two commands conflict if they share one.
@@ -57,7 +56,8 @@ pub enum Placement {
 impl Command {
     /// [`Op::parse`] and [`Command::single`] in one.
     pub fn parse<W: AsRef<[u8]>>(argv: &[W], moment: Moment) -> Result<Command, Reply> {
-        let op = Op::parse(argv.iter().map(|word| Bytes::copy_from_slice(word.as_ref())).collect())?;
+        let op =
+            Op::parse(argv.iter().map(|word| Bytes::copy_from_slice(word.as_ref())).collect())?;
         Command::single(&op, None, moment)
     }
 
@@ -77,8 +77,8 @@ impl Command {
 
     /// WATCH of one key. It answers a bulk string, the [`Watch::mark`].
     ///
-    /// It is a write: it leaves the mark on the key, present or absent, and any change wipes it off. So
-    /// keys that nobody watches carry no version.
+    /// It is a write: it leaves the mark on the key, present or absent, and any change wipes it
+    /// off. So keys that nobody watches carry no version.
     pub fn watch(key: &[u8], moment: Moment) -> Result<Command, Reply> {
         limits::check("the key's size in bytes", key.len(), limits::KEY_BYTES)?;
         let mut program = vec![kind::WATCH];
@@ -90,7 +90,11 @@ impl Command {
     pub fn store_script(source: &[u8]) -> Result<Command, Reply> {
         check_script_size(source)?;
         let program = [&[kind::STORE], source].concat().into();
-        Ok(Command { keys: vec![script_key(sha1_hex(source).as_bytes())], read_only: false, program })
+        Ok(Command {
+            keys: vec![script_key(sha1_hex(source).as_bytes())],
+            read_only: false,
+            program,
+        })
     }
 
     /// As [`Command::store_script`], for EVAL: it expires, unless it is stored for good too.
@@ -111,8 +115,8 @@ impl Command {
         Command::fetch(system_key(name))
     }
 
-    /// Sets one of the cluster's own keys if its value is `expected`. It answers OK if it did, and else
-    /// the value that it found, or nil.
+    /// Sets one of the cluster's own keys if its value is `expected`. It answers OK if it did, and
+    /// else the value that it found, or nil.
     pub fn system_swap(name: &str, expected: Option<&[u8]>, value: &[u8]) -> Command {
         let mut program = vec![kind::SWAP, expected.is_some().into()];
         program.put_bytes(expected.unwrap_or_default());
@@ -120,12 +124,45 @@ impl Command {
         Command { keys: vec![system_key(name)], read_only: false, program: program.into() }
     }
 
+    /// What to send in place of a request that could not be brought to run, if it has a ONCE token.
+    ///
+    /// An earlier send may have run, and a later one may yet, so only the token can say what the
+    /// answer is. This answers the token's first reply, which is `error` if it had none.
+    pub fn refused_with(&self, error: &Reply) -> Option<Command> {
+        let request = Program::decode(&self.program)?;
+        let (ttl_ms, key) = (request.token_life_ms?, self.keys.last()?);
+        let mut program = vec![kind::REFUSED];
+        program.put_number(request.moment.now_ms);
+        program.put_number(ttl_ms);
+        program.extend_from_slice(&token::fingerprint(&request));
+        program.put_bytes(&token::old_fingerprint(&request));
+        program.extend_from_slice(&error.encode());
+        Some(Command { keys: vec![key.clone()], read_only: false, program: program.into() })
+    }
+
+    /// Whether it is a user's command or block, not a WATCH or a transaction's step, and these
+    /// effects of it change one of the user's keys, not just a token.
+    pub fn changed_users_key(&self, effects: &crate::Effects) -> bool {
+        let is_users = |cell| {
+            crate::keyspace::layout::owner_of(cell)
+                .is_some_and(|(key, _)| key.user_name().is_some())
+        };
+        matches!(self.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
+            && effects.iter().any(|(cell, _)| is_users(cell))
+    }
+
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         match self.program.split_first() {
-            Some((&(kind::SINGLE | kind::BLOCK | kind::WATCH | kind::KEEP | kind::STEP), body)) => {
-                Reader(body).number().unwrap_or(0)
-            }
+            Some((
+                &(kind::SINGLE
+                | kind::BLOCK
+                | kind::WATCH
+                | kind::KEEP
+                | kind::STEP
+                | kind::REFUSED),
+                body,
+            )) => Reader(body).number().unwrap_or(0),
             _ => 0,
         }
     }
@@ -150,16 +187,22 @@ impl Command {
         once: Option<&Once>,
         moment: Moment,
     ) -> Result<Command, Reply> {
-        let mut keys: Vec<Key> = ops.iter().flat_map(Op::keys).map(|name| Key::user(name)).collect();
+        limits::check(
+            "the number of arguments",
+            program::words(ops, watches),
+            limits::REQUEST_WORDS,
+        )?;
+        let mut keys: Vec<Key> =
+            ops.iter().flat_map(Op::keys).map(|name| Key::user(name)).collect();
         let mut token = None;
         if let Some(once) = once {
             limits::check("the ONCE token's size in bytes", once.token.len(), limits::TOKEN_BYTES)?;
-            // Watched keys have no say in where the token lives: a repeat may watch others, or none.
+            // Watched keys have no say in where the token lives: a repeat may watch others, or
+            // none.
             let tag = keys.iter().map(Key::tag).min().unwrap_or_default();
             token = Some(Key::hidden(Space::Token, tag, &once.token));
         }
-        let program =
-            program::encode(kind, ops, watches, token.as_ref().map(Key::as_bytes).zip(once), moment);
+        let program = program::encode(kind, ops, watches, once, moment);
         limits::check("the request's size in bytes", program.len(), limits::REQUEST_BYTES)?;
 
         let read_only = token.is_none() && (keys.is_empty() || !ops.iter().any(Op::writes));

@@ -28,12 +28,16 @@ fn match_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
         [b'?', rest @ ..] => return Some(rest),
         [b'[', b'^', class @ ..] => (true, class),
         [b'[', class @ ..] => (false, class),
-        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => return (*literal == byte).then_some(rest),
+        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => {
+            return (*literal == byte).then_some(rest);
+        }
     };
     let mut found = false;
     loop {
         let (low, high, rest) = match class {
-            [] | [b']', ..] => return (found != negated).then(|| class.get(1..).unwrap_or_default()),
+            [] | [b']', ..] => {
+                return (found != negated).then(|| class.get(1..).unwrap_or_default());
+            }
             [b'\\', one, rest @ ..] => (one, one, rest),
             [from, b'-', to, rest @ ..] => (from.min(to), from.max(to), rest),
             [one, rest @ ..] => (one, one, rest),

@@ -1,7 +1,7 @@
 //! Keys, their hash tags, and the shard that a tag lives in.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 #[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; INLINE_BYTES]>);
 
-/// Most keys fit, which spares each map that holds one an allocation, and each look at it a wait for memory.
+/// Most keys fit, which spares each map that holds one an allocation, and each look at it a wait
+/// for memory.
 const INLINE_BYTES: usize = 40;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,7 +38,11 @@ impl Key {
     }
 
     pub(crate) fn hidden(space: Space, tag: &[u8], name: &[u8]) -> Key {
-        Key([&[space as u8][..], &(tag.len() as u16).to_be_bytes(), tag, name].concat().into())
+        let mut bytes = SmallVec::with_capacity(3 + tag.len() + name.len());
+        for part in [&[space as u8][..], &(tag.len() as u16).to_be_bytes(), tag, name] {
+            bytes.extend_from_slice(part);
+        }
+        Key(bytes)
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Key {
@@ -61,6 +66,17 @@ impl Key {
     /// Whether it is one of the cluster's own keys, which only nodes may touch.
     pub fn is_system(&self) -> bool {
         self.0.first() == Some(&(Space::System as u8))
+    }
+
+    /// Whether it names a ONCE token.
+    pub fn is_token(&self) -> bool {
+        self.0.first() == Some(&(Space::Token as u8))
+    }
+
+    /// A token's tag and name, from which [`Key::hidden`] would make it again.
+    pub(crate) fn token_parts(&self) -> Option<(&[u8], &[u8])> {
+        let (length, rest) = self.0.strip_prefix(&[Space::Token as u8])?.split_first_chunk()?;
+        rest.split_at_checked(usize::from(u16::from_be_bytes(*length)))
     }
 
     pub fn shard(&self, shards: u16) -> u16 {
@@ -123,7 +139,8 @@ impl<'de> Deserialize<'de> for Key {
     }
 }
 
-const SLOTS: u16 = 16_384;
+/// The hash slots of Redis Cluster.
+pub const SLOTS: u16 = 16_384;
 
 /// CRC-16/XMODEM of each byte, which is what Redis Cluster hashes with.
 const CRC_TABLE: [u16; 256] = {
@@ -142,10 +159,35 @@ const CRC_TABLE: [u16; 256] = {
     table
 };
 
-/// Hashes a tag to one of Redis's 16,384 slots, and the slot to one of `shards`.
+/// The hash slot that Redis Cluster gives to keys with this tag.
+pub fn slot_of_tag(tag: &[u8]) -> u16 {
+    let crc = tag
+        .iter()
+        .fold(0u16, |crc, &byte| crc << 8 ^ CRC_TABLE[usize::from((crc >> 8) as u8 ^ byte)]);
+    crc % SLOTS
+}
+
+/// Each shard has one run of slots, so that a cluster client's slot map is short.
 pub fn shard_of_tag(tag: &[u8], shards: u16) -> u16 {
-    let crc = tag.iter().fold(0u16, |crc, &byte| crc << 8 ^ CRC_TABLE[usize::from((crc >> 8) as u8 ^ byte)]);
-    crc % SLOTS % shards
+    shard_of_slot(slot_of_tag(tag), shards)
+}
+
+pub(crate) fn shard_of_slot(slot: u16, shards: u16) -> u16 {
+    (u32::from(slot) * u32::from(shards) / u32::from(SLOTS)) as u16
+}
+
+/// Some tag that lives in `shard`, for a hidden key that each shard has one of.
+pub(crate) fn tag_in_shard(shard: u16, shards: u16) -> [u8; 4] {
+    assert!(shard < shards);
+    let tag = (0u32..).map(u32::to_be_bytes).find(|tag| shard_of_tag(tag, shards) == shard);
+    tag.expect("some tag lands there")
+}
+
+/// The slots whose tags live in `shard`.
+pub fn slots_of_shard(shard: u16, shards: u16) -> RangeInclusive<u16> {
+    assert!(shard < shards && shards <= SLOTS);
+    let first = |shard: u16| (u32::from(shard) * u32::from(SLOTS)).div_ceil(shards.into()) as u16;
+    first(shard)..=first(shard + 1) - 1
 }
 
 #[cfg(test)]
@@ -154,10 +196,21 @@ mod tests {
 
     #[test]
     fn tags_and_slots_are_those_of_redis_cluster() {
-        for (name, tag) in [("a{b}c", "b"), ("a{}{b}", "a{}{b}"), ("{{a}}", "{a"), ("a{b", "a{b"), ("", "")] {
+        for (name, tag) in
+            [("a{b}c", "b"), ("a{}{b}", "a{}{b}"), ("{{a}}", "{a"), ("a{b", "a{b"), ("", "")]
+        {
             assert_eq!(Key::user(name.as_bytes()).tag(), tag.as_bytes());
         }
-        assert_eq!(shard_of_tag(b"123456789", SLOTS), 0x31c3);
+        assert_eq!(slot_of_tag(b"123456789"), 0x31c3);
         assert_eq!(Key::hidden(Space::Token, b"a}b", b"{c}").tag(), b"a}b");
+    }
+
+    #[test]
+    fn the_shards_ranges_cover_each_slot_once() {
+        for shards in [1, 7, 32, 1000, 4096] {
+            let by_range = (0..shards)
+                .flat_map(|shard| slots_of_shard(shard, shards).map(move |s| (s, shard)));
+            assert!(by_range.eq((0..SLOTS).map(|slot| (slot, shard_of_slot(slot, shards)))));
+        }
     }
 }

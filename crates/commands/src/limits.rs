@@ -6,13 +6,19 @@ use crate::Reply;
 
 pub const KEY_BYTES: usize = 4 << 10;
 pub const FIELD_BYTES: usize = 4 << 10;
+/// A member of a set or sorted set.
+pub const MEMBER_BYTES: usize = 4 << 10;
 /// A string, or the value of one hash field.
 pub const VALUE_BYTES: usize = 1 << 20;
 pub const TOKEN_BYTES: usize = 256;
 
 /// One command, MULTI block or script call, with all its arguments.
 pub const REQUEST_BYTES: usize = 4 << 20;
-pub const REQUEST_KEYS: usize = 16_384;
+/// Each takes the leader some microseconds, from the store to the log, and all of them are in one
+/// turn.
+pub const REQUEST_KEYS: usize = 10_240;
+/// Its arguments, with each command counting as four.
+pub const REQUEST_WORDS: usize = 1 << 18;
 pub const REPLY_BYTES: usize = 8 << 20;
 /// How deeply arrays may nest in a reply, and in a script's JSON.
 pub const NESTING: usize = 64;
@@ -20,29 +26,35 @@ pub const NESTING: usize = 64;
 pub const READ_BYTES: usize = 64 << 20;
 /// What one request may write, names included.
 pub const EFFECT_BYTES: usize = 8 << 20;
+/// The different fields that it may set or delete by name. A collection's members and nodes are
+/// fields too.
+pub const REQUEST_FIELDS: usize = 16_384;
 
-/// Deleting a hash deletes each of its fields in one step. These two keep that step bounded.
+/// These two keep a whole hash within what one request may read.
 pub const HASH_FIELDS: usize = 100_000;
 /// The sum, over a hash's fields, of the field's name and the key.
 pub const HASH_NAME_BYTES: usize = 6 << 20;
 
+/// The members of one set or sorted set. Their counts are read as 32 bits.
+pub const MEMBERS: usize = u32::MAX as usize;
+
 pub const SCRIPT_BYTES: usize = 256 << 10;
-/// Its `and`, `or`, `elseif` and `break`. Compiling can't be interrupted, and may take their square.
-pub const SCRIPT_BRANCHES: usize = 5_000;
 /// What a script may allocate in total. Nothing is collected while it runs.
 pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;
-pub const SCRIPT_STRING_BYTES: usize = 16 << 20;
-/// The work of one request. A Lua instruction is one step; calls, long strings and keys that collide cost more.
+/// The work of one request. A step of a script is 64 WebAssembly instructions: about one of Lua's
+/// simplest.
 pub const STEPS: usize = 5_000_000;
 /// A script that takes more is *long*: it waits its turn, and completes by the ordered path only.
 pub const BRIEF_STEPS: usize = 25_000;
-/// The processor time of a request's long scripts. Well below an election timeout.
-pub const SCRIPT_MS: usize = 100;
+/// The processor time of a request's long scripts. No request may hold its thread for 100 ms, and
+/// the other half of that is for stopping the script and logging what it wrote, on a slow machine.
+pub const SCRIPT_MS: usize = 50;
 
 /// The values that a transaction may read from all its shards but one.
 pub const TRANSACTION_BYTES: usize = 4 << 20;
 
-/// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had changed.
+/// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had
+/// changed.
 pub const WATCH_ABSENT_MS: u64 = 600_000;
 
 /// How long the record of an abort is kept if its coordinator never comes back for it.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::table::{Spec, Verb};
+use crate::unsupported::unknown_command;
 use crate::{Reply, limits};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
@@ -34,7 +35,8 @@ impl Op {
         })
     }
 
-    /// Answers `reply` and does nothing. It holds the place, in a block, of what the caller ran itself.
+    /// Answers `reply` and does nothing. It holds the place, in a block, of what the caller ran
+    /// itself.
     pub fn constant(reply: Reply) -> Op {
         Op(Form::Constant(reply))
     }
@@ -45,9 +47,10 @@ impl Op {
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         let keys = match &self.0 {
-            Form::Call { spec, argv } => {
-                spec.key_indexes(&argv[1..]).ok().map(|indexes| indexes.map(|index| &argv[index + 1]))
-            }
+            Form::Call { spec, argv } => spec
+                .key_indexes(&argv[1..])
+                .ok()
+                .map(|indexes| indexes.map(|index| &argv[index + 1])),
             Form::Constant(_) => None,
         };
         keys.into_iter().flatten()
@@ -58,8 +61,9 @@ impl Op {
         self.first_argument_of([Verb::Eval, Verb::EvalRo])
     }
 
-    /// The SHA-1 as the user wrote it, if this is an EVALSHA. Unless [`Op::supply_script`] is called, it
-    /// answers NOSCRIPT: a command carries its script, so that replay never meets an unknown one.
+    /// The SHA-1 as the user wrote it, if this is an EVALSHA. Unless [`Op::supply_script`] is
+    /// called, it answers NOSCRIPT: a command carries its script, so that replay never meets an
+    /// unknown one.
     pub fn script_sha(&self) -> Option<&Bytes> {
         self.first_argument_of([Verb::EvalSha, Verb::EvalShaRo])
     }
@@ -86,21 +90,6 @@ impl Op {
             _ => None,
         }
     }
-}
-
-fn unknown_command(argv: &[Bytes]) -> Reply {
-    const QUOTED_BYTES: usize = 128;
-    let quote =
-        |word: &[u8], room: usize| String::from_utf8_lossy(&word[..word.len().min(room)]).into_owned();
-    let name = argv.first().map_or(String::new(), |name| quote(name, QUOTED_BYTES));
-    let mut args = String::new();
-    for word in argv.iter().skip(1) {
-        if args.len() >= QUOTED_BYTES {
-            break;
-        }
-        args += &format!("'{}' ", quote(word, QUOTED_BYTES - args.len()));
-    }
-    Reply::error(format!("ERR unknown command '{name}', with args beginning with: {args}"))
 }
 
 pub(crate) fn check_script_size(source: &[u8]) -> Result<(), Reply> {

@@ -1,36 +1,94 @@
-//! Keeps scripts from taking over the thread that runs them.
+//! Keeps scripts and [costly commands](crate::effort) from taking over the thread that runs them.
 //!
-//! Steps only approximate time: one instruction can copy thousands of arguments, or miss every
-//! cache. But a limit in time would differ on replay. So scripts come in two sizes. A *brief* one is
-//! replayed with a limit on steps alone. One that goes over that, or is slow when first tried, is *long*. It
-//! is limited by time too, so the leader gives it no fast verdict, and no successor needs to run it again.
+//! Steps only approximate time: an instruction that misses every cache takes a hundred times as
+//! long. But a limit in time would differ on replay. So scripts come in two sizes. A *brief* one is
+//! replayed with a limit on steps alone. One that goes over that, or is slow when first tried, is
+//! *long*. It is limited by time too, so the leader denies it the fast path, and no successor
+//! needs to run it again.
 //!
-//! This is the one place in the crate that reads a clock, and only in an [`crate::Executor::paced`].
+//! This is the one place in the crate that reads a clock, and only in an
+//! [`crate::Executor::paced`].
 
 use std::time::{Duration, Instant};
 
+use crate::effort::Ration;
 use crate::{Reply, limits};
 
 /// Brief scripts may hold the thread for this long at a stretch.
 const BRIEF_BURST: Duration = Duration::from_millis(20);
 /// A script that is found to take more processor time than this is long, however few its steps.
 pub const BRIEF_MS: usize = 10;
+/// A thread that gets a tenth of a core would spend an election timeout on one long script, and
+/// send no heartbeat meanwhile. So a run is also stopped after this long by the clock, once it has
+/// had a fifth of its processor time.
+const HELD_MS: usize = 200;
 /// Reading the thread's processor time is a system call, so it waits until a run is this old.
 const TIMED_FROM: Duration = Duration::from_millis(1);
 
 pub struct Pace {
-    /// When the time that each size of script has taken will have been made up to the thread's other work.
+    /// When the time that each size of script has taken will have been made up to the thread's
+    /// other work.
     brief_repaid_at: Instant,
+    heavy_repaid_at: Instant,
+    /// The same for runs on a tiny ration that were given up.
+    wasted_repaid_at: Instant,
     long_repaid_at: Instant,
+}
+
+/// The start of one rationed run.
+#[derive(Clone, Copy)]
+pub struct Lap {
+    /// What the thread can spare for it.
+    pub ration: Ration,
+    began: Instant,
+    brief_repaid_at: Instant,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { brief_repaid_at: Instant::now(), long_repaid_at: Instant::now() }
+        Pace {
+            brief_repaid_at: Instant::now(),
+            heavy_repaid_at: Instant::now(),
+            wasted_repaid_at: Instant::now(),
+            long_repaid_at: Instant::now(),
+        }
     }
 
     pub fn allows_brief(&self) -> bool {
-        self.brief_repaid_at < Instant::now() + BRIEF_BURST / 4
+        self.begin().ration.steps >= Ration::LIGHT.steps
+    }
+
+    pub fn allows_heavy(&self) -> bool {
+        self.begin().ration.steps >= Ration::HEAVY.steps
+    }
+
+    pub fn begin(&self) -> Lap {
+        let began = Instant::now();
+        let ration = match [self.brief_repaid_at, self.heavy_repaid_at]
+            .map(|at| at < began + BRIEF_BURST / 4)
+        {
+            [true, true] => Ration::HEAVY,
+            [true, false] => Ration::LIGHT,
+            [false, _] if self.wasted_repaid_at < began + BRIEF_BURST => Ration::TINY,
+            [false, _] => Ration::NONE,
+        };
+        Lap { ration, began, brief_repaid_at: self.brief_repaid_at }
+    }
+
+    /// A run that was more than tiny counts like a brief script. Heavy ones also get half the
+    /// thread at most.
+    pub fn end(&mut self, lap: Lap, steps: usize) {
+        if steps > Ration::TINY.steps && lap.ration.steps == Ration::TINY.steps {
+            self.wasted_repaid_at = self.wasted_repaid_at.max(lap.began) + lap.began.elapsed() * 2;
+        }
+        if steps > Ration::TINY.steps && lap.ration.steps > Ration::TINY.steps {
+            // Its scripts have been noted already, and are part of this time.
+            self.brief_repaid_at = lap.brief_repaid_at;
+            self.note_brief(lap.began);
+        }
+        if steps > Ration::LIGHT.steps && lap.ration.steps > Ration::LIGHT.steps {
+            self.heavy_repaid_at = self.heavy_repaid_at.max(lap.began) + lap.began.elapsed() * 2;
+        }
     }
 
     pub fn allows_long(&self) -> bool {
@@ -44,11 +102,12 @@ impl Pace {
 
     /// Long ones get a third.
     pub fn note_long(&mut self, began: Instant) {
-        self.long_repaid_at = began + began.elapsed() * 3;
+        self.long_repaid_at = self.long_repaid_at.max(began) + began.elapsed() * 3;
     }
 }
 
-/// Counts processor time, so that a script is not failed because its machine was busy or paused.
+/// Counts processor time, so that an ordinary script is not failed because its machine was busy or
+/// paused.
 pub struct Stopwatch {
     limit_ms: usize,
     began: Instant,
@@ -61,6 +120,12 @@ impl Stopwatch {
         Stopwatch { limit_ms, began: Instant::now(), first_reading: None, next_check: TIMED_FROM }
     }
 
+    /// Counts from now, and not from its first check, since much may be read before a script
+    /// starts.
+    pub fn start_at_once(limit_ms: usize) -> Stopwatch {
+        Stopwatch { first_reading: Some(thread_time()), ..Stopwatch::start(limit_ms) }
+    }
+
     pub fn check(&mut self) -> Result<(), Reply> {
         let elapsed = self.began.elapsed();
         if elapsed < self.next_check {
@@ -69,7 +134,9 @@ impl Stopwatch {
         self.next_check = elapsed + TIMED_FROM;
         let reading = thread_time();
         let used_ms = (reading - *self.first_reading.get_or_insert(reading)).as_millis() as usize;
-        limits::check("the script's processor time in milliseconds", used_ms, self.limit_ms)
+        limits::check("the script's processor time in milliseconds", used_ms, self.limit_ms)?;
+        let held_ms = if used_ms >= self.limit_ms / 5 { elapsed.as_millis() as usize } else { 0 };
+        limits::check("the script's time on a busy machine in milliseconds", held_ms, HELD_MS)
     }
 }
 
@@ -78,4 +145,18 @@ fn thread_time() -> Duration {
     // SAFETY: it writes only to `time`.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_starved_thread_a_costly_run_is_stopped_early_and_a_cheap_one_is_not() {
+        let (mut stopwatch, began) = (Stopwatch::start_at_once(limits::SCRIPT_MS), thread_time());
+        std::thread::sleep(Duration::from_millis(HELD_MS as u64 + 1));
+        assert!(stopwatch.check().is_ok());
+        while thread_time() < began + Duration::from_millis(limits::SCRIPT_MS as u64 / 4) {}
+        assert!(stopwatch.check().is_err());
+    }
 }

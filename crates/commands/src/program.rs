@@ -1,11 +1,13 @@
 //! The format of [`crate::Command::program`]: a [`kind`], then what that kind needs.
 
+use std::cell::Cell;
+
 use smallvec::SmallVec;
 
 use crate::op::{Form, Op};
 use crate::table::{COMMANDS, Spec};
 use crate::wire::{Put, Reader};
-use crate::{Moment, Once, Watch};
+use crate::{Moment, Once, Watch, limits};
 
 pub mod kind {
     /// A [`super::Program`] of one op.
@@ -24,6 +26,13 @@ pub mod kind {
     pub const SCAN: u8 = 6;
     /// The time, and a script that the command's one key is to hold for a while.
     pub const KEEP: u8 = 7;
+    /// The time, the token's life, a request's two fingerprints, and the error that the request met
+    /// on its way.
+    pub const REFUSED: u8 = 9;
+    /// Nothing. It begins a [`crate::flush::Flush`].
+    pub const FLUSH: u8 = 10;
+    /// Nothing. It asks whether a flush is under way.
+    pub const FLUSH_PROGRESS: u8 = 11;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// A [`crate::transaction::Step`].
@@ -33,14 +42,23 @@ pub mod kind {
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
 
+/// What a command counts for against [`limits::REQUEST_WORDS`], beside its arguments.
+const CALL_WORDS: usize = 4;
+
+/// What counts against [`limits::REQUEST_WORDS`].
+pub fn words(ops: &[Op], watches: &[Watch]) -> usize {
+    let arguments = |op: &Op| if let Form::Call { argv, .. } = &op.0 { argv.len() - 1 } else { 0 };
+    2 * watches.len() + ops.iter().map(|op| CALL_WORDS + arguments(op)).sum::<usize>()
+}
+
 pub type Args<'a> = SmallVec<[&'a [u8]; 8]>;
 
 /// A user's request, borrowed from its bytes.
 pub struct Program<'a> {
     pub is_block: bool,
     pub moment: Moment,
-    /// The token's key, and how long to keep it.
-    pub once: Option<(&'a [u8], u64)>,
+    /// How long to keep the ONCE token, if there is one. It is the last of the command's keys.
+    pub token_life_ms: Option<u64>,
     /// Key names, each with the mark that it must still have.
     pub watches: Vec<(&'a [u8], &'a [u8])>,
     /// The bytes of `calls`. They hold no clock or seed, so ONCE compares these.
@@ -59,16 +77,17 @@ pub fn encode(
     kind: u8,
     ops: &[Op],
     watches: &[Watch],
-    once: Option<(&[u8], &Once)>,
+    once: Option<&Once>,
     moment: Moment,
 ) -> Vec<u8> {
-    let mut out = Vec::with_capacity(24 + ops.iter().map(Op::size).sum::<usize>() + once.map_or(0, |_| 80));
+    let mut out = Vec::with_capacity(32 + ops.iter().map(Op::size).sum::<usize>());
     out.push(kind);
     out.put_number(moment.now_ms);
-    // Only scripts draw random numbers.
-    out.put_number(if ops.iter().any(|op| op.script_source().is_some()) { moment.seed } else { 0 });
-    out.put_bytes(once.map_or(&[], |(key, _)| key));
-    if let Some((_, once)) = once {
+    // Most requests draw no random numbers, and a zero takes one byte.
+    let draws = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.draws());
+    out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
+    out.push(once.is_some().into());
+    if let Some(once) = once {
         out.put_number(once.ttl_ms);
     }
     out.put_number(watches.len() as u64);
@@ -95,26 +114,36 @@ pub fn encode(
 
 impl<'a> Program<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Program<'a>> {
-        let reader = &mut Reader(bytes);
+        let reader = &mut Reader(Some(bytes).filter(|bytes| bytes.len() <= limits::REQUEST_BYTES)?);
         let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
         let now_ms = reader.number().filter(|&now_ms| i64::try_from(now_ms).is_ok())?;
         let moment = Moment { now_ms, seed: reader.number()? };
-        let once = match reader.bytes()? {
-            [] => None,
-            key => Some((key, reader.number()?)),
+        let token_life_ms = match reader.byte()? {
+            0 => None,
+            _ => Some(reader.number()?),
         };
+        // A word of one byte takes many in memory, so their number is checked before each list is
+        // built.
+        let words = Cell::new(0);
+        let count = |reader: &Reader, each: u64| {
+            words.set(Reader(reader.0).number()?.checked_mul(each)?.checked_add(words.get())?);
+            (words.get() <= limits::REQUEST_WORDS as u64).then_some(())
+        };
+        count(reader, 2)?;
         let watches = reader.list(|reader| Some((reader.bytes()?, reader.bytes()?)))?;
+        count(reader, CALL_WORDS as u64)?;
         let text = reader.0;
         let calls: SmallVec<_> = reader.list(|reader| match reader.byte()? {
             CONSTANT => Some(Call::Constant(reader.bytes()?)),
             verb => {
                 let spec = COMMANDS.get(usize::from(verb))?;
+                count(reader, 1)?;
                 let args: Args = reader.list(Reader::bytes)?;
                 spec.accepts(args.len()).then_some(Call::Run(spec, args))
             }
         })?;
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
-        whole.then_some(Program { is_block, moment, once, watches, text, calls })
+        whole.then_some(Program { is_block, moment, token_life_ms, watches, text, calls })
     }
 }
 

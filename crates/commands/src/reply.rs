@@ -5,7 +5,8 @@ use bytes::Bytes;
 use crate::limits;
 use crate::wire::{Put, Reader};
 
-/// A RESP3 value. A RESP2 connection gets maps and sets as flat arrays, and doubles as bulk strings.
+/// A RESP3 value. A RESP2 connection gets maps, pairs and sets as flat arrays, and doubles as bulk
+/// strings.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Reply {
     /// One line.
@@ -22,6 +23,8 @@ pub enum Reply {
     Set(Vec<Reply>),
     /// As Redis prints it.
     Double(String),
+    /// An array of arrays of two, such as members with their scores.
+    Pairs(Vec<(Reply, Reply)>),
 }
 
 impl Reply {
@@ -30,7 +33,11 @@ impl Reply {
     /// Line breaks become spaces, since the text may quote a user's input.
     pub fn error(text: impl Into<String>) -> Reply {
         let text: String = text.into();
-        Reply::Error(if text.contains(['\r', '\n']) { text.replace(['\r', '\n'], " ") } else { text })
+        Reply::Error(if text.contains(['\r', '\n']) {
+            text.replace(['\r', '\n'], " ")
+        } else {
+            text
+        })
     }
 
     pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
@@ -53,9 +60,9 @@ impl Reply {
     /// Bytes that are no reply decode to an error reply. Bulk strings share `encoded`'s memory.
     pub fn decode(encoded: &Bytes) -> Reply {
         let mut reader = Reader(encoded);
-        Reply::read(&mut reader, encoded, 0)
-            .filter(|_| reader.0.is_empty())
-            .unwrap_or_else(|| Reply::error("ERR malformed reply; do all nodes run the same version?"))
+        Reply::read(&mut reader, encoded, 0).filter(|_| reader.0.is_empty()).unwrap_or_else(|| {
+            Reply::error("ERR malformed reply; do all nodes run the same version?")
+        })
     }
 
     /// No less than the encoded size.
@@ -64,8 +71,10 @@ impl Reply {
             Reply::Status(bytes) | Reply::Bulk(bytes) => 6 + bytes.len(),
             Reply::Error(text) | Reply::Double(text) => 6 + text.len(),
             Reply::Int(_) | Reply::Nil | Reply::NilArray => 11,
-            Reply::Array(items) | Reply::Set(items) => 6 + items.iter().map(Reply::size).sum::<usize>(),
-            Reply::Map(pairs) => {
+            Reply::Array(items) | Reply::Set(items) => {
+                6 + items.iter().map(Reply::size).sum::<usize>()
+            }
+            Reply::Map(pairs) | Reply::Pairs(pairs) => {
                 6 + pairs.iter().map(|(key, value)| key.size() + value.size()).sum::<usize>()
             }
         }
@@ -92,8 +101,8 @@ impl Reply {
                 out.put_number(items.len() as u64);
                 items.iter().for_each(|item| item.write(out));
             }
-            Reply::Map(pairs) => {
-                out.push(10);
+            Reply::Map(pairs) | Reply::Pairs(pairs) => {
+                out.push(if matches!(self, Reply::Map(_)) { 10 } else { 11 });
                 out.put_number(pairs.len() as u64);
                 pairs.iter().flat_map(|(key, value)| [key, value]).for_each(|item| item.write(out));
             }
@@ -112,12 +121,15 @@ impl Reply {
             2 => Reply::Error(str::from_utf8(reader.bytes()?).ok()?.into()),
             3 => Reply::Bulk(whole.slice_ref(reader.bytes()?)),
             4 => Reply::Double(str::from_utf8(reader.bytes()?).ok()?.into()),
-            5 => reader.number().map(|zigzag| Reply::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
+            5 => reader
+                .number()
+                .map(|zigzag| Reply::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
             6 => Reply::Nil,
             7 => Reply::NilArray,
             8 => Reply::Array(reader.list(item)?),
             9 => Reply::Set(reader.list(item)?),
             10 => Reply::Map(reader.list(|reader| Some((item(reader)?, item(reader)?)))?),
+            11 => Reply::Pairs(reader.list(|reader| Some((item(reader)?, item(reader)?)))?),
             _ => return None,
         })
     }

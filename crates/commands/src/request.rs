@@ -2,56 +2,53 @@
 
 use bytes::Bytes;
 
-use crate::keyspace::{Slot, Value};
+use crate::keyspace::Slot;
+use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
 use crate::meter::cost;
 use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, undeclared};
 use crate::program::{Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::{Reply, limits};
+use crate::unsupported::unknown_in_script;
+use crate::{Reply, limits, panics, token};
 
-const FINGERPRINT_BYTES: usize = 16;
+/// Its name is looked for among a hundred others, and a script may catch the error and call it
+/// again.
+const UNKNOWN_COMMAND_STEPS: usize = 500;
 
-/// Runs `program` and gives its encoded reply. If it halts, `undo` must put the slots back as they were.
-///
-/// A token is kept from the later of the two clocks, so that a slow gateway can't cut its life short.
+/// Runs `program` and gives its encoded reply. If it halts, `undo` must put the slots back as they
+/// were.
 pub fn run<'a>(
     program: &Program,
     scope: &mut Scope<'_, 'a>,
     lua: &mut Interpreter,
-    leader_now_ms: u64,
     undo: impl FnOnce(&mut [Slot<'a>]),
 ) -> Bytes {
     let mut token = None;
-    if let Some((key, ttl_ms)) = program.once {
-        let Ok(index) = scope.slots.binary_search_by(|slot| slot.key.as_bytes().cmp(key)) else {
+    if let Some(life_ms) = program.token_life_ms {
+        let Some(slot) = scope.slots.last().filter(|slot| slot.key.is_token()) else {
             return malformed().encode();
         };
-        let digest = sha1_smol::Sha1::from(program.text).digest().bytes();
-        let fingerprint = [&digest[1..FINGERPRINT_BYTES], &[program.is_block.into()]].concat();
-        match &scope.slots[index].header.value {
-            Value::String(kept) if kept.starts_with(&fingerprint) => return kept.slice(FINGERPRINT_BYTES..),
-            Value::Absent => token = Some((index, fingerprint, ttl_ms)),
-            _ => {
-                let text = "ERR this ONCE token was used with a different command; nothing was changed";
-                return Reply::error(text).encode();
-            }
+        let fingerprint = token::fingerprint(program);
+        if let Some(reply) =
+            token::earlier_reply(slot, &fingerprint, || token::old_fingerprint(program))
+        {
+            return reply;
         }
+        token = Some((fingerprint, Timer { life_ms, id: program.moment.now_ms }));
     }
 
-    let reply = run_calls(program, scope, lua).unwrap_or_else(|error| {
-        undo(scope.slots);
-        error
-    });
+    // Caught here, a panic fails this request alone, and not the rest of a transaction's batch.
+    let reply =
+        panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
+            undo(scope.slots);
+            error
+        });
     let reply = reply.encode();
 
-    if let Some((index, mut kept, ttl_ms)) = token {
-        kept.extend_from_slice(&reply);
-        let slot = &mut scope.slots[index];
-        slot.header.value = Value::String(kept.into());
-        slot.header.expire_at_ms = Some(program.moment.now_ms.max(leader_now_ms).saturating_add(ttl_ms));
-        slot.changed = true;
+    if let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
+        token::keep_reply(slot, &fingerprint, &reply, timer);
     }
     reply
 }
@@ -68,7 +65,14 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     let mut run_call = |call: &Call| {
         let answer = match call {
             Call::Constant(reply) => Ok(Reply::decode(&Bytes::copy_from_slice(reply))),
-            Call::Run(spec, args) if !spec.is_script() => scope.run(spec, args),
+            Call::Run(spec, args) if !spec.is_script() => {
+                let before = scope.meter.steps();
+                scope.meter.set_ration(lua.ration_left());
+                let answer = scope.run(spec, args);
+                scope.meter.set_ration(None);
+                lua.note_command(scope.meter.steps() - before, scope.meter);
+                answer
+            }
             Call::Run(spec, args) if program.is_block => eval_or_undo(scope, lua, spec, args),
             Call::Run(spec, args) => Ok(eval(scope, lua, spec, args)?),
         };
@@ -100,7 +104,8 @@ fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&
     })
 }
 
-/// An error that a script returns is its answer, and its writes stand. One that it raises is a failure.
+/// An error that a script returns is its answer, and its writes stand. One that it raises is a
+/// failure.
 fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
     if matches!(spec.verb, Verb::EvalSha | Verb::EvalShaRo) {
         return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
@@ -112,7 +117,8 @@ fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
         let Some(called) = Spec::named(words[0]) else {
-            return Err(Reply::error("ERR Unknown Redis command called from script"));
+            meter.charge(UNKNOWN_COMMAND_STEPS)?;
+            return Err(unknown_in_script(words[0]));
         };
         let args = &words[1..];
         if !called.accepts(args.len()) {

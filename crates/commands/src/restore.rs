@@ -4,19 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::key::Space;
+use crate::changes::Note;
+use crate::flush::Flush;
+use crate::key::{Space, tag_in_shard};
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::lua::Allowance;
 use crate::program::kind;
-use crate::transaction::{AttemptId, Step, StepReply, is_record};
+use crate::token::{self, TokenId};
+use crate::transaction::{AttemptId, Receipt, Step, StepReply, is_record};
 use crate::wire::{Put, Reader};
-use crate::{Cell, Cells, Command, Effects, Executor, Key, Outcome, Reply, Version, shard_of_tag};
+use crate::{Cell, Cells, Command, Executor, Key, Outcome, Reply, Version};
 
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
 
-pub fn is_expiry(cell: &[u8]) -> bool {
-    cell.first() == Some(&layout::EXPIRY_INDEX)
+/// Whether it is a cell that has the sweep look at a key. It must not be written before that key's
+/// own.
+pub fn is_index(cell: &[u8]) -> bool {
+    matches!(cell.first(), Some(&(layout::EXPIRY_INDEX | layout::GARBAGE_INDEX)))
 }
 
 fn is_header(cell: &[u8]) -> bool {
@@ -25,17 +30,24 @@ fn is_header(cell: &[u8]) -> bool {
 
 /// `None` for a cell that belongs to no key, such as a tag's home.
 fn key_of(cell: &[u8]) -> Option<Key> {
-    if is_expiry(cell) { Some(layout::key_of_expiry_cell(cell)) } else { Some(layout::owner_of(cell)?.0) }
+    match *cell.first()? {
+        layout::EXPIRY_INDEX => Some(layout::key_of_expiry_cell(cell)),
+        layout::GARBAGE_INDEX => Some(layout::key_of_garbage_cell(cell)),
+        _ => Some(layout::owner_of(cell)?.0),
+    }
 }
 
 pub fn shard_of(cell: &[u8], shards: u16) -> Option<u16> {
-    key_of(cell).map(|key| key.shard(shards))
+    match TokenId::of_restored_cell(cell) {
+        Some(token) => Some(token.shard(shards)),
+        None => key_of(cell).map(|key| key.shard(shards)),
+    }
 }
 
 /// What a first reading of a backup finds out: above all, which transactions it caught halfway.
 ///
-/// Their keys are set apart and settled here, by the steps that would settle them after a crash. The
-/// new cluster must not do it, since it would meet a lock before the record that decides it.
+/// Their keys are set apart and settled here, by the steps that would settle them after a crash.
+/// The new cluster must not do it, since it would meet a lock before the record that decides it.
 #[derive(Default)]
 pub struct Survey {
     /// Keys that a user would see, apart from the unsettled.
@@ -48,8 +60,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Takes each shard's cells in order, which puts a key's header first. `None` if one is not valid.
+    /// Takes each shard's cells in order, which puts a key's header first. `None` if one is not
+    /// valid.
     pub fn note(&mut self, cell: &[u8], value: &[u8]) -> Option<()> {
+        if token::pack_number(cell).is_some() {
+            let pack = Bytes::copy_from_slice(value);
+            return token::records(&pack)
+                .try_for_each(|record| token::life_ms(&pack.slice_ref(record?.1)).map(drop));
+        }
         let Some(key) = key_of(cell) else { return Some(()) };
         if is_header(cell) {
             let header = Header::decode(&Bytes::copy_from_slice(value))?;
@@ -68,15 +86,29 @@ impl Survey {
         Some(())
     }
 
-    /// Finishes the transactions that had committed and undoes the rest. `None` if a record is not valid.
+    /// Finishes the transactions that had committed and undoes the rest. `None` if a record is not
+    /// valid.
     pub fn settle(mut self) -> Option<Plan> {
         let mut executor = Executor::default();
         let mut transactions = 0;
         for (id, keys) in self.attempts {
-            let changes = match self.cells.run(&mut executor, Step::Resolve, vec![id.key().clone()])? {
-                StepReply::Committed { write_back, .. } => write_back,
-                _ => Vec::new(),
-            };
+            let changes =
+                match self.cells.run(&mut executor, Step::Resolve, vec![id.key().clone()])? {
+                    StepReply::Committed(commit) => commit.write_back,
+                    StepReply::Staged(receipts, commit) => {
+                        let is_logged = |receipt: Receipt| {
+                            let keys = vec![receipt.key().clone()];
+                            self.cells.run(&mut executor, Step::Verify(receipt), keys)
+                                == Some(StepReply::Verified(true))
+                        };
+                        if receipts.into_iter().all(is_logged) {
+                            commit.write_back
+                        } else {
+                            Vec::new()
+                        }
+                    }
+                    _ => Vec::new(),
+                };
             self.cells.run(&mut executor, Step::Release { id, changes }, keys)?;
             transactions += 1;
         }
@@ -97,9 +129,19 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Homes name the old cluster's regions, and its own keys hold its map, so both stay behind.
-    pub fn is_copied(&self, cell: &[u8]) -> bool {
-        key_of(cell).is_some_and(|key| !key.is_system() && !self.set_apart.contains(&key))
+    /// Gives `write` the cells that one cell of the backup becomes.
+    ///
+    /// Homes name the old cluster's regions, and its own keys hold its map, so both stay behind. A
+    /// pack's tokens may belong to different shards now, so they go one by one.
+    pub fn copy(&self, cell: &[u8], value: &[u8], mut write: impl FnMut(&[u8], &[u8])) {
+        if token::pack_number(cell).is_some() {
+            token::records(value)
+                .flatten()
+                .for_each(|(id, header)| write(&id.restored_cell(), header));
+        } else if key_of(cell).is_some_and(|key| !key.is_system() && !self.set_apart.contains(&key))
+        {
+            write(cell, value);
+        }
     }
 }
 
@@ -137,9 +179,10 @@ impl Cells for Loose {
 
 /// One of the cluster's own keys, which lets one restore write raw cells to one shard.
 ///
-/// Those writes name no other key. That is safe because they conflict with each other on this one, and
-/// nothing else uses the cluster yet. Closing it waits for the log to commit them, since recovery would not know
-/// that a user's request must come after them. Once it is closed, a late repeat can overwrite nothing.
+/// Those writes name no other key. That is safe because they conflict with each other on this one,
+/// and nothing else uses the cluster yet. Closing it waits for the log to commit them, since
+/// recovery would not know that a user's request must come after them. Once it is closed, a late
+/// repeat can overwrite nothing.
 pub struct Gate {
     key: Key,
     restore: u64,
@@ -151,9 +194,7 @@ const CLOSE: u8 = 2;
 
 impl Gate {
     pub fn new(shard: u16, shards: u16, restore: u64) -> Gate {
-        assert!(shard < shards);
-        let tag = (0u32..).map(u32::to_be_bytes).find(|tag| shard_of_tag(tag, shards) == shard);
-        Gate { key: Key::hidden(Space::System, &tag.expect("some tag lands there"), b"restore"), restore }
+        Gate { key: Key::hidden(Space::System, &tag_in_shard(shard, shards), b"restore"), restore }
     }
 
     /// Shuts out any other restore. Like the next two, it answers OK or an error.
@@ -181,20 +222,36 @@ impl Gate {
 }
 
 /// `None` if the command is malformed. Only nodes may name a gate.
-pub(crate) fn run(mut gate: Slot, mut body: Reader, allowance: &mut Allowance) -> Option<Outcome> {
+pub(crate) fn run(
+    mut gate: Slot,
+    mut body: Reader,
+    cells: &dyn Cells,
+    allowance: &mut Allowance,
+) -> Option<Outcome> {
     let (step, restore) = (body.byte()?, body.bytes()?);
     if !gate.key.is_system() {
         return None;
     }
-    let mut effects = Effects::new();
-    match (step, gate.string().ok()?) {
+    let mut effects = vec![Note::Restore.effect()];
+    match (step, gate.hidden_string().ok()?) {
+        // Raw cells get no marks, so the flush would delete them.
+        (OPEN, _) if Flush::under_way(cells).is_some() => {
+            allowance.insist_on_the_log();
+            let why = "ERR a FLUSHDB is still deleting keys; restore once it has finished";
+            return Some(Outcome::answer(&Reply::error(why)));
+        }
         (OPEN, _) => gate.header.value = Value::String(Bytes::copy_from_slice(restore)),
         (WRITE, Some(open)) if open == restore => {
             while !body.0.is_empty() {
                 let (cell, value) = (body.bytes()?, Bytes::copy_from_slice(body.bytes()?));
-                key_of(cell)?;
-                if is_header(cell) {
-                    Header::decode(&value)?;
+                if TokenId::of_restored_cell(cell).is_some() {
+                    token::life_ms(&value)?;
+                } else if let key = key_of(cell)?
+                    && is_header(cell)
+                {
+                    // The old shard's age means nothing here, so its timers stay behind and start
+                    // afresh.
+                    effects.extend(Header::decode(&value)?.timer.map(|timer| timer.effect(&key)));
                 }
                 effects.push((cell.to_vec(), Some(value)));
             }
@@ -203,7 +260,11 @@ pub(crate) fn run(mut gate: Slot, mut body: Reader, allowance: &mut Allowance) -
             allowance.insist_on_the_log();
             gate.header.value = Value::Absent
         }
-        _ => return Some(Outcome::answer(&Reply::error("ERR this restore is not the one under way"))),
+        _ => {
+            return Some(Outcome::answer(&Reply::error(
+                "ERR this restore is not the one under way",
+            )));
+        }
     }
     gate.flush(&mut effects);
     Some(Outcome::Done { reply: Reply::OK.encode(), effects })

@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::flush::Flush;
 use crate::keyspace::{Header, Value, layout};
+use crate::pace::Stopwatch;
 use crate::program::kind;
-use crate::{Cells, Command, Reply, glob, limits};
+use crate::{Cell, Cells, Command, Key, Outcome, Reply, glob, limits};
 
 const MAX_STEP_KEYS: u32 = 2_000;
 /// A step ends once it has read or compared about this many bytes.
@@ -35,6 +37,8 @@ pub struct Scan {
 pub struct ScanPage {
     pub keys: Vec<Bytes>,
     pub count: u64,
+    /// How many of those have a time to live.
+    pub expiring: u64,
     /// `None` at the shard's end.
     pub next: Option<Bytes>,
 }
@@ -42,35 +46,104 @@ pub struct ScanPage {
 impl Scan {
     /// It has no keys: submit it to the shard that is to be walked.
     pub fn command(&self) -> Command {
-        let program = postcard::to_extend(self, vec![kind::SCAN]).expect("writing to memory cannot fail");
+        let program =
+            postcard::to_extend(self, vec![kind::SCAN]).expect("writing to memory cannot fail");
         Command { keys: Vec::new(), read_only: true, program: program.into() }
     }
 
-    pub(crate) fn step(&self, cells: &dyn Cells) -> Reply {
+    /// A transaction is answered before it has written back its locked keys, so a page ends before
+    /// any such key. If that is its first, the step waits for the lock.
+    pub(crate) fn step(&self, cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Outcome {
         let pattern_bytes = self.pattern.as_ref().map_or(0, Bytes::len);
-        if let Err(error) = limits::check("the pattern's size in bytes", pattern_bytes, limits::KEY_BYTES) {
-            return error;
+        if let Err(error) =
+            limits::check("the pattern's size in bytes", pattern_bytes, limits::KEY_BYTES)
+        {
+            return Outcome::answer(&error);
         }
-        let end = [layout::TAGS + 1];
-        let mut page = ScanPage::default();
-        let mut keys_left = self.limit.clamp(1, MAX_STEP_KEYS);
-        let mut bytes = 0;
+        let (mut page, flush) = (ScanPage::default(), Flush::under_way(cells));
+        let keys = self.limit.clamp(1, MAX_STEP_KEYS) as usize;
+        let walk = Walk { from: &self.from, until: None, keys, stopwatch };
+        let (mut is_first, mut awaited) = (true, None);
+        let next = walk.run(cells, &mut |key, header_cell, header| {
+            if header.holder.is_some() {
+                awaited = is_first.then_some(key);
+                return None;
+            }
+            is_first = false;
+            let name = key.user_name().expect("a walk shows only users' keys");
+            if !flush
+                .as_ref()
+                .is_some_and(|flush| flush.covers(header_cell, |mark| cells.get(mark)))
+            {
+                self.consider(name, header, &mut page);
+            }
+            Some(name.len() * pattern_bytes)
+        });
+        page.next = next.map(Bytes::from);
+        let page =
+            Reply::Bulk(postcard::to_stdvec(&page).expect("writing to memory cannot fail").into());
+        awaited.map_or_else(|| Outcome::answer(&page), Outcome::Locked)
+    }
+
+    fn consider(&self, name: &[u8], header: &Header, page: &mut ScanPage) {
+        let type_name = header.value.type_name().as_bytes();
+        if header.value != Value::Absent
+            && !header.is_overdue(self.now_ms)
+            && self.of_type.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(type_name))
+            && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
+        {
+            page.count += 1;
+            page.expiring += u64::from(header.expire_at_ms.is_some());
+            page.keys.extend((!self.count_only).then(|| Bytes::copy_from_slice(name)));
+        }
+    }
+}
+
+/// One bounded walk over the headers of a shard's keys.
+pub(crate) struct Walk<'a> {
+    pub from: &'a [u8],
+    /// `None` for the shard's end.
+    pub until: Option<&'a [u8]>,
+    /// How many keys to look at, hidden ones included.
+    pub keys: usize,
+    /// The walk ends early if this runs out, since passing deleted cells takes time that nothing
+    /// counts.
+    pub stopwatch: Option<Stopwatch>,
+}
+
+/// Takes a user's key, the name of its header and that header. It says how many bytes it has
+/// compared, or gives `None` to end the walk before that key.
+type VisitKey<'a> = &'a mut dyn FnMut(Key, &[u8], &Header) -> Option<usize>;
+
+impl Walk<'_> {
+    /// Gives the cell to go on from, unless it has reached `until`.
+    pub fn run(mut self, cells: &dyn Cells, visit: VisitKey) -> Option<Cell> {
+        let end = self.until.unwrap_or(&[layout::TAGS + 1]);
+        let (mut bytes, mut next) = (0, None);
         let mut seek = Some(self.from.to_vec().max(vec![layout::TAGS]));
-        while let Some(from) = seek.take().filter(|from| from[..] < end[..]) {
+        while let Some(from) = seek.take().filter(|from| from[..] < *end) {
             let mut fields = 0;
-            cells.scan(&from, &end, &mut |cell, value| {
-                if keys_left == 0 || bytes > MAX_STEP_BYTES {
-                    page.next = Some(Bytes::copy_from_slice(cell));
+            cells.scan_resumably(&from, end, &mut |cell, value| {
+                let is_full = value.is_some() && (self.keys == 0 || bytes > MAX_STEP_BYTES);
+                let is_late =
+                    self.stopwatch.as_mut().is_some_and(|stopwatch| stopwatch.check().is_err());
+                let has_worked = value.is_none() || cell > self.from;
+                if is_full || is_late && has_worked {
+                    next = Some(cell.to_vec());
                     return false;
                 }
+                let Some(value) = value else { return true };
                 bytes += 64 + cell.len() + value.len();
                 match layout::owner_of(cell) {
                     Some((key, header_length)) if header_length == cell.len() => {
-                        fields = 0;
-                        keys_left -= 1;
-                        if let Some(name) = key.user_name() {
-                            bytes += name.len() * pattern_bytes;
-                            self.consider(name, value, &mut page);
+                        (fields, self.keys) = (0, self.keys - 1);
+                        if key.user_name().is_some() {
+                            let header = Header::of_cell(Some(&Bytes::copy_from_slice(value)));
+                            let Some(compared) = visit(key, cell, &header) else {
+                                next = Some(cell.to_vec());
+                                return false;
+                            };
+                            bytes += compared;
                         }
                     }
                     Some((_, header_length)) if fields == FIELDS_BEFORE_SEEK => {
@@ -82,20 +155,7 @@ impl Scan {
                 seek.is_none()
             });
         }
-        Reply::Bulk(postcard::to_stdvec(&page).expect("writing to memory cannot fail").into())
-    }
-
-    fn consider(&self, name: &[u8], header: &[u8], page: &mut ScanPage) {
-        let header = Header::of_cell(Some(&Bytes::copy_from_slice(header)));
-        let type_name = header.value.type_name().as_bytes();
-        if header.value != Value::Absent
-            && !header.is_overdue(self.now_ms)
-            && self.of_type.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(type_name))
-            && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
-        {
-            page.count += 1;
-            page.keys.extend((!self.count_only).then(|| Bytes::copy_from_slice(name)));
-        }
+        next
     }
 }
 

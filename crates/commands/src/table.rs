@@ -1,8 +1,5 @@
 //! The commands that run on a shard: their names, arities and key positions.
 
-use std::iter::StepBy;
-use std::ops::Range;
-
 use crate::{Reply, limits, text};
 
 /// One row of the answer to Redis's COMMAND.
@@ -21,11 +18,17 @@ pub struct Spec {
 enum Keys {
     None,
     First,
+    FirstTwo,
     All,
+    AllButFirst,
     /// Keys alternate with values.
     Paired,
     /// As many as the second argument says.
     Counted,
+    /// As many as the first argument says.
+    Listed,
+    /// The first argument, and then as many as the second says.
+    StoredListed,
 }
 
 macro_rules! commands {
@@ -34,8 +37,13 @@ macro_rules! commands {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub(crate) enum Verb { $($verb),* }
 
-        pub static COMMANDS: &[Spec] =
-            &[$(Spec { verb: Verb::$verb, name: $name, arity: $arity, writes: $writes, keys: Keys::$keys }),*];
+        pub static COMMANDS: &[Spec] = &[$(Spec {
+            verb: Verb::$verb,
+            name: $name,
+            arity: $arity,
+            writes: $writes,
+            keys: Keys::$keys,
+        }),*];
 
         fn verb_named(lower_case: &str) -> Option<Verb> {
             match lower_case {
@@ -97,6 +105,74 @@ commands! {
     Ping "ping" -1 false None;
     Echo "echo" 2 false None;
     Time "time" 1 false None;
+    IncrByFloat "incrbyfloat" 3 true First;
+    HIncrByFloat "hincrbyfloat" 4 true First;
+    GetRange "getrange" 4 false First;
+    SubStr "substr" 4 false First;
+    SetRange "setrange" 4 true First;
+    GetBit "getbit" 3 false First;
+    SetBit "setbit" 4 true First;
+    BitCount "bitcount" -2 false First;
+    BitPos "bitpos" -3 false First;
+    BitOp "bitop" -4 true AllButFirst;
+    BitField "bitfield" -2 true First;
+    BitFieldRo "bitfield_ro" -2 false First;
+    Lcs "lcs" -3 false FirstTwo;
+    Rename "rename" 3 true FirstTwo;
+    RenameNx "renamenx" 3 true FirstTwo;
+    Copy "copy" -3 true FirstTwo;
+    Touch "touch" -2 false All;
+    SAdd "sadd" -3 true First;
+    SRem "srem" -3 true First;
+    SIsMember "sismember" 3 false First;
+    SMIsMember "smismember" -3 false First;
+    SCard "scard" 2 false First;
+    SMembers "smembers" 2 false First;
+    SPop "spop" -2 true First;
+    SRandMember "srandmember" -2 false First;
+    SScan "sscan" -3 false First;
+    SMove "smove" 4 true FirstTwo;
+    SUnion "sunion" -2 false All;
+    SInter "sinter" -2 false All;
+    SDiff "sdiff" -2 false All;
+    SUnionStore "sunionstore" -3 true All;
+    SInterStore "sinterstore" -3 true All;
+    SDiffStore "sdiffstore" -3 true All;
+    SInterCard "sintercard" -3 false Listed;
+    ZAdd "zadd" -4 true First;
+    ZIncrBy "zincrby" 4 true First;
+    ZRem "zrem" -3 true First;
+    ZScore "zscore" 3 false First;
+    ZMScore "zmscore" -3 false First;
+    ZCard "zcard" 2 false First;
+    ZRank "zrank" 3 false First;
+    ZRevRank "zrevrank" 3 false First;
+    ZCount "zcount" 4 false First;
+    ZLexCount "zlexcount" 4 false First;
+    ZRange "zrange" -4 false First;
+    ZRevRange "zrevrange" -4 false First;
+    ZRangeByScore "zrangebyscore" -4 false First;
+    ZRevRangeByScore "zrevrangebyscore" -4 false First;
+    ZRangeByLex "zrangebylex" -4 false First;
+    ZRevRangeByLex "zrevrangebylex" -4 false First;
+    ZRangeStore "zrangestore" -5 true FirstTwo;
+    ZRemRangeByRank "zremrangebyrank" 4 true First;
+    ZRemRangeByScore "zremrangebyscore" 4 true First;
+    ZRemRangeByLex "zremrangebylex" 4 true First;
+    ZPopMin "zpopmin" -2 true First;
+    ZPopMax "zpopmax" -2 true First;
+    ZMPop "zmpop" -4 true Listed;
+    ZRandMember "zrandmember" -2 false First;
+    ZUnion "zunion" -3 false Listed;
+    ZInter "zinter" -3 false Listed;
+    ZDiff "zdiff" -3 false Listed;
+    ZUnionStore "zunionstore" -4 true StoredListed;
+    ZInterStore "zinterstore" -4 true StoredListed;
+    ZDiffStore "zdiffstore" -4 true StoredListed;
+    ZInterCard "zintercard" -3 false Listed;
+    ZScan "zscan" -3 false First;
+    HScan "hscan" -3 false First;
+    HRandField "hrandfield" -2 false First;
 }
 
 impl Verb {
@@ -118,9 +194,11 @@ impl Spec {
     /// The first key, the last key and the step between keys, as COMMAND gives them.
     pub fn key_positions(&self) -> (i64, i64, i64) {
         match self.keys {
-            Keys::None | Keys::Counted => (0, 0, 0),
-            Keys::First => (1, 1, 1),
+            Keys::None | Keys::Counted | Keys::Listed => (0, 0, 0),
+            Keys::First | Keys::StoredListed => (1, 1, 1),
+            Keys::FirstTwo => (1, 2, 1),
             Keys::All => (1, -1, 1),
+            Keys::AllButFirst => (2, -1, 1),
             Keys::Paired => (1, -1, 2),
         }
     }
@@ -130,9 +208,39 @@ impl Spec {
             (Keys::None, _) => &["fast"],
             (Keys::Counted, true) => &["noscript", "movablekeys"],
             (Keys::Counted, false) => &["readonly", "noscript", "movablekeys"],
+            (Keys::Listed | Keys::StoredListed, true) => &["write", "movablekeys"],
+            (Keys::Listed, false) => &["readonly", "movablekeys"],
             (_, true) => &["write"],
             (_, false) => &["readonly"],
         }
+    }
+
+    /// The position of the word that says how many keys follow it, if there is one.
+    pub fn key_count_position(&self) -> Option<i64> {
+        match self.keys {
+            Keys::Listed => Some(1),
+            Keys::Counted | Keys::StoredListed => Some(2),
+            _ => None,
+        }
+    }
+
+    /// Whether it may use the request's seed.
+    pub(crate) fn draws(&self) -> bool {
+        matches!(
+            self.verb,
+            Verb::Eval
+                | Verb::EvalRo
+                | Verb::SPop
+                | Verb::SRandMember
+                | Verb::ZRandMember
+                | Verb::HRandField
+        )
+    }
+
+    /// Whether its only key is a set or a sorted set.
+    pub(crate) fn is_for_one_collection(&self) -> bool {
+        self.keys == Keys::First
+            && (Verb::SAdd as u8..=Verb::ZScan as u8).contains(&(self.verb as u8))
     }
 
     pub(crate) fn is_script(&self) -> bool {
@@ -150,21 +258,67 @@ impl Spec {
     }
 
     /// Which of `args` are keys. They must be of a number that it accepts.
-    pub(crate) fn key_indexes(&self, args: &[impl AsRef<[u8]>]) -> Result<StepBy<Range<usize>>, Reply> {
+    pub(crate) fn key_indexes(&self, args: &[impl AsRef<[u8]>]) -> Result<KeyIndexes, Reply> {
+        // With a bad count there are no keys, and the command gives its own error when it runs.
+        let listed = |at: usize| {
+            let count = text::parse_integer(args[at].as_ref())
+                .and_then(|count| usize::try_from(count).ok());
+            count.filter(|&count| count < args.len() - at).unwrap_or(0)
+        };
+        let from = |next, left| KeyIndexes { next, left, gap: 0, step: 1 };
         let indexes = match self.keys {
-            Keys::None => (0..0).step_by(1),
-            Keys::First => (0..1).step_by(1),
-            Keys::All => (0..args.len()).step_by(1),
-            Keys::Paired => (0..args.len()).step_by(2),
+            Keys::None => from(0, 0),
+            Keys::First => from(0, 1),
+            Keys::FirstTwo => from(0, 2),
+            Keys::All => from(0, args.len()),
+            Keys::AllButFirst => from(1, args.len() - 1),
+            Keys::Paired => KeyIndexes { step: 2, ..from(0, args.len().div_ceil(2)) },
+            Keys::Listed => from(1, listed(0)),
+            Keys::StoredListed => KeyIndexes { gap: 1, ..from(0, 1 + listed(1)) },
             Keys::Counted => match usize::try_from(text::integer(args[1].as_ref())?) {
-                Ok(count) if count <= args.len() - 2 => (2..2 + count).step_by(1),
-                Ok(_) => return Err(Reply::error("ERR Number of keys can't be greater than number of args")),
+                Ok(count) if count <= args.len() - 2 => from(2, count),
+                Ok(_) => {
+                    return Err(Reply::error(
+                        "ERR Number of keys can't be greater than number of args",
+                    ));
+                }
                 Err(_) => return Err(Reply::error("ERR Number of keys can't be negative")),
             },
         };
         for index in indexes.clone() {
-            limits::check("the key's size in bytes", args[index].as_ref().len(), limits::KEY_BYTES)?;
+            limits::check(
+                "the key's size in bytes",
+                args[index].as_ref().len(),
+                limits::KEY_BYTES,
+            )?;
         }
         Ok(indexes)
     }
 }
+
+/// The positions of a command's keys among its arguments.
+#[derive(Clone)]
+pub(crate) struct KeyIndexes {
+    next: usize,
+    left: usize,
+    /// How many more arguments to skip after the first key.
+    gap: usize,
+    step: usize,
+}
+
+impl Iterator for KeyIndexes {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        self.left = self.left.checked_sub(1)?;
+        let after = self.next + self.step + std::mem::take(&mut self.gap);
+        Some(std::mem::replace(&mut self.next, after))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
+    }
+}
+
+impl ExactSizeIterator for KeyIndexes {}

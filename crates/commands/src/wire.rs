@@ -52,7 +52,10 @@ impl<'a> Reader<'a> {
     }
 
     /// A count, then that many items.
-    pub fn list<T, C: FromIterator<T>>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<C> {
+    pub fn list<T, C: FromIterator<T>>(
+        &mut self,
+        mut item: impl FnMut(&mut Self) -> Option<T>,
+    ) -> Option<C> {
         (0..self.number()?).map(|_| item(self)).collect()
     }
 }

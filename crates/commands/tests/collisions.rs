@@ -2,18 +2,14 @@
 
 mod common;
 
-use common::{Shard, assert_error};
+use common::{Shard, assert_error, lua_hash};
 use onetrip_commands::{Command, Reply, Version};
-
-/// Lua 5.1's hash of a string of under 32 bytes.
-fn lua_hash(text: &[u8]) -> u32 {
-    let mix = |hash: u32, &byte: &u8| hash ^ (hash << 5).wrapping_add(hash >> 2).wrapping_add(byte.into());
-    text.iter().rev().fold(text.len() as u32, mix)
-}
 
 /// Lua names that share a slot in any table of up to 8,192.
 fn colliding_names(count: usize) -> Vec<String> {
-    let name = |number: u64| [0, 4, 8, 12, 16, 20, 24, 28].map(|shift| b'a' + (number >> shift & 15) as u8);
+    let name = |number: u64| {
+        [0, 4, 8, 12, 16, 20, 24, 28].map(|shift| b'a' + (number >> shift & 15) as u8)
+    };
     let names = (0..).map(name).filter(|name| lua_hash(name).is_multiple_of(8192));
     names.take(count).map(|name| String::from_utf8(name.into()).unwrap()).collect()
 }
@@ -37,7 +33,10 @@ fn a_table_whose_keys_collide_as_it_grows_is_stopped() {
     assert_eq!(shard.call(&["EVAL", fill, "0", "65533"]), Reply::Int(1));
     let caught = format!("redis.call('SET', KEYS[1], 1) pcall(function() {fill} end) return 1");
     for script in [fill, &caught] {
-        assert_error(timed("growing", || shard.call(&["EVAL", script, "1", "k", "65535"])), "over the limit");
+        assert_error(
+            timed("growing", || shard.call(&["EVAL", script, "1", "k", "65535"])),
+            "over the limit",
+        );
     }
     assert!(shard.cells.is_empty());
     assert_eq!(shard.eval("return 1"), Reply::Int(1));
@@ -48,12 +47,17 @@ fn a_table_whose_keys_collide_as_it_grows_is_stopped() {
 fn a_replay_gives_up_on_few_instructions_with_many_collisions() {
     let mut shard = Shard::default();
     let mut replays = |stride: &str| {
-        let words = ["EVAL", "local t = {} for i = 1, 2049 do t[2^52 + i * ARGV[1]] = true end", "0", stride];
+        let words = [
+            "EVAL",
+            "local t = {} for i = 1, 513 do t[2^52 + i * ARGV[1]] = true end",
+            "0",
+            stride,
+        ];
         let command = Command::parse(&words, shard.moment()).unwrap();
         shard.executor.replay(&command, Version::default(), 0, &shard.cells).is_some()
     };
     assert!(replays("1"));
-    assert!(!replays("4095"));
+    assert!(!replays("1023"));
 }
 
 #[test]
@@ -74,7 +78,10 @@ fn strings_that_collide_are_stopped_on_every_way_in() {
             shard.call(&["EVAL", "redis.call('HGETALL', KEYS[1]) return 1", "1", "h"])
         }),
         ("source", |shard, names| {
-            shard.eval(&format!("local function f() return {{{0}, {0}}} end return 1", names.join(",")))
+            shard.eval(&format!(
+                "local function f() return {{{0}, {0}}} end return 1",
+                names.join(",")
+            ))
         }),
     ];
     let colliding = colliding_names(8000);

@@ -4,8 +4,10 @@ mod common;
 
 use bytes::Bytes;
 use common::{Shard, assert_error, op, ops};
-use onetrip_commands::transaction::{AttemptId, Step, StepReply};
-use onetrip_commands::{Command, Once, Outcome, Reply, Scan, ScanPage, Version, Watch, limits, sha1_hex};
+use onetrip_commands::transaction::{AttemptId, Commit, Step, StepReply};
+use onetrip_commands::{
+    Command, Once, Outcome, Reply, Scan, ScanPage, Version, Watch, limits, sha1_hex,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -27,7 +29,8 @@ fn common_writes_touch_one_cell() {
 fn a_hash_is_counted_and_bounded_once_it_is_large() {
     let mut shard = Shard::default();
     let fill = |from: usize| {
-        (from..from + 10_000).fold("HSET bag".to_string(), |line, item| line + &format!(" {item} x"))
+        (from..from + 10_000)
+            .fold("HSET bag".to_string(), |line, item| line + &format!(" {item} x"))
     };
     for from in (0..limits::HASH_FIELDS).step_by(10_000) {
         assert_eq!(shard.run(&fill(from)), Reply::Int(10_000));
@@ -37,6 +40,7 @@ fn a_hash_is_counted_and_bounded_once_it_is_large() {
     assert_eq!(shard.run("HDEL bag 0 1 none"), Reply::Int(2));
     assert_eq!(shard.run("HLEN bag"), Reply::Int(limits::HASH_FIELDS as i64 - 2));
     assert_eq!(shard.run("DEL bag"), Reply::Int(1));
+    shard.sweep();
     assert!(shard.cells.is_empty());
 }
 
@@ -46,9 +50,12 @@ fn only_the_leader_decides_that_a_key_is_overdue() {
     shard.run("SET k v PX 10");
     shard.now_ms = 11;
     let get = Command::parse(&["GET", "k"], shard.moment()).unwrap();
-    let mut run = |leader_now| shard.executor.execute(&get, Version::default(), leader_now, &shard.cells);
+    let mut run =
+        |leader_now| shard.executor.execute(&get, Version::default(), leader_now, &shard.cells);
     assert!(matches!(run(11), Outcome::Overdue(_)));
-    assert!(matches!(run(10), Outcome::Done { reply, .. } if Reply::decode(&reply) == Reply::bulk("v")));
+    assert!(
+        matches!(run(10), Outcome::Done { reply, .. } if Reply::decode(&reply) == Reply::bulk("v"))
+    );
 }
 
 #[test]
@@ -56,12 +63,16 @@ fn the_sweep_removes_exactly_the_overdue_keys_and_leaves_nothing_behind() {
     let (mut shard, mut random) = (Shard::default(), SmallRng::seed_from_u64(1));
     for _ in 0..20_000 {
         let (key, ttl) = (random.random_range(0..20), random.random_range(1..100));
-        let lines = ["SET # v PX @", "HSET # @ v", "PEXPIRE # @", "PERSIST #", "DEL #", "SET # v KEEPTTL"];
+        let lines =
+            ["SET # v PX @", "HSET # @ v", "PEXPIRE # @", "PERSIST #", "DEL #", "SET # v KEEPTTL"];
         shard.run(
-            &lines[random.random_range(0..6)].replace('#', &key.to_string()).replace('@', &ttl.to_string()),
+            &lines[random.random_range(0..6)]
+                .replace('#', &key.to_string())
+                .replace('@', &ttl.to_string()),
         );
         if random.random_ratio(1, 10) {
-            let times: Vec<_> = (0..20).map(|key| shard.run(&format!("PEXPIRETIME {key}"))).collect();
+            let times: Vec<_> =
+                (0..20).map(|key| shard.run(&format!("PEXPIRETIME {key}"))).collect();
             shard.now_ms += 20;
             let due = times
                 .iter()
@@ -131,7 +142,8 @@ fn a_failed_script_in_a_block_is_undone_alone() {
     let mut shard = Shard::default();
     let script = op(&["EVAL", "redis.call('INCR', KEYS[1]) error('no')", "1", "k"]);
     let block = [op(&["INCR", "k"]), script, op(&["INCR", "k"])];
-    let Reply::Array(replies) = shard.submit(&Command::block(&block, &[], None, shard.moment()).unwrap())
+    let Reply::Array(replies) =
+        shard.submit(&Command::block(&block, &[], None, shard.moment()).unwrap())
     else {
         panic!()
     };
@@ -171,7 +183,10 @@ fn scripts_and_system_keys_are_stored() {
     let mut shard = Shard::default();
     let sha = sha1_hex(b"return 1");
     assert_eq!(shard.submit(&Command::store_script(b"return 1").unwrap()), Reply::bulk(&sha));
-    assert_eq!(shard.submit(&Command::fetch_script(sha.to_uppercase().as_bytes())), Reply::bulk("return 1"));
+    assert_eq!(
+        shard.submit(&Command::fetch_script(sha.to_uppercase().as_bytes())),
+        Reply::bulk("return 1")
+    );
     assert_error(shard.submit(&Command::store_script(b"return (").unwrap()), "compiling");
     assert_eq!(shard.submit(&Command::system_swap("map", Some(b""), b"1")), Reply::Nil);
     assert_eq!(shard.submit(&Command::system_swap("map", None, b"1")), Reply::OK);
@@ -185,9 +200,11 @@ fn a_script_that_was_only_evaluated_goes_in_time() {
     let keep = |shard: &mut Shard, source: &str| {
         shard.submit(&Command::keep_script(source.as_bytes(), shard.now_ms).unwrap())
     };
-    let load =
-        |shard: &mut Shard, source: &str| shard.submit(&Command::store_script(source.as_bytes()).unwrap());
-    let sources = ["return 'loaded first'", "return 'loaded later'", "return 'renewed'", "return 'unused'"];
+    let load = |shard: &mut Shard, source: &str| {
+        shard.submit(&Command::store_script(source.as_bytes()).unwrap())
+    };
+    let sources =
+        ["return 'loaded first'", "return 'loaded later'", "return 'renewed'", "return 'unused'"];
     load(&mut shard, sources[0]);
     sources.iter().for_each(|source| drop(keep(&mut shard, source)));
     load(&mut shard, sources[1]);
@@ -212,15 +229,17 @@ fn expired_aborts_leave_one_cell_that_forbids_their_commits() {
     assert_eq!((shard.sweep(), shard.cells.len()), (100, 1));
 
     let decision = |born_ms| {
-        let step = Step::Decide { id: id(born_ms), after: vec![], requests: vec![], carried: vec![] };
+        let step =
+            Step::Decide { id: id(born_ms), after: vec![], requests: vec![], carried: vec![] };
         step.on(vec![id(born_ms).key().clone()], 0)
     };
     let is_brief =
         shard.executor.execute_briefly(&decision(199), Default::default(), 0, &shard.cells).is_ok();
     assert!(!is_brief, "the refusal must not take the fast path");
-    let mut decide = |born_ms| StepReply::decode(&shard.submit(&decision(born_ms)).encode()).unwrap();
+    let mut decide =
+        |born_ms| StepReply::decode(&shard.submit(&decision(born_ms)).encode()).unwrap();
     assert_eq!(decide(199), StepReply::TooOld { horizon_ms: 199 });
-    assert!(matches!(decide(200), StepReply::Committed { .. }));
+    assert!(matches!(decide(200), StepReply::Committed(Commit { .. })));
 }
 
 #[test]
@@ -235,7 +254,9 @@ fn a_request_over_a_limit_changes_nothing() {
     assert_error(shard.call(&["HSET", "a", "f", "1", &key, "2"]), "field name's size");
     assert_error(shard.run(&format!("MGET{}", " full".repeat(9))), "reply's size");
     assert_error(
-        shard.eval("for i = 1, 9 do redis.call('HSET', KEYS[1], i, string.rep('12345678', 2^17)) end"),
+        shard.eval(
+            "for i = 1, 9 do redis.call('HSET', KEYS[1], i, string.rep('12345678', 2^17)) end",
+        ),
         "writes",
     );
     assert_eq!(shard.cells, before);
@@ -245,7 +266,13 @@ fn a_request_over_a_limit_changes_nothing() {
 fn a_mangled_command_gets_an_answer() {
     let (mut shard, mut random) = (Shard::default(), SmallRng::seed_from_u64(2));
     let once = Once { token: "t".into(), ttl_ms: 5 };
-    let block = ops(&["SET a 1 EX 5", "HINCRBY b f 2", "EVAL return(KEYS[1]) 1 a", "MSET a 1 b 2", "TTL a"]);
+    let block = ops(&[
+        "SET a 1 EX 5",
+        "HINCRBY b f 2",
+        "EVAL return(KEYS[1]) 1 a",
+        "MSET a 1 b 2",
+        "TTL a",
+    ]);
     let samples = [
         Command::block(&block, &[], Some(&once), shard.moment()).unwrap(),
         Command::block(&block, &[], None, shard.moment()).unwrap(),
@@ -265,5 +292,29 @@ fn a_mangled_command_gets_an_answer() {
         }
         command.program = Bytes::from(program);
         shard.submit(&command);
+    }
+}
+
+#[test]
+fn a_key_that_changes_between_long_strings_and_other_types_leaves_no_cell_behind() {
+    let long = format!("SET k {}", "v".repeat(2_000));
+    let steps = [&*long, "SET k short", "DEL k", "HSET k f 1", "APPEND k x", "PEXPIRE k 5"];
+    for number in 0..steps.len().pow(5) {
+        let lines: Vec<_> =
+            (0..5).map(|place| steps[number / steps.len().pow(place) % steps.len()]).collect();
+        // The first is stored. The others run one by one on one shard, and as one request on the
+        // other.
+        let (mut apart, mut together) = (Shard::default(), Shard::default());
+        lines.iter().for_each(|line| drop(apart.run(line)));
+        together.run(lines[0]);
+        together.submit(&Command::block(&ops(&lines[1..]), &[], None, together.moment()).unwrap());
+        for line in ["GET k", "STRLEN k", "HGETALL k", "DEL k"] {
+            assert_eq!(apart.run(line), together.run(line), "{line} after {number}");
+        }
+        for shard in [&mut apart, &mut together] {
+            shard.now_ms += 10;
+            shard.sweep();
+            assert!(shard.cells.is_empty(), "{number}");
+        }
     }
 }

@@ -2,8 +2,8 @@
 
 mod common;
 
-use common::{Shard, assert_error};
-use onetrip_commands::Reply;
+use common::{Shard, assert_error, lua_hash};
+use onetrip_commands::{Command, Reply, Version};
 
 #[test]
 fn a_runaway_script_is_stopped_and_changes_nothing() {
@@ -24,8 +24,8 @@ fn a_runaway_script_is_stopped_and_changes_nothing() {
         "for _ in string.gmatch(string.rep('(', 1e5), '%b()') do end",
         "string.gsub(string.rep('a', 1e4), '', string.rep('%0', 1e4))",
         "table.insert({}, -2^31, 1)",
-        "unpack({}, -2^31, 2^31 - 1)",
-        "local t = {} for i = 1, 1e5 do t[i] = 1 end for i = 1, 1e5 do t[i] = nil end while true do next(t) end",
+        "local t = {} for i = 1, 1e5 do t[i] = 1 end for i = 1, 1e5 do t[i] = nil end while true \
+         do next(t) end",
         "while true do redis.pcall('GET', KEYS[1]) end",
         &format!("local a return a{}", " or a".repeat(50_000)),
         "local t = {} t[1] = t return t",
@@ -33,7 +33,10 @@ fn a_runaway_script_is_stopped_and_changes_nothing() {
         "local t = {} for i = 1, 60 do t = {t, t} end pcall(cjson.encode, t)",
     ] {
         let started = std::time::Instant::now();
-        assert_error(shard.eval(&format!("redis.call('SET', KEYS[1], 1) {runaway}")), "over the limit");
+        assert_error(
+            shard.eval(&format!("redis.call('SET', KEYS[1], 1) {runaway}")),
+            "over the limit",
+        );
         println!("stopped after {:4} ms: {runaway:.100}", started.elapsed().as_millis());
         assert!(shard.cells.is_empty(), "{runaway}");
     }
@@ -48,6 +51,13 @@ fn deep_recursion_is_an_error_and_not_a_crash() {
         ("local function f() assert(pcall(f)) end f()", "stack overflow"),
         ("local function f() table.sort({1, 2}, f) end f()", "stack overflow"),
         ("string.find(string.rep('a', 1e5), string.rep('a?', 1e5))", "too complex"),
+        // Both kinds of recursion at once, which takes the most of the machine's own stack.
+        (
+            "local function f(n) if n > 0 then return assert(pcall(f, n - 1)) end
+             string.find(string.rep('a', 1e4), string.rep('a?', 1e4)) end f(190)",
+            "too complex",
+        ),
+        ("unpack({}, -2^31, 2^31 - 1)", "too many results"),
         ("cjson.decode(string.rep('[', 1e5))", "too many nested"),
         (&"(".repeat(100_000), "too many syntax levels"),
     ] {
@@ -59,7 +69,8 @@ fn deep_recursion_is_an_error_and_not_a_crash() {
 fn a_script_cannot_reach_outside() {
     let mut shard = Shard::default();
     for name in
-        "os io debug package require load loadstring loadfile dofile print collectgarbage newproxy".split(' ')
+        "os io debug package require load loadstring loadfile dofile print collectgarbage newproxy"
+            .split(' ')
     {
         assert_error(shard.eval(&format!("return {name}")), "nonexistent global");
     }
@@ -75,13 +86,17 @@ fn a_script_cannot_reach_outside() {
 
 #[test]
 fn a_result_depends_on_neither_the_interpreter_nor_what_it_ran_before() {
-    let probe = "local t, out = {}, {tostring({}), tostring(pairs), math.random(1e9), ('a'):upper()}
+    let probe =
+        "local t, out = {}, {tostring({}), tostring(pairs), math.random(1e9), ('a'):upper()}
         for i = 1, 50 do t[{}] = i t[function() end] = -i end
         for _, i in pairs(t) do out[#out + 1] = i end
         return {out, rawget(_G, 'leak')}";
     let (mut fresh, mut used) = (Shard::default(), Shard::default());
     used.eval(probe);
-    used.eval("rawset(_G, 'leak', 1) string.upper = nil math.randomseed(1) local s = string.rep('x', 1e6)");
+    used.eval(
+        "rawset(_G, 'leak', 1) string.upper = nil math.randomseed(1) local s = \
+        string.rep('x', 1e6)",
+    );
     let expected = fresh.eval(probe);
     assert!(matches!(&expected, Reply::Array(parts) if parts.len() == 1));
     assert_eq!(used.eval(probe), expected);
@@ -101,6 +116,73 @@ fn a_result_depends_on_neither_the_interpreter_nor_what_it_ran_before() {
     let turns: Vec<_> = (0..100_000).collect();
     let first_failure = turns.partition_point(|&turns| passes(&mut used, turns));
     assert!(
-        passes(&mut Shard::default(), first_failure - 1) && !passes(&mut Shard::default(), first_failure)
+        passes(&mut Shard::default(), first_failure - 1)
+            && !passes(&mut Shard::default(), first_failure)
     );
+}
+
+/// Each of these once ran for seconds or minutes, in work that no hand-written price covered.
+#[test]
+fn work_within_one_instruction_or_library_call_is_metered() {
+    let mut shard = Shard::default();
+    for script in [
+        "local it = string.gmatch(string.rep('a', 1000), 'a*b') string.gsub(string.rep('x', \
+         150000), '.', it)",
+        "local s = string.rep('\\0', 2000) for i = 1, 2e5 do local _ = s < s end",
+        "local s = string.rep('1', 2000) for i = 1, 2e5 do tonumber(s) end",
+        "local t = {} local s = string.rep('1', 1e5) for i = 1, 7000 do t[i] = s end \
+         math.max(unpack(t))",
+    ] {
+        assert_error(shard.call(&["EVAL_RO", script, "0"]), "in steps, is over the limit");
+    }
+}
+
+/// Out of steps and memory at once while its table of strings grew, Lua used to call `exit`.
+#[test]
+fn running_out_of_steps_and_memory_together_is_an_error() {
+    let script = format!(
+        "local s=ARGV[1] string.rep('',ARGV[2]) {}local t=s..'x' string.gsub(ARGV[3],'....',KEYS) \
+         return 1",
+        "s=s..s..s..s ".repeat(5)
+    );
+    let bucket = |text: &str| lua_hash(text.as_bytes()) % 8192;
+    let mate =
+        (0..).map(|n| format!("m{n}")).find(|word| bucket(word) == bucket("not enough memory"));
+    let mut words =
+        ["EVAL_RO", &script, "1", "k", &"p".repeat(13_889), "7600"].map(String::from).to_vec();
+    words.push((0..400).map(|n| format!("g{n:03}")).collect());
+    words.extend((10_000..17_700).map(|n| n.to_string()).chain(mate));
+
+    let mut shard = Shard::default();
+    let command = Command::parse(&words, shard.moment()).unwrap();
+    assert!(shard.executor.replay(&command, Version::default(), 0, &shard.cells).is_none());
+    assert_error(shard.submit(&command), "over the limit");
+    assert_eq!(shard.eval("return 1"), Reply::Int(1));
+}
+
+/// Compiling has a budget by the byte, which the densest honest source must fit.
+#[test]
+fn large_and_dense_scripts_compile() {
+    let mut shard = Shard::default();
+    let locals: String = (0..190).map(|n| format!("local v{n} ")).collect();
+    for piece in
+        ["v0=v1+1 ", "f{0.25,1e-3,#} ", "if v0 then f('#')end ", "f(function()return #,v0 end)"]
+    {
+        let body: String = (0..8000).map(|n| piece.replace('#', &n.to_string())).collect();
+        let script = format!("{locals} if false then {body} end return 1");
+        assert_eq!(shard.eval(&script), Reply::Int(1), "{piece}");
+    }
+}
+
+#[test]
+fn the_guests_stack_is_as_deep_as_documented() {
+    let mut shard = Shard::default();
+    for script in [
+        "local function f(n) if n > 0 then string.gsub('a', 'a', function() f(n - 1) end) end end \
+         f(20) return 1",
+        "return (string.find(string.rep('a', 500), string.rep('a?', 500)))",
+        "local function f(n) if n > 0 then assert(pcall(f, n - 1)) end end f(100) return 1",
+    ] {
+        assert_eq!(shard.eval(script), Reply::Int(1), "{script}");
+    }
 }

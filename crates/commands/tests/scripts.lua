@@ -25,7 +25,6 @@ return redis.call('GET', KEYS[2])
 return redis.pcall('GET', KEYS[2])
 return {pcall(redis.call, 'GET', KEYS[2])}
 return redis.call()
-return redis.call('nothing')
 return redis.call('GET')
 return redis.call('GET', {})
 return redis.call('EVAL', 'return 1', 0)
@@ -59,3 +58,69 @@ return cjson.encode({[100] = 1})
 return cjson.encode(0 / 0)
 return cjson.decode('')
 return cjson.decode('nope')
+redis = nil
+_G.KEYS = 1
+return {string.format('%d %x', 2^53, 2^40), tonumber('ffffffffff', 16), ('abc'):sub(2, 2^31 - 1)}
+return {tostring(0.1 + 0.2), -0 .. '', 1e14 .. '', 99999999999999 .. '', -12 .. '', 2^63 .. ''}
+local out = {} for i, s in ipairs({'1.1', '-.5', '5.', ' 7 ', '0x1f', '1e2', '.', '1x', '123456789.012345', '0.12345678901234567'}) do out[i] = string.format('%.17g', tonumber(s) or -1) end return out
+return {string.rep('ab', 3), string.rep('a', -1), #string.rep('xyz', 1e5)}
+return {bit.tobit(2^40 + 5), bit.bnot(0), bit.bswap(1), bit.rol(2^31, 1), bit.ror(1, 33), bit.bxor(1, 2, 7), bit.tohex(-1)}
+return cjson.encode(cjson.decode('["\\u0041\\u20ac\\u001f\\/\\\\", 0.25, 1E3, false, {"a": {"b": []}}]'))
+return {xpcall(function() redis.call('GET', KEYS[2]) end, function(e) return type(e) end)}
+-- Read-only tables.
+string.rep = nil
+redis.call = 1
+cjson.mine = 1
+rawset(_G, 'a', 1)
+rawset(math, 1, 1)
+table.insert(bit, 1)
+setmetatable(_G, {})
+setmetatable(struct, nil)
+getmetatable(_G).__index = nil
+KEYS[1] = 'mine' ARGV.more = 1 return {KEYS, ARGV}
+return {type(rawget(_G, 'redis')), rawget(_G, 'nothing') == nil, next(cmsgpack) ~= nil}
+-- cmsgpack
+local out = {} for i, n in ipairs({0, 127, 128, 255, 256, 65535, 65536, 2^32 - 1, 2^32, 2^62, 2^63, -1, -32, -33, -128, -129, -32768, -32769, -2^31, -2^31 - 1, -2^63, 0.5, 0.1, 1e300, 1 / 0, -1 / 0}) do out[i] = {cmsgpack.pack(n), string.format('%.17g', cmsgpack.unpack(cmsgpack.pack(n)))} end return out
+local out = {} for i, n in ipairs({0, 31, 32, 255, 256, 65535, 65536}) do local p = cmsgpack.pack(('x'):rep(n)) out[i] = {p:sub(1, 6), #cmsgpack.unpack(p)} end return out
+return cmsgpack.pack(nil, true, false, {}, {1, {2}}, {a = 1}, {[2] = 1}, {1, 2, x = 3}, {[1.5] = 1}, {[0] = 1}, type, cjson.null)
+local a, m = {}, {} for i = 1, 16 do a[i], m[i + 1] = i, i end local b, n = cmsgpack.unpack(cmsgpack.pack(a, m)) return {cmsgpack.pack(a), cmsgpack.pack(m):sub(1, 3), b, n[17]}
+local t = {} t[1] = t return cmsgpack.pack(t)
+return cjson.encode(cmsgpack.unpack(cmsgpack.pack({name = 'ana', items = {'sword', {gold = 2.5}}})))
+return {cmsgpack.unpack(cmsgpack.pack(1, 'two', {3}))}
+return {cmsgpack.unpack('')}
+return {{cmsgpack.unpack_one('\1\2\3')}, {cmsgpack.unpack_one('\1\2\3', 2)}, {cmsgpack.unpack_one('\1', 1)}}
+return {{cmsgpack.unpack_limit('\1\2\3', 2)}, {cmsgpack.unpack_limit('\1\2\3', 5, 1)}, {cmsgpack.unpack_limit('\1\2\3', 0)}, {cmsgpack.unpack_limit('\1\2\3', 0, 1)}}
+return cmsgpack.unpack_one('\1', 2)
+return cmsgpack.unpack_one('\1', -1)
+return cmsgpack.pack()
+return cmsgpack.unpack()
+return cmsgpack.unpack('\146\1')
+return cmsgpack.unpack('\221\255\255\255\255')
+return cmsgpack.unpack('\193')
+return cmsgpack.unpack('\196\1a')
+return cmsgpack.unpack('\129\192\1')
+return tostring(cmsgpack.unpack('\207\255\255\255\255\255\255\255\255'))
+-- struct
+return struct.pack('bBhHiIlLT', -1, 255, -2, 65535, -3, 2^32 - 1, -4, 2^53, 5)
+return struct.pack('>i3 <I2 >d f x s c2 c0', -2, 258, 0.1, 1.5, 'ab', 'cdef', 'gh')
+return {struct.unpack('>i3<I2xsc2', struct.pack('>i3<I2xsc2', -2, 258, 'ab', 'cdef'))}
+local d, f = struct.unpack('>d<f', struct.pack('>d<f', 0.1, 0.1)) return string.format('%.17g %.17g', d, f)
+return {struct.pack('!4 b i b d', 1, 2, 3, 4), struct.size('!bdbh'), struct.size('!2 b i c3 x'), struct.size('')}
+return {struct.unpack('!4 b i', '\1...\2\0\0\0')}
+return {struct.unpack('Bc0B', '\2abc')}
+return {struct.unpack('B', 'abc', 3)}
+return {struct.pack('>i12', -2), struct.unpack('<I10', '\1\0\0\0\0\0\0\0\7\7'), tostring(struct.unpack('L', ('\255'):rep(8)))}
+return struct.unpack('B', 'abc', 4)
+return struct.unpack('B', 'abc', 0)
+return struct.unpack('B', 'abc', -1)
+return struct.unpack('c0', 'abc')
+return struct.unpack('Bc0', '\9abc')
+return struct.unpack('s', 'abc')
+return struct.pack('c4', 'abc')
+return struct.pack('i')
+return struct.pack('z', 1)
+return struct.pack('i33', 1)
+return struct.pack('!3i', 1)
+return struct.pack('c99999999999', 'a')
+return struct.size('s')
+return struct.size('c0')

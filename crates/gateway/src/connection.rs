@@ -6,66 +6,81 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use onetrip_transport::Socket;
+use onetrip_transport::{BufferBudget, BufferShare, Socket, UnauthenticatedPermit};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::gateway::Shared;
+use crate::fairness::{FairnessLimiter, Ticket};
 use crate::resp::Parser;
 use crate::session::Session;
-use crate::turnstile::{Ticket, Turnstile};
+use crate::shared::Shared;
+use crate::shedding::Backlog;
 
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
-/// What a connection may hold without counting towards the gateway's total.
-const FREE_BYTES: usize = 32 << 10;
-/// No more commands are read while this much output is unread. It is generous because many libraries
-/// write a whole pipeline before they read any of it.
+/// No more commands are read while this much output is unread. It is generous because many
+/// libraries write a whole pipeline before they read any of it.
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
 /// Commands that are already under way can add to that, up to here.
 const MAX_HELD_BYTES: usize = 256 << 20;
-/// How long a client may take to log in, or hold a large buffer while neither sending nor receiving.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a client may take to log in, or hold a large buffer while neither sending nor
+/// receiving.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(1);
+/// In one turn, a connection may have this many commands refused for each that it was allowed to
+/// start.
+const REFUSED_PER_STARTED: usize = 8;
 
 pub struct Connection {
     shared: Arc<Shared>,
     socket: Socket,
-    turnstile: Arc<Turnstile>,
+    limiter: Arc<FairnessLimiter>,
     ticket: Ticket,
     input: BytesMut,
     /// How much the next read asks for. Follows the traffic, so that quiet connections stay small.
     read_bytes: usize,
     input_ended: bool,
+    received_bytes: u64,
+    /// The oldest input that is known to be waiting for the thread.
+    backlog: Option<Backlog>,
     parser: Parser,
     session: Session,
     output: Vec<u8>,
     written: usize,
-    /// Our part of the gateway's total.
-    charged_bytes: usize,
-    /// Runs while the client is trying our [`PATIENCE`].
+    share: BufferShare,
+    /// Set until it has logged in.
+    permit: Option<UnauthenticatedPermit>,
+    /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
     deadline: Option<Pin<Box<Sleep>>>,
     made_progress: bool,
 }
 
 impl Connection {
-    pub fn new(shared: Arc<Shared>, socket: Socket, turnstile: Arc<Turnstile>) -> Connection {
+    pub fn new(
+        shared: Arc<Shared>,
+        socket: Socket,
+        permit: Option<UnauthenticatedPermit>,
+        limiter: Arc<FairnessLimiter>,
+    ) -> Connection {
         Connection {
-            session: Session::new(shared.clone(), turnstile.thread.clone()),
-            turnstile,
+            session: Session::new(shared.clone(), limiter.thread.clone()),
+            limiter,
             ticket: Ticket::default(),
+            share: shared.buffers.share(),
+            permit,
             shared,
             socket,
             input: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
             input_ended: false,
+            received_bytes: 0,
+            backlog: None,
             parser: Parser::default(),
             output: Vec::new(),
             written: 0,
-            charged_bytes: 0,
             deadline: None,
             made_progress: false,
         }
@@ -73,27 +88,43 @@ impl Connection {
 
     pub async fn run(mut self) -> io::Result<()> {
         poll_fn(|cx| self.poll(cx)).await?;
-        // Closing with input unread would reset the connection, and might take the last reply with it.
+        // Closing with input unread would reset the connection, and might take the last reply with
+        // it.
         let linger = async {
             self.socket.shutdown().await?;
             tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
         };
-        Box::pin(timeout(LINGER, linger)).await?.map(drop)
+        let linger = Box::pin(timeout(LINGER, linger));
+        match &mut self.permit {
+            Some(permit) => {
+                permit.unless_evicted(linger).await.ok_or(io::ErrorKind::ConnectionAborted)?
+            }
+            None => linger.await,
+        }?
+        .map(drop)
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let allowed = self.turnstile.enter(&mut self.ticket, cx.waker());
-        let starved = self.take_commands(cx, allowed)?;
+        let allowed = self.limiter.enter(&mut self.ticket, cx.waker());
+        let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
+        if allowed > 0 {
+            starved = self.watch_backlog(cx, allowed, starved)?;
+        }
+        self.permit.take_if(|_| self.session.is_logged_in());
+        if self.permit.as_mut().is_some_and(|permit| permit.is_evicted(cx)) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         self.session.write_replies(cx, &mut self.output);
         let flushed = self.write(cx)?;
         // Many clients try another node only once this one hangs up.
         let is_leaving = self.shared.draining.load(Relaxed);
-        let no_more_commands = self.session.is_closing() || starved && (self.input_ended || is_leaving);
+        let no_more_commands =
+            self.session.is_closing() || starved && (self.input_ended || is_leaving);
         if no_more_commands && flushed && !self.session.is_waiting() {
             return Poll::Ready(Ok(()));
         }
         self.account()?;
-        self.check_patience(cx)?;
+        self.check_timeout(cx)?;
         // What held the commands up may have gone with the replies just written.
         if !starved && (allowed > 0 && self.wants_commands() || self.session.can_resume()) {
             cx.waker().wake_by_ref();
@@ -102,15 +133,60 @@ impl Connection {
     }
 
     fn wants_commands(&self) -> bool {
-        self.session.wants_commands() && self.output.len() - self.written < PAUSE_AT_OUTPUT_BYTES
+        // The unread refusals of a client that has not logged in must not use up the buffers of
+        // those who have logged in.
+        let pause_at_bytes =
+            if self.session.is_logged_in() { PAUSE_AT_OUTPUT_BYTES } else { MIN_READ_BYTES };
+        self.session.wants_commands() && self.output.len() - self.written < pause_at_bytes
     }
 
-    /// True if it stopped for lack of input.
-    fn take_commands(&mut self, cx: &mut Context, allowed: usize) -> io::Result<bool> {
+    fn parsed_bytes(&self) -> u64 {
+        self.received_bytes - self.input.len() as u64
+    }
+
+    /// Ends a turn: notes what had to be left waiting, and refuses it if it is stale. Returns
+    /// `starved` anew.
+    fn watch_backlog(
+        &mut self,
+        cx: &mut Context,
+        allowed: usize,
+        mut starved: bool,
+    ) -> io::Result<bool> {
+        let parsed_bytes = self.parsed_bytes();
+        self.backlog.take_if(|backlog| parsed_bytes >= backlog.end_bytes);
+        if let Some(backlog) =
+            self.backlog.filter(|&backlog| !starved && self.limiter.is_stale(backlog))
+        {
+            self.session.set_shedding(true);
+            let taken = self.take_commands(cx, REFUSED_PER_STARTED * allowed, backlog.end_bytes);
+            self.session.set_shedding(false);
+            starved = taken?;
+        }
+        // Input that waits for the connection's own replies is not waiting for the thread.
+        if starved || !self.wants_commands() {
+            self.backlog = None;
+        } else if self.backlog.is_none_or(|backlog| self.parsed_bytes() >= backlog.end_bytes) {
+            let end_bytes = self.received_bytes + self.socket.unread_bytes() as u64;
+            self.backlog = Some(Backlog { since: Instant::now(), end_bytes });
+        }
+        Ok(starved)
+    }
+
+    /// Takes commands that begin before `end_bytes`. True if it stopped for lack of input.
+    fn take_commands(
+        &mut self,
+        cx: &mut Context,
+        allowed: usize,
+        end_bytes: u64,
+    ) -> io::Result<bool> {
         self.session.resume(cx);
         // A read counts too, since it costs as much as a command.
         let (mut steps, mut starved) = (0, false);
-        while steps < allowed && !starved && self.wants_commands() {
+        while steps < allowed
+            && !starved
+            && self.wants_commands()
+            && self.parsed_bytes() < end_bytes
+        {
             match self.parser.next(&mut self.input, self.session.request_limit_bytes()) {
                 Ok(Some(request)) => self.session.handle(request),
                 Ok(None) => starved = !self.read(cx)?,
@@ -122,7 +198,7 @@ impl Connection {
             }
         }
         if steps > 0 {
-            self.turnstile.note_started(steps);
+            self.limiter.note_started(steps);
         }
         Ok(starved)
     }
@@ -146,6 +222,7 @@ impl Connection {
         };
         self.read_bytes = (read * 2).clamp(self.read_bytes, MAX_READ_BYTES);
         self.input_ended = read == 0;
+        self.received_bytes += read as u64;
         self.made_progress = true;
         Ok(read > 0)
     }
@@ -158,7 +235,9 @@ impl Connection {
         while self.written < self.output.len() {
             match Pin::new(&mut self.socket).poll_write(cx, &self.output[self.written..])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(written) => (self.written, self.made_progress) = (self.written + written, true),
+                Poll::Ready(written) => {
+                    (self.written, self.made_progress) = (self.written + written, true)
+                }
                 Poll::Pending => {
                     if self.written > self.output.len() / 2 {
                         self.output.drain(..std::mem::take(&mut self.written));
@@ -172,49 +251,40 @@ impl Connection {
         }
         self.written = 0;
         self.output.clear();
-        self.output.shrink_to(FREE_BYTES);
+        self.output.shrink_to(BufferBudget::FREE_BYTES);
         Ok(true)
     }
 
     fn account(&mut self) -> io::Result<()> {
-        let held =
-            self.input.len() + self.parser.held_bytes() + self.session.held_bytes() + self.output.len();
-        let (before, now) = (self.charged_bytes, held.saturating_sub(FREE_BYTES));
-        self.charged_bytes = now;
-        if now < before {
-            self.shared.buffer_bytes.fetch_sub(before - now, Relaxed);
-        } else if now > before {
-            let total = self.shared.buffer_bytes.fetch_add(now - before, Relaxed) + now - before;
-            // Those within an even share are spared, or a hog could have others closed in its place.
-            let limit = self.shared.limits.buffer_bytes;
-            if now > MAX_HELD_BYTES
-                || total > limit && now > limit / self.shared.stats().connections.max(1) as usize
-            {
-                tracing::warn!(held, total, "closed a Redis connection whose buffers grew too large");
-                return Err(io::ErrorKind::OutOfMemory.into());
-            }
+        let held = self.input.len()
+            + self.parser.held_bytes()
+            + self.session.held_bytes()
+            + self.output.len();
+        if !self.share.hold(held) || held > MAX_HELD_BYTES {
+            tracing::warn!(held, "closed a Redis connection whose buffers grew too large");
+            return Err(io::ErrorKind::OutOfMemory.into());
         }
         Ok(())
     }
 
-    fn check_patience(&mut self, cx: &mut Context) -> io::Result<()> {
+    fn check_timeout(&mut self, cx: &mut Context) -> io::Result<()> {
         let logged_in = self.session.is_logged_in();
-        if logged_in && (self.charged_bytes == 0 || self.session.is_waiting()) {
+        if logged_in && (self.share.charged_bytes() == 0 || self.session.is_waiting()) {
             self.deadline = None;
             return Ok(());
         }
-        while self.deadline.get_or_insert_with(|| Box::pin(sleep(PATIENCE))).as_mut().poll(cx).is_ready() {
+        while self
+            .deadline
+            .get_or_insert_with(|| Box::pin(sleep(IDLE_TIMEOUT)))
+            .as_mut()
+            .poll(cx)
+            .is_ready()
+        {
             if !logged_in || !std::mem::take(&mut self.made_progress) {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             self.deadline = None;
         }
         Ok(())
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.shared.buffer_bytes.fetch_sub(self.charged_bytes, Relaxed);
     }
 }

@@ -1,22 +1,40 @@
 //! The Redis protocol, served through the client.
 //!
-//! Each connection is one task, and no request has a task or a future of its own. The task reads what
-//! has arrived, submits every whole command in it to the client without waiting, and writes out the
-//! replies that have come back, in order.
+//! Each connection is one task, and no request has a task or a future of its own. The task reads
+//! what has arrived, submits every whole command in it to the client without waiting, and writes
+//! out the replies that have come back, in order.
 //!
 //! - `resp`: bytes to commands, and replies to bytes.
 //! - `connection`: the socket and the bounds on its buffers.
 //! - `session`: what each command means, and a connection's state between commands.
 //! - `replies`: keeps replies in the order of their commands.
-//! - `scripts`, `scan`: what is shared by all connections.
+//! - `directory`: the slot map that cluster clients are given.
+//! - `fairness` and `shedding`: how connections share a busy thread, and when input is refused.
+//! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
+//! - `scan`: SCAN and the other commands that walk the shards.
+//! - `flush`: FLUSHDB.
+//! - `starting`: what the port answers before the node has a cluster.
+
+#![warn(missing_docs)]
 
 mod connection;
+mod cursors;
+mod directory;
+mod error_counts;
+mod fairness;
+mod flush;
 mod gateway;
+mod key_count;
 mod replies;
 mod resp;
 mod scan;
 mod scripts;
 mod session;
-mod turnstile;
+mod shared;
+mod shedding;
+mod starting;
 
-pub use gateway::{Admin, Gateway, GatewayStats, Limits};
+pub use directory::{Directory, RedisAddress};
+pub use gateway::Gateway;
+pub use shared::{Admin, Limits, Memory};
+pub use starting::{Starting, serve_while_starting};

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
+use onetrip_client::Pending;
 use onetrip_client::{Outcome, Recipient};
 use onetrip_commands::Reply;
+use onetrip_commands::ScanPage;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -16,7 +18,10 @@ use crate::scripts::Sha;
 /// What to do with a reply when its turn comes.
 pub enum Purpose {
     Answer,
-    /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been unwatched.
+    /// The bulk string is a part of an answer that is in the Redis protocol already.
+    Encoded,
+    /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been
+    /// unwatched.
     Mark {
         key: Bytes,
         round: u64,
@@ -42,8 +47,8 @@ pub struct Replies {
     slots: VecDeque<Slot>,
     first_ticket: u64,
     bytes: usize,
-    /// A running mean of the replies' sizes. A short command can ask for a long reply, so each counts
-    /// for at least this much while it is under way.
+    /// A running mean of the replies' sizes. A short command can ask for a long reply, so each
+    /// counts for at least this much while it is under way.
     usual_bytes: usize,
     inbox: Arc<Inbox>,
     /// Swapped with the inbox's list, so that neither is allocated again.
@@ -55,14 +60,16 @@ type Outcomes = Vec<(u64, Outcome)>;
 
 /// Where the client leaves outcomes, from any thread.
 struct Inbox {
-    state: Mutex<(Outcomes, Option<Waker>)>,
+    /// `None` once the connection has ended. Its commands still run, and keep the inbox alive, but
+    /// no budget would count their replies.
+    state: Mutex<Option<(Outcomes, Option<Waker>)>>,
     thread: IoThread,
 }
 
 impl Recipient for Inbox {
     fn complete(&self, ticket: u64, outcome: Outcome) {
         let waker = {
-            let (outcomes, waker) = &mut *self.state.lock();
+            let Some((outcomes, waker)) = &mut *self.state.lock() else { return };
             outcomes.push((ticket, outcome));
             waker.take()
         };
@@ -74,7 +81,7 @@ impl Recipient for Inbox {
 
 impl Replies {
     pub fn new(thread: IoThread) -> Replies {
-        let inbox = Arc::new(Inbox { state: Mutex::default(), thread });
+        let inbox = Arc::new(Inbox { state: Mutex::new(Some(Default::default())), thread });
         Replies {
             slots: VecDeque::new(),
             first_ticket: 0,
@@ -86,11 +93,30 @@ impl Replies {
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {
-        self.push_slot(Slot { bytes: reply.size(), reply: Some(reply), purpose: Purpose::Answer, version });
+        self.push_slot(Slot {
+            bytes: reply.size(),
+            reply: Some(reply),
+            purpose: Purpose::Answer,
+            version,
+        });
+    }
+
+    pub fn push_encoded(&mut self, part: Bytes, version: Version) {
+        self.push_slot(Slot {
+            bytes: part.len(),
+            reply: Some(Reply::Bulk(part)),
+            purpose: Purpose::Encoded,
+            version,
+        });
     }
 
     /// Holds a place for the outcome that will be given to this recipient with this ticket.
-    pub fn expect(&mut self, purpose: Purpose, version: Version, bytes: usize) -> (Arc<dyn Recipient>, u64) {
+    pub fn expect(
+        &mut self,
+        purpose: Purpose,
+        version: Version,
+        bytes: usize,
+    ) -> (Arc<dyn Recipient>, u64) {
         self.push_slot(Slot { reply: None, purpose, version, bytes: bytes.max(self.usual_bytes) });
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
@@ -102,8 +128,7 @@ impl Replies {
 
     /// Puts the outcomes that have arrived in their places, and asks to be woken for more.
     pub fn collect(&mut self, cx: &Context) {
-        {
-            let (outcomes, waker) = &mut *self.inbox.state.lock();
+        if let Some((outcomes, waker)) = &mut *self.inbox.state.lock() {
             std::mem::swap(outcomes, &mut self.arrived);
             waker.get_or_insert_with(|| cx.waker().clone());
         }
@@ -137,9 +162,19 @@ impl Replies {
     }
 }
 
+impl Drop for Replies {
+    fn drop(&mut self) {
+        *self.inbox.state.lock() = None;
+    }
+}
+
 pub fn reply_of(outcome: Outcome) -> Reply {
     match outcome {
         Ok(completion) => Reply::decode(&completion.reply),
         Err(error) => Reply::error(error.to_string()),
     }
+}
+
+pub async fn page(asked: Pending) -> Result<ScanPage, Reply> {
+    ScanPage::from_reply(reply_of(asked.await))
 }

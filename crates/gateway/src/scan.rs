@@ -1,45 +1,21 @@
-//! SCAN and DBSIZE, which walk the shards.
+//! SCAN, KEYS, DBSIZE and RANDOMKEY, which walk the shards.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_client::{Pending, moment};
-use onetrip_commands::{Reply, Scan, ScanPage, parse_integer};
-use parking_lot::Mutex;
+use onetrip_client::moment;
+use onetrip_commands::{Reply, Scan, ScanPage, limits, parse_integer};
 
-use crate::gateway::Shared;
-use crate::replies::reply_of;
+use crate::replies::page;
+use crate::shared::Shared;
 
-const MAX_CURSORS: usize = 8192;
 /// Every page costs a round trip between regions, so Redis's default of 10 would crawl.
 const DEFAULT_COUNT: u32 = 100;
 /// At the start of a shard, this many are asked at once, in case they hold few keys.
 const SHARDS_AT_ONCE: usize = 64;
-const DBSIZE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Clients keep a cursor in 64 bits, or in 53 if they are JavaScript, and a place among the keys does
-/// not fit. So the gateway remembers places. A cursor that fits 16 bits is the start of that shard.
-#[derive(Default)]
-pub struct Cursors(Mutex<VecDeque<(u64, u16, Bytes)>>);
-
-impl Cursors {
-    fn remember(&self, shard: u16, from: Bytes) -> u64 {
-        let cursor = rand::random_range(1 << 16..1 << 53);
-        let mut places = self.0.lock();
-        places.truncate(MAX_CURSORS - 1);
-        places.push_front((cursor, shard, from));
-        cursor
-    }
-
-    fn recall(&self, cursor: u64) -> Option<(u16, Bytes)> {
-        if let Ok(shard) = u16::try_from(cursor) {
-            return Some((shard, Bytes::new()));
-        }
-        self.0.lock().iter().find(|place| place.0 == cursor).map(|(_, shard, from)| (*shard, from.clone()))
-    }
-}
+const WALK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `args` is the cursor and then the options.
 pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply> {
@@ -87,29 +63,85 @@ fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
     Ok(step)
 }
 
-/// Counts by walking, all shards at once. A counter would make every new key conflict with every other.
+/// Counts by walking. A counter would make every new key conflict with every other.
 pub async fn dbsize(shared: Arc<Shared>) -> Result<Reply, Reply> {
-    let (began, now_ms) = (Instant::now(), moment().now_ms);
-    let ask = |shard, from| {
-        let step = Scan { from, limit: u32::MAX, count_only: true, now_ms, ..Scan::default() };
-        (shard, shared.client.submit_to_shard(shard, step.command()))
-    };
-    let mut walks: VecDeque<_> =
-        (0..shared.client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
     let mut count = 0;
-    while let Some((shard, asked)) = walks.pop_front() {
-        if began.elapsed() > DBSIZE_TIMEOUT {
-            return Err(Reply::error(format!(
-                "ERR DBSIZE gave up after counting {count} keys; count with SCAN instead"
-            )));
-        }
-        let page = page(asked).await?;
+    let step = Scan { count_only: true, ..Scan::default() };
+    walk_all(&shared, "DBSIZE", step, |page| {
         count += page.count;
-        walks.extend(page.next.map(|next| ask(shard, next)));
-    }
+        Ok(())
+    })
+    .await?;
     Ok(Reply::Int(count as i64))
 }
 
-async fn page(asked: Pending) -> Result<ScanPage, Reply> {
-    ScanPage::from_reply(reply_of(asked.await))
+pub async fn keys(shared: Arc<Shared>, pattern: Bytes) -> Result<Reply, Reply> {
+    let (mut keys, mut bytes) = (Vec::new(), 0);
+    let step = Scan { pattern: Some(pattern), ..Scan::default() };
+    walk_all(&shared, "KEYS", step, |page| {
+        let found = page.keys.iter().map(Reply::bulk);
+        keys.extend(found.inspect(|key| bytes += key.size()));
+        if bytes <= limits::REPLY_BYTES {
+            return Ok(());
+        }
+        let limit = limits::REPLY_BYTES;
+        Err(Reply::error(format!(
+            "ERR the reply's size in bytes is over the limit of {limit}; use SCAN instead"
+        )))
+    })
+    .await?;
+    Ok(Reply::Array(keys))
+}
+
+/// One of the first keys of a random shard, or of the next one that has any.
+pub async fn random_key(shared: Arc<Shared>) -> Result<Reply, Reply> {
+    let (began, shards) = (Instant::now(), shared.client.map().shards());
+    let step = Scan { limit: DEFAULT_COUNT, now_ms: moment().now_ms, ..Scan::default() };
+    let ask = |shard, from| {
+        (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
+    };
+    let first = rand::random_range(0..shards);
+    let mut waiting = (first..shards).chain(0..first);
+    let mut walks: VecDeque<_> =
+        waiting.next().map(|shard| ask(shard, Bytes::new())).into_iter().collect();
+    while let Some((shard, asked)) = walks.pop_front() {
+        check_time(began, "RANDOMKEY")?;
+        let mut page = page(asked).await?;
+        if !page.keys.is_empty() {
+            return Ok(Reply::Bulk(page.keys.swap_remove(rand::random_range(0..page.keys.len()))));
+        }
+        // One empty page suggests a nearly empty store, so the other shards are asked all at once.
+        walks.extend(page.next.map(|next| ask(shard, next)));
+        walks.extend(waiting.by_ref().map(|shard| ask(shard, Bytes::new())));
+    }
+    Ok(Reply::Nil)
+}
+
+/// Gives `visit` every page of every shard. The shards are walked side by side.
+async fn walk_all(
+    shared: &Shared,
+    name: &str,
+    step: Scan,
+    mut visit: impl FnMut(&ScanPage) -> Result<(), Reply>,
+) -> Result<(), Reply> {
+    let (began, step) = (Instant::now(), Scan { limit: u32::MAX, now_ms: moment().now_ms, ..step });
+    let ask = |shard, from| {
+        (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
+    };
+    let mut walks: VecDeque<_> =
+        (0..shared.client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
+    while let Some((shard, asked)) = walks.pop_front() {
+        check_time(began, name)?;
+        let page = page(asked).await?;
+        visit(&page)?;
+        walks.extend(page.next.map(|next| ask(shard, next)));
+    }
+    Ok(())
+}
+
+fn check_time(began: Instant, name: &str) -> Result<(), Reply> {
+    if began.elapsed() > WALK_TIMEOUT {
+        return Err(Reply::error(format!("ERR {name} gave up after a minute; use SCAN instead")));
+    }
+    Ok(())
 }

@@ -1,5 +1,5 @@
-//! This gateway's copies of scripts. The originals are hidden keys in the store, and never change, so a
-//! copy is never stale and losing one costs only a read.
+//! This gateway's copies of scripts. The originals are hidden keys in the store, and never change,
+//! so a copy is never stale and losing one costs only a read.
 
 use std::collections::HashMap;
 
@@ -55,7 +55,8 @@ impl Scripts {
 
     pub fn insert(&self, sha: Sha, source: &[u8], fresh_until_ms: u64) {
         let mut cache = self.0.write();
-        // Only a program that makes up scripts as it goes gets here, and no order of eviction helps it.
+        // Only a program that makes up scripts as it goes gets here, and no order of eviction helps
+        // it.
         if cache.bytes > MAX_CACHED_BYTES {
             *cache = Cache::default();
         }

@@ -15,12 +15,17 @@ const PRICE: i64 = 10;
 pub fn show(cluster: &Cluster) -> Result<()> {
     let topology = &cluster.topology;
     println!(
-        "\nA player in each region buys four items. Each purchase is a script, on disk in a majority of"
+        "\nA player in each region buys four items. Each purchase is a script, on disk in a \
+         majority of"
     );
-    println!("regions before it is answered. The floor is the round trip to the nearest such majority.\n");
+    println!(
+        "regions before it is answered. The floor is the round trip to the nearest such majority.\n"
+    );
     println!("{:10}{:>10}{}", "from", "floor", ITEMS.map(|item| format!("{item:>11}")).concat());
-    let gateways =
-        topology.regions.iter().filter_map(|region| cluster.nodes_in(region).find(|node| node.pid.is_some()));
+    let gateways = topology
+        .regions
+        .iter()
+        .filter_map(|region| cluster.nodes_in(region).find(|node| node.pid.is_some()));
     let gateways: Vec<&Node> = gateways.collect();
     let shoppers: Vec<_> = gateways
         .iter()
@@ -28,9 +33,15 @@ pub fn show(cluster: &Cluster) -> Result<()> {
         .map(|node| std::thread::spawn(move || shop(&node)))
         .collect();
     for (node, shopper) in gateways.iter().zip(shoppers) {
-        let times =
-            shopper.join().expect("a shopper does not panic").unwrap_or_else(|error| format!("   {error:#}"));
-        println!("{:10}{:7.0} ms{times}", node.region, topology.floor_ms(topology.region(&node.region)?));
+        let times = shopper
+            .join()
+            .expect("a shopper does not panic")
+            .unwrap_or_else(|error| format!("   {error:#}"));
+        println!(
+            "{:10}{:7.0} ms{times}",
+            node.region,
+            topology.floor_ms(topology.region(&node.region)?)
+        );
     }
 
     println!();
@@ -47,7 +58,8 @@ pub fn show(cluster: &Cluster) -> Result<()> {
 
 fn shop(node: &Node) -> Result<String> {
     let mut client = Client::connect(&node.resp)?;
-    let [wallet, inventory] = ["wallet", "inventory"].map(|name| format!("{{demo:{}}}:{name}", node.region));
+    let [wallet, inventory] =
+        ["wallet", "inventory"].map(|name| format!("{{demo:{}}}:{name}", node.region));
     let loaded = client.call(&["SCRIPT", "LOAD", PURCHASE])?;
     let sha = String::from_utf8_lossy(loaded.bytes().with_context(|| loaded.to_string())?);
     let mut gold = 100;
@@ -58,8 +70,16 @@ fn shop(node: &Node) -> Result<String> {
     let mut times = String::new();
     for item in ITEMS {
         let sent = Instant::now();
-        let left =
-            client.call(&["EVALSHA", &sha, "2", &wallet, &inventory, &PRICE.to_string(), item, "1"])?;
+        let left = client.call(&[
+            "EVALSHA",
+            &sha,
+            "2",
+            &wallet,
+            &inventory,
+            &PRICE.to_string(),
+            item,
+            "1",
+        ])?;
         times += &format!("{:8.1} ms", sent.elapsed().as_secs_f64() * 1000.0);
         gold -= PRICE;
         ensure!(left.int() == Some(gold), "the purchase of a {item} gave {left}, not {gold}");

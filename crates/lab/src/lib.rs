@@ -6,6 +6,7 @@ pub mod check;
 pub mod cluster;
 pub mod demo;
 pub mod experiment;
+pub mod feed;
 pub mod histogram;
 pub mod local;
 pub mod login;

@@ -1,7 +1,7 @@
 //! Getting into a cluster that has a password or TLS.
 //!
-//! Loading a cluster file notes its login under each node's Redis address, and every connection looks
-//! there. So the rest of the lab deals in addresses alone.
+//! Loading a cluster file notes its login under each node's Redis address, and every connection
+//! looks there. So the rest of the lab deals in addresses alone.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -28,7 +28,8 @@ pub struct Login {
     pub tls_ca: Option<PathBuf>,
 }
 
-static KNOWN: RwLock<BTreeMap<SocketAddr, (Login, Option<ClientTls>)>> = RwLock::new(BTreeMap::new());
+static KNOWN: RwLock<BTreeMap<SocketAddr, (Login, Option<ClientTls>)>> =
+    RwLock::new(BTreeMap::new());
 
 impl Login {
     /// The variables from which the `onetrip` tool takes this.
@@ -58,7 +59,8 @@ pub fn open<S: Read + Write>(
     stream: S,
 ) -> io::Result<(MaybeTls<S>, Option<[String; 3]>)> {
     let (login, tls) = KNOWN.read().get(&address).cloned().unwrap_or_default();
-    let auth =
-        login.password.map(|password| ["AUTH".into(), login.user.unwrap_or("default".into()), password]);
+    let auth = login
+        .password
+        .map(|password| ["AUTH".into(), login.user.unwrap_or("default".into()), password]);
     Ok((MaybeTls::new(stream, tls.as_ref())?, auth))
 }

@@ -27,7 +27,7 @@ enum Cli {
         fault: Fault,
     },
     /// Offers the reference workload, checks every answer, and reports latency beside the floor
-    Bench(bench::BenchArgs),
+    Bench(Box<bench::BenchArgs>),
     /// Makes one report of the results of several generators
     BenchMerge(bench::MergeArgs),
     /// Creates players in bulk, for `bench --preloaded`
@@ -66,6 +66,7 @@ fn run(cli: Cli) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    onetrip_commands::abort_on_panic_outside_commands();
     process::raise_file_limit();
     match run(Cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -19,7 +19,12 @@ pub struct Poller {
 
 impl Poller {
     pub fn new(tick: Duration) -> io::Result<Poller> {
-        Ok(Poller { poll: Poll::new()?, events: Events::with_capacity(4096), tick, woke: Instant::now() })
+        Ok(Poller {
+            poll: Poll::new()?,
+            events: Events::with_capacity(4096),
+            tick,
+            woke: Instant::now(),
+        })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -60,11 +65,14 @@ impl Poller {
 
     /// `epoll_wait` counts in milliseconds, so wait on the epoll descriptor with `ppoll` instead.
     fn block(&self, timeout: Duration) {
-        // The kernel lets this timer slip by a thousandth of its length, so stop short and come back.
+        // The kernel lets this timer slip by a thousandth of its length, so stop short and come
+        // back.
+        let timeout = timeout
+            - if timeout > Duration::from_millis(10) { timeout / 100 } else { Duration::ZERO };
         let timeout =
-            timeout - if timeout > Duration::from_millis(10) { timeout / 100 } else { Duration::ZERO };
-        let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
-        let mut epoll = libc::pollfd { fd: self.poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+            libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
+        let mut epoll =
+            libc::pollfd { fd: self.poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
         // SAFETY: both pointers outlive the call. An error is only an early return.
         unsafe { libc::ppoll(&mut epoll, 1, &timeout, std::ptr::null()) };
     }
@@ -72,7 +80,6 @@ impl Poller {
 
 /// Asks the kernel to wake the calling thread on time: no timer slack, and, if we may, priority.
 pub fn make_punctual() {
-    onetrip_pacing::leave_core_to_interrupts();
     // SAFETY: both take only integers. Without privilege the second fails, and we carry on.
     unsafe {
         libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong);

@@ -13,9 +13,14 @@ use anyhow::{Context, Result};
 /// Finds `onetrip` or `onetrip-lab` beside this program, or one folder up from a test in `deps/`.
 pub fn binary(name: &str) -> Result<PathBuf> {
     let this = std::env::current_exe()?;
-    this.ancestors().skip(1).take(2).map(|dir| dir.join(name)).find(|path| path.is_file()).with_context(
-        || format!("there is no `{name}` beside {}; run `cargo build --release`", this.display()),
-    )
+    this.ancestors()
+        .skip(1)
+        .take(2)
+        .map(|dir| dir.join(name))
+        .find(|path| path.is_file())
+        .with_context(|| {
+            format!("there is no `{name}` beside {}; run `cargo build --release`", this.display())
+        })
 }
 
 /// Starts a child that the kernel kills when this process ends, however it ends. The child has its
@@ -33,8 +38,9 @@ pub fn spawn_tied(mut command: Command) -> io::Result<Child> {
     let parent = std::process::id() as libc::pid_t;
     let tie = move || {
         // SAFETY: both calls take only integers.
-        let tied =
-            unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) == 0 && libc::getppid() == parent };
+        let tied = unsafe {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) == 0 && libc::getppid() == parent
+        };
         if tied { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
     };
     // SAFETY: `tie` neither allocates nor locks.
@@ -53,7 +59,10 @@ pub(crate) fn signal(child: &mut Child, signal: libc::c_int) {
 }
 
 /// Polls `check` until it yields something or `timeout` has passed.
-pub fn wait_for<T>(timeout: Duration, mut check: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
+pub fn wait_for<T>(
+    timeout: Duration,
+    mut check: impl FnMut() -> Result<Option<T>>,
+) -> Result<Option<T>> {
     let start = Instant::now();
     loop {
         let found = check()?;
@@ -101,7 +110,11 @@ pub fn raise_file_limit() {
     // Growing the descriptor table stops a threaded process for milliseconds, so grow it now.
     // SAFETY: the copy is a new descriptor, which only we know of.
     unsafe {
-        libc::close(libc::fcntl(2, libc::F_DUPFD_CLOEXEC, limit.rlim_cur.clamp(1, 16_384) as libc::c_int - 1))
+        libc::close(libc::fcntl(
+            2,
+            libc::F_DUPFD_CLOEXEC,
+            limit.rlim_cur.clamp(1, 16_384) as libc::c_int - 1,
+        ))
     };
 }
 
@@ -109,10 +122,25 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The cores that an experiment may share out. This thread keeps to them from now on.
+/// The cores that this process may use, and so that an experiment may share out.
 pub(crate) fn cores_to_share() -> Vec<usize> {
-    let left = onetrip_pacing::leave_core_to_interrupts();
-    onetrip_pacing::allowed_cores().into_iter().filter(|&core| Some(core) != left).collect()
+    // SAFETY: all zeros is the empty set, the call gets its true size, and each index is within it.
+    unsafe {
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        libc::sched_getaffinity(libc::getpid(), size_of_val(&set), &mut set);
+        (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).collect()
+    }
+}
+
+/// `cores` must be from [`cores_to_share`].
+fn confine_thread(thread: libc::pid_t, cores: &[usize]) -> std::io::Result<()> {
+    // SAFETY: as above; an index beyond the set would panic.
+    let result = unsafe {
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        cores.iter().for_each(|&core| libc::CPU_SET(core, &mut set));
+        libc::sched_setaffinity(thread, size_of_val(&set), &set)
+    };
+    if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
 }
 
 /// Keeps every thread of a process, and so all that they start, to these cores.
@@ -120,10 +148,11 @@ pub(crate) fn confine(pid: u32, cores: &[usize]) -> Result<()> {
     for task in std::fs::read_dir(format!("/proc/{pid}/task"))? {
         let thread = task?.file_name().to_string_lossy().parse()?;
         // A thread may have ended since it was listed.
-        if let Err(error) = onetrip_pacing::confine_thread(thread, cores)
+        if let Err(error) = confine_thread(thread, cores)
             && error.raw_os_error() != Some(libc::ESRCH)
         {
-            return Err(error).with_context(|| format!("cannot confine process {pid} to cores {cores:?}"));
+            return Err(error)
+                .with_context(|| format!("cannot confine process {pid} to cores {cores:?}"));
         }
     }
     Ok(())

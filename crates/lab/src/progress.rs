@@ -7,7 +7,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 const LINE_EVERY: Duration = Duration::from_secs(10);
 
 pub fn bar(doing: &'static str, total: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg:25} {bar:30} {human_pos}/{human_len}, {eta} left");
+    let style =
+        ProgressStyle::with_template("{msg:25} {bar:30} {human_pos}/{human_len}, {eta} left");
     let bar = ProgressBar::new(total)
         .with_style(style.expect("the template is valid"))
         .with_message(doing)

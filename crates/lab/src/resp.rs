@@ -1,4 +1,5 @@
-//! A small RESP2 client. It shares no code with the server but TLS, so that it can catch the server's mistakes.
+//! A small RESP2 client. It shares no code with the server but TLS, so that it can catch the
+//! server's mistakes.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -56,7 +57,9 @@ impl<B: AsRef<[u8]>> std::fmt::Display for Frame<B> {
             Frame::Simple(text) | Frame::Error(text) => {
                 write!(f, "{}", String::from_utf8_lossy(text.as_ref()))
             }
-            Frame::Bulk(bytes) if bytes.as_ref().len() > 64 => write!(f, "({} bytes)", bytes.as_ref().len()),
+            Frame::Bulk(bytes) if bytes.as_ref().len() > 64 => {
+                write!(f, "({} bytes)", bytes.as_ref().len())
+            }
             Frame::Bulk(bytes) => write!(f, "\"{}\"", bytes.as_ref().escape_ascii()),
             Frame::Array(items) => {
                 write!(f, "[{}]", items.iter().map(Frame::to_string).collect::<Vec<_>>().join(", "))
@@ -70,13 +73,18 @@ fn malformed(what: &str) -> io::Error {
 }
 
 fn parse_int(digits: &[u8]) -> io::Result<i64> {
-    str::from_utf8(digits).ok().and_then(|text| text.parse().ok()).ok_or_else(|| malformed("not a number"))
+    str::from_utf8(digits)
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .ok_or_else(|| malformed("not a number"))
 }
 
 /// The first reply in `input` and its length, or None if it has not all arrived.
 pub fn parse<'a, B: From<&'a [u8]>>(input: &'a [u8]) -> io::Result<Option<(Frame<B>, usize)>> {
     let Some(newline) = input.iter().position(|&byte| byte == b'\n') else { return Ok(None) };
-    let [kind, line @ .., b'\r'] = &input[..newline] else { return Err(malformed("a line without CRLF")) };
+    let [kind, line @ .., b'\r'] = &input[..newline] else {
+        return Err(malformed("a line without CRLF"));
+    };
     let mut used = newline + 1;
     let frame = match kind {
         b'+' => Frame::Simple(line.into()),
@@ -87,7 +95,9 @@ pub fn parse<'a, B: From<&'a [u8]>>(input: &'a [u8]) -> io::Result<Option<(Frame
             let length = parse_int(line)? as usize;
             let Some(body) = input[used..].get(..length + 2) else { return Ok(None) };
             used += body.len();
-            Frame::Bulk(body.strip_suffix(b"\r\n").ok_or_else(|| malformed("a wrong length"))?.into())
+            Frame::Bulk(
+                body.strip_suffix(b"\r\n").ok_or_else(|| malformed("a wrong length"))?.into(),
+            )
         }
         b'*' => {
             let mut items = Vec::new();
@@ -137,7 +147,9 @@ impl Client {
         let mut client = Client { stream, unsent: Vec::new(), received: Vec::new(), parsed: 0 };
         client.set_timeout(Duration::from_secs(30))?;
         match auth.map(|auth| client.call(&auth)).transpose()? {
-            Some(reply) if !reply.is_ok() => Err(io::Error::other(format!("cannot log in: {reply}"))),
+            Some(reply) if !reply.is_ok() => {
+                Err(io::Error::other(format!("cannot log in: {reply}")))
+            }
             _ => Ok(client),
         }
     }
@@ -202,8 +214,12 @@ mod tests {
         for length in 0..wire.len() {
             assert_eq!(parse::<&[u8]>(&wire[..length]).unwrap(), None);
         }
-        let items =
-            vec![Frame::Int(-7), Frame::Bulk(&b"\r\n"[..]), Frame::Nil, Frame::Error(&b"UNKNOWN x"[..])];
+        let items = vec![
+            Frame::Int(-7),
+            Frame::Bulk(&b"\r\n"[..]),
+            Frame::Nil,
+            Frame::Error(&b"UNKNOWN x"[..]),
+        ];
         assert_eq!(parse(wire).unwrap(), Some((Frame::Array(items), wire.len())));
     }
 }

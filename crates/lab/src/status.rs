@@ -15,6 +15,8 @@ pub struct Status {
     /// Every leader is where it should be.
     pub settled: bool,
     pub write_path: String,
+    /// How long tokens are kept. Older servers do not say.
+    pub once_ttl_s: Option<u64>,
     pub nodes: Vec<NodeStatus>,
     #[serde(skip_serializing)]
     pub shards: Vec<ShardStatus>,
@@ -53,6 +55,7 @@ pub struct NodeStatus {
     pub cpu_seconds: f64,
     pub disk_bytes_written: u64,
     pub wan_bytes_sent: u64,
+    pub snapshot_bytes_received: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

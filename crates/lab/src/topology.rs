@@ -36,10 +36,14 @@ impl Topology {
             Some((_, text)) => text.to_string(),
             None => std::fs::read_to_string(path).with_context(|| {
                 let names = BUILT_IN.map(|(name, _)| name).join(", ");
-                format!("cannot read the topology {}; give a file, or one of {names}", path.display())
+                format!(
+                    "cannot read the topology {}; give a file, or one of {names}",
+                    path.display()
+                )
             })?,
         };
-        Topology::parse(&text).with_context(|| format!("{} is not a valid topology", path.display()))
+        Topology::parse(&text)
+            .with_context(|| format!("{} is not a valid topology", path.display()))
     }
 
     fn parse(text: &str) -> Result<Topology> {
@@ -53,7 +57,10 @@ impl Topology {
         ensure!((1..=32).contains(&count), "`regions` must name between 1 and 32 regions");
         for (index, name) in self.regions.iter().enumerate() {
             let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-' || c == '_');
-            ensure!(plain && !name.is_empty(), "region {name:?} must be made of letters, digits, - and _");
+            ensure!(
+                plain && !name.is_empty(),
+                "region {name:?} must be made of letters, digits, - and _"
+            );
             ensure!(!self.regions[..index].contains(name), "region {name} is listed twice");
         }
         ensure!(
@@ -62,7 +69,10 @@ impl Topology {
         );
         for (a, b) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
             let (from, to, rtt) = (&self.regions[a], &self.regions[b], self.rtt_ms[a][b]);
-            ensure!((0.0..=60_000.0).contains(&rtt), "{from} to {to} must be between 0 and 60000 ms");
+            ensure!(
+                (0.0..=60_000.0).contains(&rtt),
+                "{from} to {to} must be between 0 and 60000 ms"
+            );
             ensure!(rtt == self.rtt_ms[b][a], "{from} to {to} differs from {to} to {from}");
         }
         Ok(())
@@ -93,7 +103,8 @@ impl Topology {
     pub fn costs(&self, client: usize, leader: usize, down: &[usize]) -> Costs {
         let rtt = &self.rtt_ms;
         let nth = |count: usize, delay: &dyn Fn(usize) -> f64| {
-            let mut delays: Vec<f64> = (0..rtt.len()).filter(|r| !down.contains(r)).map(delay).collect();
+            let mut delays: Vec<f64> =
+                (0..rtt.len()).filter(|r| !down.contains(r)).map(delay).collect();
             delays.sort_by(f64::total_cmp);
             delays.get(count - 1).copied().unwrap_or(f64::INFINITY)
         };
@@ -112,7 +123,9 @@ impl Topology {
     /// The live region whose leadership gives the lowest mean of `cost` over the live regions.
     pub fn best_leader(&self, down: &[usize], cost: impl Fn(&Costs) -> f64) -> usize {
         let live = || (0..self.regions.len()).filter(|region| !down.contains(region));
-        let total = |leader: usize| live().map(|client| cost(&self.costs(client, leader, down))).sum::<f64>();
+        let total = |leader: usize| {
+            live().map(|client| cost(&self.costs(client, leader, down))).sum::<f64>()
+        };
         live().min_by(|&a, &b| total(a).total_cmp(&total(b))).unwrap_or(0)
     }
 }
@@ -134,8 +147,9 @@ mod tests {
     #[test]
     fn reference_costs_match_the_design() {
         let topology = Topology::reference();
-        let row =
-            |cost: fn(Costs) -> f64| (0..5).map(|r| cost(topology.costs(r, 0, &[]))).collect::<Vec<_>>();
+        let row = |cost: fn(Costs) -> f64| {
+            (0..5).map(|r| cost(topology.costs(r, 0, &[]))).collect::<Vec<_>>()
+        };
         assert_eq!(row(|c| c.floor), [90.0, 100.0, 140.0, 150.0, 175.0]);
         assert_eq!(row(|c| c.raft), [90.0, 160.0, 180.0, 240.0, 205.0]);
         assert_eq!(row(|c| c.superquorum), [115.0, 140.0, 200.0, 220.0, 200.0]);

@@ -30,8 +30,9 @@ pub struct Report {
 }
 
 impl Check {
-    /// The first check passes if no reachable state violates an invariant and every example is reached.
-    /// After it comes one check for each of `breaks`, which passes if an invariant *is* violated.
+    /// The first check passes if no reachable state violates an invariant and every example is
+    /// reached. After it comes one check for each of `breaks`, which passes if an invariant *is*
+    /// violated.
     pub fn family<M: Checkable, B: Copy + Debug + 'static>(
         name: &str,
         size: Size,
@@ -67,7 +68,8 @@ pub trait Checkable:
 fn explore<M: Checkable>(model: M, is_broken: bool, threads: usize) -> Report {
     let started = Instant::now();
     let search = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-    // Breadth first finds a short counterexample. Depth first needs less memory, and can use symmetry.
+    // Breadth first finds a short counterexample. Depth first needs less memory, and can use
+    // symmetry.
     if is_broken {
         judge(search.spawn_bfs().join(), is_broken, started)
     } else {
@@ -81,12 +83,17 @@ fn judge<M: Checkable>(checker: impl Checker<M>, is_broken: bool, started: Insta
         properties.partition(|property| property.expectation == Expectation::Always);
     let mut found = checker.discoveries();
     let violation = invariants.iter().find_map(|property| found.remove_entry(property.name));
-    let unreached: Vec<_> =
-        examples.iter().map(|property| property.name).filter(|name| !found.contains_key(name)).collect();
+    let unreached: Vec<_> = examples
+        .iter()
+        .map(|property| property.name)
+        .filter(|name| !found.contains_key(name))
+        .collect();
     let (passed, summary) = match &violation {
         Some((name, _)) => (is_broken, format!("violates \"{name}\"")),
         None if is_broken => (false, "the break went unnoticed".to_owned()),
-        None if unreached.is_empty() => (true, format!("holds; {} examples reached", examples.len())),
+        None if unreached.is_empty() => {
+            (true, format!("holds; {} examples reached", examples.len()))
+        }
         None => (false, format!("holds, but never reaches {unreached:?}")),
     };
     let steps = violation.map(|(_, path)| path.into_actions()).unwrap_or_default();

@@ -42,7 +42,8 @@ struct Replica {
 #[derive(Clone, Hash, PartialEq)]
 struct State {
     replicas: SmallVec<[Replica; 5]>,
-    /// By term: its leader's log, with all that it will ever append. Its own disk is one more follower.
+    /// By term: its leader's log, with all that it will ever append. Its own disk is one more
+    /// follower.
     leaders: SmallVec<[Log; MAX_TERMS]>,
 }
 
@@ -68,7 +69,8 @@ impl DirectAcks {
             usize::from(log[index - 1]) == term || self.broken == Some(Break::RepeatNamesOldEntry)
         };
         let is_acked = |index: &usize| {
-            let acks = (0..self.replicas).filter(|at| usize::from(matched(&state.replicas[*at])) >= *index);
+            let acks = (0..self.replicas)
+                .filter(|at| usize::from(matched(&state.replicas[*at])) >= *index);
             is_majority(set_of(acks), self.everyone())
         };
         (1..=log.len()).rev().filter(is_named).find(is_acked).unwrap_or(0)
@@ -88,7 +90,10 @@ impl Model for DirectAcks {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { replicas: vec![Replica::default(); self.replicas].into(), leaders: SmallVec::new() }]
+        vec![State {
+            replicas: vec![Replica::default(); self.replicas].into(),
+            leaders: SmallVec::new(),
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -124,8 +129,11 @@ impl Model for DirectAcks {
                 if !replica.log.starts_with(sent) {
                     replica.log = sent.into();
                 }
-                let index =
-                    if self.broken == Some(Break::AckNamesLastIndex) { replica.log.len() } else { up_to };
+                let index = if self.broken == Some(Break::AckNamesLastIndex) {
+                    replica.log.len()
+                } else {
+                    up_to
+                };
                 let matched = &mut replica.matched[usize::from(term)];
                 *matched = (index as u8).max(*matched);
             }
@@ -141,10 +149,13 @@ impl Model for DirectAcks {
                     state.leaders[term..].iter().all(|later| later.starts_with(settled))
                 })
             }),
-            Property::<Self>::sometimes("an answer is final although logs diverged", |model, state| {
-                let [first, second, third, ..] = &state.leaders[..] else { return false };
-                second[0] != first[0] && third[0] == first[0] && model.final_index(state, 2) > 0
-            }),
+            Property::<Self>::sometimes(
+                "an answer is final although logs diverged",
+                |model, state| {
+                    let [first, second, third, ..] = &state.leaders[..] else { return false };
+                    second[0] != first[0] && third[0] == first[0] && model.final_index(state, 2) > 0
+                },
+            ),
         ]
     }
 }
@@ -160,5 +171,8 @@ pub fn checks() -> Vec<Check> {
         })
     };
     let breaks = [Break::AckNamesLastIndex, Break::AcksOfAnyTerm, Break::RepeatNamesOldEntry];
-    [family(Size::Quick, 3, 2, &breaks), family(Size::Large, 5, 1, &[])].into_iter().flatten().collect()
+    [family(Size::Quick, 3, 2, &breaks), family(Size::Large, 5, 1, &[])]
+        .into_iter()
+        .flatten()
+        .collect()
 }

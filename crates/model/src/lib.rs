@@ -2,15 +2,27 @@
 //!
 //! The models restate the rules abstractly and share no code with the server: they show that the
 //! *rules* are right, and the simulator shows that the code keeps them. Each rule can be broken on
-//! purpose, and the check must then find a counterexample. `journal/model-check.md` has the results.
+//! purpose, and the check must then find a counterexample. `journal/model-check.md` has the
+//! results.
 
 pub mod check;
 pub mod direct_acks;
+pub mod forwarding;
 pub mod shard;
+pub mod tokens;
 pub mod transaction;
 
 pub fn all_checks() -> Vec<check::Check> {
-    [shard::checks(), direct_acks::checks(), transaction::checks()].into_iter().flatten().collect()
+    [
+        shard::checks(),
+        direct_acks::checks(),
+        forwarding::checks(),
+        tokens::checks(),
+        transaction::checks(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
 }
 
 pub fn cores() -> usize {

@@ -37,7 +37,10 @@ fn main() -> ExitCode {
         let report = check.run(threads);
         let mark = if report.passed { "ok" } else { "FAILED" };
         let seconds = report.elapsed.as_secs_f64();
-        println!("{mark:6} {name:88} {:>11} states {seconds:6.1} s  {}", report.states, report.summary);
+        println!(
+            "{mark:6} {name:88} {:>11} states {seconds:6.1} s  {}",
+            report.states, report.summary
+        );
         if arguments.trace || !report.passed {
             report.counterexample.iter().for_each(|step| println!("         {step}"));
         }

@@ -1,7 +1,7 @@
 //! The quick checks. `cargo run --release -p onetrip-model` runs the large ones too.
 
 use onetrip_model::check::{Check, Size};
-use onetrip_model::{direct_acks, shard, transaction};
+use onetrip_model::{direct_acks, forwarding, shard, tokens, transaction};
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
     for check in checks.into_iter().filter(|check| check.size == Size::Quick) {
@@ -24,4 +24,14 @@ fn direct_acks_are_safe_and_need_each_of_their_rules() {
 #[test]
 fn transactions_are_safe_and_need_each_of_their_rules() {
     assert_quick_ones_pass(transaction::checks());
+}
+
+#[test]
+fn tokens_expire_safely_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(tokens::checks());
+}
+
+#[test]
+fn forwarding_is_safe_and_needs_each_of_its_rules() {
+    assert_quick_ones_pass(forwarding::checks());
 }

@@ -1,8 +1,8 @@
 //! A map from a session's sequence numbers.
 //!
-//! They mostly come in order and go in order, so a sorted queue does in a step or two what a tree does in
-//! dozens. Out of order it is as right, and moves whichever end is nearer, which a client's bound on
-//! its incomplete writes keeps short.
+//! They mostly come in order and go in order, so a sorted queue does in a step or two what a tree
+//! does in dozens. Out of order it is as right, and moves whichever end is nearer, which a client's
+//! bound on its incomplete writes keeps short.
 
 use std::collections::VecDeque;
 
@@ -28,7 +28,11 @@ impl<T> BySeq<T> {
         };
         // With no gaps since, it is as far from the end as its number is.
         let guess = (self.0.len() - 1).saturating_sub(back_by as usize);
-        if self.0[guess].0 == seq { Ok(guess) } else { self.0.binary_search_by_key(&seq, |&(seq, _)| seq) }
+        if self.0[guess].0 == seq {
+            Ok(guess)
+        } else {
+            self.0.binary_search_by_key(&seq, |&(seq, _)| seq)
+        }
     }
 
     pub fn get(&self, seq: Seq) -> Option<&T> {
@@ -43,14 +47,18 @@ impl<T> BySeq<T> {
         self.0.is_empty()
     }
 
-    pub fn insert(&mut self, seq: Seq, value: T) {
+    /// Returns the value that had this number, if any.
+    pub fn insert(&mut self, seq: Seq, value: T) -> Option<T> {
         // Doubling would waste too much of a witness that holds millions.
         if self.0.len() == self.0.capacity() {
             self.0.reserve_exact(self.0.len() / 4 + 4);
         }
         match self.find(seq) {
-            Ok(at) => self.0[at].1 = value,
-            Err(at) => self.0.insert(at, (seq, value)),
+            Ok(at) => Some(std::mem::replace(&mut self.0[at].1, value)),
+            Err(at) => {
+                self.0.insert(at, (seq, value));
+                None
+            }
         }
     }
 
@@ -60,8 +68,11 @@ impl<T> BySeq<T> {
         Some(value)
     }
 
-    pub fn remove_below(&mut self, limit: Seq) {
-        while self.0.pop_front_if(|(seq, _)| *seq < limit).is_some() {}
+    /// Gives each value below `limit` to `take`.
+    pub fn take_below(&mut self, limit: Seq, mut take: impl FnMut(T)) {
+        while let Some((_, value)) = self.0.pop_front_if(|(seq, _)| *seq < limit) {
+            take(value);
+        }
         self.give_back_room();
     }
 
@@ -94,7 +105,7 @@ mod tests {
             let seq = turn / 8 + draw % 40;
             match (draw >> 32) % 50 {
                 0 => {
-                    queue.remove_below(seq);
+                    queue.take_below(seq, drop);
                     tree = tree.split_off(&seq);
                 }
                 1..15 => assert_eq!(queue.remove(seq), tree.remove(&seq)),
@@ -104,7 +115,9 @@ mod tests {
                 }
             }
             assert_eq!(queue.get(seq + 1), tree.get(&(seq + 1)));
-            assert!(queue.iter(Some(seq)).eq(tree.range(seq + 1..).map(|(&seq, value)| (seq, value))));
+            assert!(
+                queue.iter(Some(seq)).eq(tree.range(seq + 1..).map(|(&seq, value)| (seq, value)))
+            );
             assert_eq!(codec::encode(&queue), codec::encode(&tree));
         }
     }

@@ -1,19 +1,27 @@
 //! The one byte format of messages, log entries and stored state.
+//!
+//! It is [postcard]: numbers are varints, and neither fields nor variants are named. So renaming a
+//! field changes no byte, but reordering fields or variants makes stored data unreadable. Add a
+//! variant only at the end.
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed {what}")]
 pub struct Malformed {
+    /// The name of that type.
     pub what: &'static str,
 }
 
+/// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("writing to memory cannot fail");
 }
 
+/// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     // Of the exact size, since spare room would cost `Bytes` a second allocation.
     let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
@@ -27,10 +35,51 @@ pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Ma
     postcard::take_from_bytes(bytes).map_err(|_| Malformed { what: std::any::type_name::<T>() })
 }
 
+/// Decodes a value that must fill `bytes` exactly.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),
         _ => Err(Malformed { what: std::any::type_name::<T>() }),
+    }
+}
+
+/// Appends a number as the messages have it: seven bits to a byte, the lowest first.
+#[inline]
+pub fn put_varint(buffer: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        buffer.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    buffer.push(number as u8);
+}
+
+/// Takes a number that [`put_varint`] wrote off the front of `bytes`.
+#[inline]
+pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// Encodes an `Option<Index>` in the bytes of an index alone. Logs begin at index 1, so zero is
+/// free to stand for `None`.
+pub(crate) mod optional_index {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::ids::Index;
+
+    pub fn serialize<S: Serializer>(index: &Option<Index>, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(index.unwrap_or(0))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Index>, D::Error> {
+        Index::deserialize(from).map(|index| (index > 0).then_some(index))
     }
 }
 
@@ -40,11 +89,17 @@ pub(crate) mod proto {
     use serde::de::{Deserialize, Deserializer, Error};
     use serde::ser::Serializer;
 
-    pub fn serialize<M: Message, S: Serializer>(message: &M, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&message.write_to_bytes().expect("writing to memory cannot fail"))
+    pub fn serialize<M: Message, S: Serializer>(
+        message: &M,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer
+            .serialize_bytes(&message.write_to_bytes().expect("writing to memory cannot fail"))
     }
 
-    pub fn deserialize<'de, M: Message, D: Deserializer<'de>>(deserializer: D) -> Result<M, D::Error> {
+    pub fn deserialize<'de, M: Message, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<M, D::Error> {
         let bytes = bytes::Bytes::deserialize(deserializer)?;
         M::parse_from_carllerche_bytes(&bytes).map_err(D::Error::custom)
     }

@@ -4,52 +4,143 @@
 //! clients to acknowledge | operations on the protocol's state | effects on the cells
 //! ```
 //!
-//! Entries are built by leaders and checksummed on the wire and on disk, so one that does not parse is
-//! our bug.
+//! An entry crosses between regions once for each follower, so its bytes count four times. Lengths
+//! are varints, a session is spelled out only by its first write in the entry, and a reply that a
+//! token has just kept is not repeated.
+//!
+//! A write, which is most of what is logged, is laid out by hand:
+//!
+//! ```text
+//! WRITE | session's number, or SPELLED_OUT and the session | seq | seq - completed_below
+//!       | twice the reply's length, plus one if a token has it | the reply, unless a token has it
+//! ```
+//!
+//! Entries are built by leaders and checksummed on the wire and on disk, so one that does not parse
+//! is our bug.
+
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes};
 use onetrip_commands::Effects;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::codec;
+use crate::codec::{self, put_varint, take_varint};
 use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
-use crate::state::Twin;
+use crate::replica::raft;
+use crate::state::IncomingVoter;
+use crate::tokens::TokenOp;
 
+/// A change to the replicated [`State`](crate::state::State). Entries store the variants by number,
+/// so a new one goes at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
-    /// A request ran, with this reply.
+    /// A request ran, with this reply. It is left out if a `StoreReplies` follows at once.
+    ///
+    /// It must stay first, since entries have a shorter form of it under its number, `WRITE`.
     Write {
+        /// Which request.
         id: RequestId,
+        /// Its client has had the replies to all the session's writes below this.
         completed_below: Seq,
+        /// The encoded reply, which a repeat of the request gets too.
         reply: Bytes,
     },
     /// Every write completed in an earlier term is in the log before this.
     Barrier,
     /// Whose answers clients count from here on.
     NameVoters {
+        /// Each region's voter.
         voters: Vec<ReplicaId>,
-        twin: Option<Twin>,
+        /// Set while one of them is being replaced.
+        incoming: Option<IncomingVoter>,
     },
-    /// The leader's last entry: `heir` logs the rest of the term.
-    Bequest {
-        heir: ReplicaId,
-        /// The replicas that are being sent the log as it grows, and how much of it each has confirmed.
+    /// The leader's last entry: `transferee` logs the rest of the term.
+    Handoff {
+        /// The next leader.
+        transferee: ReplicaId,
+        /// The replicas that are being sent the log as it grows, and how much of it each has
+        /// confirmed.
         streaming: Vec<(ReplicaId, Index)>,
     },
+    /// Changes which witnesses the tags of one home need.
     NameWitnesses {
+        /// The home region.
         home: Region,
+        /// A majority of the regions.
         witnesses: Regions,
     },
+    /// The session's writes that are not logged yet never will be. The leader does this when one
+    /// waits in vain for a write that it follows.
     CloseSession(SessionId),
+    /// Drops all that is known of an idle session, and moves the horizon past its birth.
     ForgetSession(SessionId),
-    /// Every replica hashes its cells as of this entry.
+    /// See [`Marker::Digest`].
     Digest(u64),
+    /// Those of these replies that the state holds leave it. The entry's effects put each in a
+    /// cell.
+    StoreReplies {
+        /// Whose replies.
+        session: SessionId,
+        /// The numbers of their writes.
+        seqs: RangeInclusive<Seq>,
+    },
+    /// The entry's effects delete the first of [`crate::state::State::needless_replies`].
+    DeleteReplies {
+        /// How many.
+        count: usize,
+    },
+    /// The shard's age has reached this many milliseconds.
+    Age(u64),
+    /// A change to the ONCE tokens.
+    Token(TokenOp),
+    /// See [`Marker::Backup`].
+    BackupMarker(u64),
+    /// See [`Marker::BackupConfirmation`].
+    BackupConfirmation(u64),
 }
 
+/// An entry at which every replica's host is shown the cells exactly as they are. The host's caller
+/// chooses the id. A marker changes no state, and is the last thing in its entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Marker {
+    /// The cells are to be hashed, so that replicas can be compared.
+    Digest(u64),
+    /// The cells are to be kept for a backup.
+    Backup(u64),
+    /// The leader has replied to nobody since that backup's marker, and all other shards have
+    /// logged theirs meanwhile.
+    BackupConfirmation(u64),
+}
+
+impl From<Marker> for Op {
+    fn from(marker: Marker) -> Op {
+        match marker {
+            Marker::Digest(id) => Op::Digest(id),
+            Marker::Backup(id) => Op::BackupMarker(id),
+            Marker::BackupConfirmation(id) => Op::BackupConfirmation(id),
+        }
+    }
+}
+
+/// The first byte of an [`Op::Write`].
+const WRITE: u8 = 0;
+
+/// An entry numbers this many of its sessions, from 1. Any more are spelled out each time, to bound
+/// the search.
+const NUMBERED_SESSIONS: usize = 100;
+/// In place of a session's number: the session itself follows.
+const SPELLED_OUT: u8 = 0;
+
+/// Gathers the contents of the leader's next entry.
 #[derive(Default)]
 pub struct Builder {
     clients: Vec<ClientId>,
+    sessions: Vec<SessionId>,
     ops: Vec<u8>,
+    /// Where in `ops` the last [`TokenOp::Keep`] ends, which is with its reply.
+    kept_until: usize,
     effects: Vec<u8>,
 }
 
@@ -61,20 +152,51 @@ impl Builder {
         }
     }
 
+    /// Adds an operation. Replicas apply them in this order.
     pub fn push_op(&mut self, op: &Op) {
-        codec::encode_into(op, &mut self.ops);
+        let Op::Write { id, completed_below, reply } = op else {
+            codec::encode_into(op, &mut self.ops);
+            if let Op::Token(TokenOp::Keep { .. }) = op {
+                self.kept_until = self.ops.len();
+            }
+            return;
+        };
+        match self.sessions.iter().position(|&session| session == id.session) {
+            Some(position) => self.ops.extend([WRITE, position as u8 + 1]),
+            None => {
+                self.ops.extend([WRITE, SPELLED_OUT]);
+                codec::encode_into(&id.session, &mut self.ops);
+                if self.sessions.len() < NUMBERED_SESSIONS {
+                    self.sessions.push(id.session);
+                }
+            }
+        }
+        put_varint(&mut self.ops, id.seq);
+        put_varint(&mut self.ops, id.seq.wrapping_sub(*completed_below));
+        let is_kept = self.ops[..self.kept_until].ends_with(reply);
+        put_varint(&mut self.ops, (reply.len() as u64) << 1 | u64::from(is_kept));
+        if !is_kept {
+            self.ops.extend_from_slice(reply);
+        }
     }
 
+    /// Adds writes to cells. Replicas apply them in this order.
     pub fn push_effects(&mut self, effects: &Effects) {
         for (cell, value) in effects {
             put_part(&mut self.effects, cell);
             match value {
                 Some(value) => put_part(&mut self.effects, value),
-                None => self.effects.put_u32_le(DELETED),
+                None => put_varint(&mut self.effects, DELETED),
             }
         }
     }
 
+    /// The effects so far, as [`effect_list`] will find them in the entry.
+    pub fn effects(&self) -> &[u8] {
+        &self.effects
+    }
+
+    /// About how long the entry is so far.
     pub fn bytes(&self) -> usize {
         self.clients.len() * 8 + self.ops.len() + self.effects.len()
     }
@@ -82,7 +204,9 @@ impl Builder {
     /// Returns the entry's data, and starts the next.
     pub fn finish(&mut self) -> Vec<u8> {
         let mut data = Vec::with_capacity(self.bytes() + 8);
-        data.put_u32_le(self.clients.len() as u32 * 8);
+        put_length(&mut data, self.clients.len() * 8);
+        self.sessions.clear();
+        self.kept_until = 0;
         self.clients.drain(..).for_each(|client| data.put_u64_le(client));
         put_part(&mut data, &self.ops);
         data.extend_from_slice(&self.effects);
@@ -94,16 +218,31 @@ impl Builder {
     }
 }
 
-const DELETED: u32 = u32::MAX;
+/// In place of a value's length. A true length is written as one more.
+const DELETED: u64 = 0;
+
+fn put_length(buffer: &mut Vec<u8>, length: usize) {
+    put_varint(buffer, length as u64 + 1);
+}
 
 fn put_part(buffer: &mut Vec<u8>, part: &[u8]) {
-    buffer.put_u32_le(part.len() as u32);
+    put_length(buffer, part.len());
     buffer.extend_from_slice(part);
 }
 
 fn take_part<'a>(data: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = data.get_u32_le();
-    (length != DELETED).then(|| data.split_off(..length as usize).expect("a whole entry"))
+    let length = take_number(data);
+    (length != DELETED).then(|| data.split_off(..length as usize - 1).expect("a whole entry"))
+}
+
+fn take_number(data: &mut &[u8]) -> u64 {
+    take_varint(data).expect("a whole entry")
+}
+
+fn take_value<T: DeserializeOwned>(data: &mut &[u8]) -> T {
+    let value;
+    (value, *data) = codec::decode_prefix(data).expect("a whole operation");
+    value
 }
 
 /// Raft's own entries are empty, and have three empty parts.
@@ -115,28 +254,103 @@ fn parts(mut data: &[u8]) -> [&[u8]; 3] {
 }
 
 /// The part of a Raft entry that is ours: nothing, for a change of members.
-pub fn data_of(entry: &raft::eraftpb::Entry) -> &[u8] {
-    if entry.entry_type == raft::eraftpb::EntryType::EntryNormal { &entry.data } else { &[] }
+pub fn data_of(entry: &raft::Entry) -> &[u8] {
+    if entry.entry_type == raft::EntryType::EntryNormal { &entry.data } else { &[] }
 }
 
+/// The clients that a replica tells once it has this entry on disk.
 pub fn clients(data: &[u8]) -> impl Iterator<Item = ClientId> {
     parts(data)[0].chunks_exact(8).map(|mut client| client.get_u64_le())
 }
 
+/// The entry's operations, in order.
 pub fn ops(data: &[u8]) -> impl Iterator<Item = Op> {
-    let mut rest = parts(data)[1];
+    let all = parts(data)[1];
+    let (mut rest, mut kept_until) = (all, 0);
+    let mut sessions = SmallVec::<[SessionId; 16]>::new();
     std::iter::from_fn(move || {
-        (!rest.is_empty()).then(|| {
-            let op;
-            (op, rest) = codec::decode_prefix(rest).expect("a whole operation");
-            op
-        })
+        let [WRITE, number, ref after @ ..] = *rest else {
+            let op = (!rest.is_empty()).then(|| take_value(&mut rest));
+            if let Some(Op::Token(TokenOp::Keep { .. })) = op {
+                kept_until = all.len() - rest.len();
+            }
+            return op;
+        };
+        rest = after;
+        let session = if number == SPELLED_OUT {
+            sessions.push(take_value(&mut rest));
+            sessions[sessions.len() - 1]
+        } else {
+            sessions[usize::from(number) - 1]
+        };
+        let id = RequestId { session, seq: take_number(&mut rest) };
+        let completed_below = id.seq.wrapping_sub(take_number(&mut rest));
+        let reply = match take_number(&mut rest) as usize {
+            kept if kept & 1 == 1 => &all[kept_until - (kept >> 1)..kept_until],
+            own => rest.split_off(..own >> 1).expect("a whole reply"),
+        };
+        Some(Op::Write { id, completed_below, reply: Bytes::copy_from_slice(reply) })
     })
 }
 
+/// Each effect: a cell's name, and its value unless it is deleted.
 pub fn effects(data: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
     let mut rest = parts(data)[2];
-    std::iter::from_fn(move || {
-        (!rest.is_empty()).then(|| (take_part(&mut rest).expect("a cell's name"), take_part(&mut rest)))
-    })
+    std::iter::from_fn(move || (!rest.is_empty()).then(|| take_effect(&mut rest)))
+}
+
+/// The part of an entry's data that holds its effects.
+pub fn effect_list(data: &Bytes) -> Bytes {
+    data.slice_ref(parts(data)[2])
+}
+
+/// Takes the first effect off an [`effect_list`].
+pub fn take_effect<'a>(list: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
+    (take_part(list).expect("a cell's name"), take_part(list))
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_commands::Key;
+    use onetrip_commands::token::TokenId;
+
+    use super::*;
+
+    #[test]
+    fn entries_read_back_as_built_whatever_their_sessions_and_lengths() {
+        let mut builder = Builder::default();
+        for sessions in [1, 3, NUMBERED_SESSIONS as u64, 300] {
+            let write = |turn: u64| Op::Write {
+                id: RequestId {
+                    session: SessionId { client: sessions, born_ms: turn % sessions },
+                    seq: turn,
+                },
+                completed_below: [0, turn, u64::MAX][turn as usize % 3],
+                reply: vec![7; turn as usize].into(),
+            };
+            let keep = |turn| {
+                Op::Token(TokenOp::Keep {
+                    id: TokenId::of(&Key::user(b"k")),
+                    header: vec![7; turn as usize % 9 * 50].into(),
+                })
+            };
+            let logged: Vec<Op> =
+                (0..700).flat_map(|turn| [write(turn), keep(turn), Op::Age(turn)]).collect();
+            let values =
+                [0, 126, 127, 16_382, 16_383].map(|length| Some(Bytes::from(vec![1; length])));
+            let changes: Effects =
+                values.into_iter().chain([None]).map(|value| (vec![9], value)).collect();
+            logged.iter().for_each(|op| builder.push_op(op));
+            builder.push_effects(&changes);
+            builder.notify(sessions);
+
+            let data = builder.finish();
+            assert!(clients(&data).eq([sessions]));
+            assert!(ops(&data).eq(logged));
+            assert!(
+                effects(&data)
+                    .eq(changes.iter().map(|(cell, value)| (&cell[..], value.as_deref())))
+            );
+        }
+    }
 }

@@ -1,13 +1,21 @@
-//! Names for the things that the protocol talks about.
+//! The identifiers that the protocol uses, and the sizes of its quorums.
+//!
+//! A cluster has up to [`MAX_REGIONS`] regions, each with one or more nodes. Its keys are divided
+//! among shards, and each shard has one voting replica in every region. A client writes to a shard
+//! in a *session*, within which its writes are numbered. That pair names a write for good, which is
+//! how a repeat is recognised.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// A Raft term.
 pub type Term = u64;
+/// The position of an entry in a shard's log, from 1.
 pub type Index = u64;
 /// A write's number within its session, from 1.
 pub type Seq = u64;
+/// A shard's number, from 0.
 pub type ShardId = u16;
 /// A node's number in the cluster map. Never reused for another node.
 pub type NodeId = u16;
@@ -16,6 +24,7 @@ pub type Region = u8;
 /// Drawn at random by each client process.
 pub type ClientId = u64;
 
+/// The most regions that a cluster may have. A set of them fits in a byte.
 pub const MAX_REGIONS: usize = 7;
 
 /// Both of a machine's clocks, as of one step.
@@ -23,14 +32,29 @@ pub const MAX_REGIONS: usize = 7;
 pub struct Now {
     /// Never goes back. Drives timers.
     pub mono_us: u64,
-    /// Milliseconds since 1970. May jump: it decides when things expire, never whether replicas agree.
+    /// Milliseconds since 1970. May jump: it decides when things expire, never whether replicas
+    /// agree.
     pub wall_ms: u64,
 }
 
-/// One life of one replica, and its Raft id.
+/// One replica's unbroken time as the leader of a shard.
+///
+/// A term does not identify that, since a handoff passes the term on, and may later bring it back.
+/// Every leader begins by appending an entry, so no two of one term begin at the same index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaderEpoch {
+    /// The term that it leads in.
+    pub term: Term,
+    /// The index of the first entry that this leader appended.
+    pub first_index: Index,
+}
+
+/// One life of one replica, and its Raft id. Raft's ids are plain numbers, so the node, the region
+/// and a random nonce are packed into one.
 ///
 /// Invariant: a replica that may have forgotten anything never uses its id again. Its votes and
-/// witness records then count as silence, which is safe, instead of as "I hold nothing", which is not.
+/// witness records then count as silence, which is safe, instead of as "I hold nothing", which is
+/// not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -45,10 +69,12 @@ impl ReplicaId {
         ReplicaId(u64::from(node) << 48 | u64::from(region) << Self::NONCE_BITS | nonce)
     }
 
+    /// The node that holds the replica.
     pub fn node(self) -> NodeId {
         (self.0 >> 48) as NodeId
     }
 
+    /// That node's region.
     pub fn region(self) -> Region {
         (self.0 >> Self::NONCE_BITS) as Region & 7
     }
@@ -60,19 +86,23 @@ impl fmt::Debug for ReplicaId {
     }
 }
 
-/// One client's numbered writes to one shard. The birth time lets a shard tell a new session from one
-/// that it has forgotten, without a round trip to register.
+/// One client's numbered writes to one shard. The birth time lets a shard tell a new session from
+/// one that it has forgotten, without a round trip to register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId {
+    /// The client that writes in it, to which replicas send their answers.
     #[serde(with = "postcard::fixint::le")]
     pub client: ClientId,
+    /// When it began, in milliseconds since 1970. A client never uses the same time twice.
     pub born_ms: u64,
 }
 
 /// Sorts by session, then by sequence: the order in which recovery replays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
+    /// The session that it was sent in.
     pub session: SessionId,
+    /// Its number in that session.
     pub seq: Seq,
 }
 
@@ -87,11 +117,34 @@ impl RequestId {
     }
 }
 
+/// A [`RequestId`] as its own client is told it, which is without that client's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnWrite {
+    /// The birth time of its session.
+    pub born_ms: u64,
+    /// Its number in that session.
+    pub seq: Seq,
+}
+
+impl OwnWrite {
+    /// The whole id, given the client that was told.
+    pub fn of(self, client: ClientId) -> RequestId {
+        RequestId { session: SessionId { client, born_ms: self.born_ms }, seq: self.seq }
+    }
+}
+
+impl From<RequestId> for OwnWrite {
+    fn from(id: RequestId) -> OwnWrite {
+        OwnWrite { born_ms: id.session.born_ms, seq: id.seq }
+    }
+}
+
 /// A set of regions. A shard has one voter in each, so also a set of its voters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Regions(pub u8);
 
 impl Regions {
+    /// The empty set.
     pub const NONE: Regions = Regions(0);
 
     /// The first `count` regions.
@@ -99,34 +152,42 @@ impl Regions {
         Regions(((1u16 << count) - 1) as u8)
     }
 
+    /// This set and `region`.
     pub fn with(self, region: Region) -> Regions {
         Regions(self.0 | 1 << region)
     }
 
+    /// The regions that are in either set.
     pub fn union(self, other: Regions) -> Regions {
         Regions(self.0 | other.0)
     }
 
+    /// The regions of this set that are not in `other`.
     pub fn without(self, other: Regions) -> Regions {
         Regions(self.0 & !other.0)
     }
 
+    /// Whether `region` is in the set.
     pub fn contains(self, region: Region) -> bool {
         self.0.checked_shr(region.into()).is_some_and(|bits| bits & 1 == 1)
     }
 
+    /// Whether every region of `other` is in the set.
     pub fn covers(self, other: Regions) -> bool {
         other.without(self).is_empty()
     }
 
+    /// How many regions it has.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    /// Whether it has none.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
+    /// Its regions, lowest first.
     pub fn iter(self) -> impl Iterator<Item = Region> {
         (0..MAX_REGIONS as Region).filter(move |&region| self.contains(region))
     }
@@ -138,6 +199,7 @@ impl FromIterator<Region> for Regions {
     }
 }
 
+/// So many that any two such sets share a member: 3 of 5, 2 of 3.
 pub fn majority(voters: usize) -> usize {
     voters / 2 + 1
 }

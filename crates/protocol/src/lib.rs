@@ -1,24 +1,54 @@
-//! CURP over Raft as state machines with no IO.
+//! Onetrip's replication protocol, CURP over Raft, as state machines that do no IO.
 //!
-//! Messages, ticks and disk completions go in; things to send and to save come out. The server and
-//! the simulator drive this same code.
+//! With Raft alone, a write travels from the client to the leader, from there to a majority, and
+//! back: two wide-area round trips. CURP (Park and Ousterhout, NSDI 2019) saves one. The client
+//! sends the write to the leader and, at the same time, to *witnesses*, which put it on disk
+//! without ordering it. If no other pending write touches its keys, its order cannot matter, so the
+//! client is done as soon as the leader and enough witnesses have answered. That is the *fast
+//! path*. Any other write waits for Raft to commit it, which is the *ordered path*. If the leader
+//! dies, its successor collects the witnesses' records and runs them again.
 //!
-//! - [`replica`]: one copy of one shard: Raft member, witness and, at times, leader.
-//! - [`client`]: one client's dealings with one shard.
-//! - [`transaction`]: one client's commands that span shards.
-//! - [`node`]: one node's dealings with the others: the cluster map, founding, old disks.
+//! Messages, ticks and disk completions go in; things to send and to save come out. Time is an
+//! argument. The server and the simulator drive this same code, so a seed replays any failure.
+//!
+//! The state machines:
+//!
+//! - [`client`] sends one client's requests to one shard, and decides when a reply is final.
+//! - [`replica`] is one copy of one shard: a Raft member, a witness and, at times, the leader.
+//! - [`forwarding`] passes a gateway's requests to the node of its region that holds the shard.
+//! - [`transaction`] drives commands whose keys are in several shards.
+//! - [`node`] does what is not about one shard: bootstrap, the cluster map, health and old disks.
+//!
+//! What they share:
+//!
+//! - [`message`] and [`shard_message`] define what is sent. Start reading at the first.
+//! - [`entry`] lays out a log entry, and [`state`] and [`tokens`] are what the log builds.
+//! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
+//! - [`sabotage`] breaks each safety rule on purpose, to show that the checks would notice.
+//!
+//! An `assert!` states an invariant of our own, and stays on in release builds. What a client sends
+//! is checked, and ignored if it is malformed.
 
+#![warn(missing_docs)]
+
+pub mod assignment;
+pub mod bounds;
 mod by_seq;
 pub mod client;
 pub mod codec;
-mod dealing;
 pub mod entry;
+pub mod forwarding;
 pub mod geography;
+pub mod health;
 pub mod ids;
 pub mod message;
 pub mod node;
+mod peer_form;
 pub mod replica;
 pub mod sabotage;
+mod seq_set;
 pub mod settings;
+pub mod shard_message;
 pub mod state;
+pub mod tokens;
 pub mod transaction;

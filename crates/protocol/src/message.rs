@@ -1,27 +1,74 @@
-//! Everything that is said about one shard. Any message may be lost, repeated or reordered.
+//! The messages about one shard: between a client and its replicas, and among the replicas.
+//!
+//! A write is answered like this:
+//!
+//! ```text
+//! client ── Write { execute } ─▶ leader     ── Executed { result, position } ─▶ client
+//! client ── Write { record } ──▶ witnesses  ── Recorded ──────────────────────▶ client
+//!           leader ── Raft ────▶ followers  ── Matched ───────────────────────▶ client
+//! ```
+//!
+//! The leader answers before anything is replicated, so its reply is not yet final. The
+//! [`Position`] that comes with it says what else the client must hear: `Recorded` from a
+//! [`Quorum`] of witnesses, or `Matched` from a majority, or `Committed` from the leader. A read
+//! goes the same way, with `Probe` and `Probed` in place of the witnesses' part.
+//!
+//! Any message may be lost, repeated or reordered. Each answer names its term, and answers of
+//! different terms are never added up.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::Command;
-use raft::eraftpb::{self, MessageType};
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
-use crate::state::Twin;
+use crate::ids::{
+    ClientId, Index, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
+};
+use crate::replica::raft::{self, MessageType};
+use crate::shard_message::ShardMessage;
+use crate::state::IncomingVoter;
 
 /// A write. Its bytes never change on a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
+    /// Names the write for good, so that a repeat is recognised.
     pub id: RequestId,
     /// Every write of the session below this has completed, so its stored reply can go.
     pub completed_below: Seq,
     /// The session's newest incomplete write on each key. These must be logged first.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
     /// Where the client is, which draws the tag's home there.
     pub region: Region,
+    /// Set if a gateway forwarded it.
+    pub origin: Option<Origin>,
+    /// What to run. Its keys are sorted, and are all that a witness looks at.
     pub command: Command,
+}
+
+/// A forwarded request's identity at its gateway, which outlives the session that carries it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// A session of the gateway's, used only for what it forwards.
+    pub session: SessionId,
+    /// The request's number in that session.
+    pub seq: Seq,
+    /// The gateway is finished with every request below this: each has run, or never will.
+    pub completed_below: Seq,
+    /// The incomplete writes that its connection pipelined right before it. Each shares a key with
+    /// it.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
+    pub follows: SmallVec<[Seq; 2]>,
+}
+
+impl Origin {
+    /// The id under which the leader logs that the request has run.
+    pub fn id(&self) -> RequestId {
+        RequestId { session: self.session, seq: self.seq }
+    }
 }
 
 impl Request {
@@ -37,65 +84,95 @@ impl Request {
     }
 }
 
+/// A read that is answered without a log entry of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
+    /// The client's current session, whose earlier writes the read must see.
     pub session: SessionId,
+    /// Matches the answers to this read.
     pub ticket: u64,
-    /// The session's next sequence number when the read began, or that of the oldest write that it passes.
-    /// Each write below it on these keys is either complete or behind one in `follows`.
+    /// The session's next sequence number when the read began, or that of the oldest write that it
+    /// passes. Each write below it on these keys is either complete or behind one in `follows`.
     pub began_at: Seq,
+    /// The session's incomplete writes that must run before the read.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
+    /// Set if a gateway forwarded it behind writes of its own.
+    pub origin: Option<Origin>,
+    /// What to run. It changes nothing.
     pub command: Command,
 }
 
 /// Names a [`View`]: the leader's term, and the index of the entry that last changed it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ViewVersion {
+    /// The leader's term.
     pub term: Term,
-    pub index: Index,
+    /// The entry that last changed the view. It is `None`, which sorts first, until a new leader
+    /// has replayed the witnesses' records.
+    #[serde(with = "crate::codec::optional_index")]
+    pub index: Option<Index>,
 }
 
 impl ViewVersion {
     /// Whether it is the view of a leader that has witnesses' records to replay.
     pub fn is_recovering(self) -> bool {
-        self.index == 0
+        self.index.is_none()
     }
 }
 
 /// What a client needs in order to address a shard and to count its answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    /// A client keeps only the view with the highest version.
     pub version: ViewVersion,
+    /// The replica that runs requests.
     pub leader: ReplicaId,
-    /// By region.
+    /// Each region's voter.
     pub voters: Vec<ReplicaId>,
-    pub twin: Option<Twin>,
+    /// Set while one of the voters is being replaced.
+    pub incoming: Option<IncomingVoter>,
     /// By home region: the majority that witnesses the tags at home there.
     pub witnesses: Vec<Regions>,
 }
 
+/// From a client to a replica.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToReplica {
+    /// Asks the receiver to record a write, to run it, or both.
     Write {
-        /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it is.
+        /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it
+        /// is.
         request: Bytes,
         /// Set if the receiver should record it as a witness.
         record: bool,
         /// Set if the client takes the receiver for the leader.
         execute: Option<Execute>,
     },
+    /// Asks the leader to run a read.
     Read {
+        /// The read to run.
         read: Read,
+        /// The view that the client has. The leader sends its own first if that differs.
         view: ViewVersion,
     },
     /// Asks for the receiver's term, to confirm a read.
     Probe {
+        /// The read's ticket, which comes back in the answer.
         ticket: u64,
     },
     /// Asks who leads. The leader also says how far it has committed.
     AskView,
 }
 
+impl ToReplica {
+    /// Whether it is a witness's copy of a write. Dropping one costs only the fast path.
+    pub fn is_only_for_witness(&self) -> bool {
+        matches!(self, ToReplica::Write { execute: None, .. })
+    }
+}
+
+/// What the leader is told along with a write.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Execute {
     /// The view that the client has. The leader sends its own first if that differs.
@@ -104,91 +181,173 @@ pub struct Execute {
     pub witnesses: Regions,
 }
 
+/// From a replica to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToClient {
+    /// The sender. Its answers count only if it is a voter of the client's view.
     pub from: ReplicaId,
+    /// What it says.
     pub body: ClientBody,
 }
 
+/// What a replica tells a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientBody {
     /// From the leader: the write is in its log.
     Executed {
-        id: RequestId,
+        /// Which write.
+        id: OwnWrite,
+        /// Its reply, which is not final yet.
         result: WriteResult,
-        place: Place,
+        /// What would make it final.
+        position: Position,
+        /// Which witnesses the next write on these keys should ask.
         advice: Advice,
     },
-    /// From the leader. `logged_up_to` is the session's highest logged write when the value was taken.
+    /// From the leader: it has run a read.
     ReadValue {
+        /// Which read.
         ticket: u64,
-        reply: Bytes,
-        place: Place,
+        /// Its reply, which is not final yet.
+        result: WriteResult,
+        /// What would make it final.
+        position: Position,
+        /// The session's highest logged write when the value was taken. It tells the client whether
+        /// the read may have seen a write that was pipelined behind it.
         logged_up_to: Seq,
     },
-    /// From a witness: the record is on its disk. A refusal is silence; the ordered path needs no hint.
+    /// From a witness: the record is on its disk. A refusal is silence; the ordered path needs no
+    /// hint.
     Recorded {
-        id: RequestId,
+        /// Which write.
+        id: OwnWrite,
+        /// The witness's term when it accepted the record.
         term: Term,
     },
     /// From any replica: its disk matches the log of `term`'s leader up to `index`.
     Matched {
+        /// The term of the leader whose log it matches.
         term: Term,
+        /// The last entry that matches and is on its disk.
         index: Index,
     },
-    /// From the leader of `term`.
+    /// From the leader: its log is committed up to `index`.
     Committed {
+        /// The leader's term.
         term: Term,
+        /// Its commit index.
         index: Index,
     },
+    /// From any replica: the answer to a probe. If a majority is still in the leader's term after
+    /// the read began, no later leader can have completed a write before it.
     Probed {
+        /// Which read.
         ticket: u64,
+        /// The sender's current term.
         term: Term,
     },
+    /// From the leader: its current view.
     View(Arc<View>),
     /// From the leader: it had no room for a request. Send less, and that one again later.
     Full,
 }
 
+/// What the leader made of a request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriteResult {
+    /// The command ran, and this is its encoded reply.
     Reply(Bytes),
     /// The session was closed before this write was logged, so it never will be.
     SessionClosed,
     /// The shard has forgotten the session. It takes new ones born at `horizon_ms` or later.
     SessionExpired {
+        /// The earliest birth time that the shard accepts for a new session.
+        horizon_ms: u64,
+    },
+    /// This copy of a forwarded request came before a write that its origin follows, or is no
+    /// longer wanted.
+    NotRun,
+    /// As `SessionExpired`, for the session of a forwarded write's origin.
+    OriginExpired {
+        /// The earliest birth time that the shard accepts for a new session.
         horizon_ms: u64,
     },
 }
 
+impl WriteResult {
+    /// The length of the reply, or zero if the request was refused.
+    pub fn reply_bytes(&self) -> usize {
+        if let WriteResult::Reply(reply) = self { reply.len() } else { 0 }
+    }
+}
+
 /// Where the leader put a request, and what would make its reply final.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Place {
-    /// Its term is the reply's term. Only this view's voters count.
+pub struct Position {
+    /// The leader's view at the time. Its term is the reply's term, and only its voters count.
     pub view: ViewVersion,
-    /// The reply is final once this entry is committed in that term. Zero for a read with a fast verdict.
-    pub index: Index,
-    pub verdict: Verdict,
+    /// The reply is final once this entry is committed in that term. A fast read has no entry.
+    #[serde(with = "crate::codec::optional_index")]
+    pub index: Option<Index>,
+    /// What else, besides that commit, makes the reply final.
+    pub commit_rule: CommitRule,
 }
 
+/// When a client may believe the leader's reply. The leader chooses it for each request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// Final once the rule is met in the reply's term, or as `Ordered`.
-    Fast(Rule),
-    /// Final once a majority matches the entry, or as `LeaderOnly`.
+pub enum CommitRule {
+    /// Final once the quorum has answered in the reply's term, or else as `Ordered`.
+    Fast(Quorum),
+    /// Final once a majority has told the client that it has the entry, or else as `LeaderOnly`.
     Ordered,
-    /// Final only when the leader says so.
+    /// Final only when the leader says that the entry is committed.
     LeaderOnly,
+    /// As `Fast`, but not before the entry with this index is committed. The write conflicts with
+    /// one there, and from then on it is as if it had arrived later and met no conflict.
+    FastAfter(Quorum, Index),
 }
 
-/// Which voters must answer: all of `named`, and `at_least` in total.
+/// What a request needs in order to complete by the fast path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FastPath {
+    /// Who must have recorded the write, or confirmed the read.
+    pub quorum: Quorum,
+    /// The entry of a conflicting write, which must be committed first.
+    pub conflict: Option<Index>,
+}
+
+impl CommitRule {
+    /// What the fast path needs, if it is open.
+    pub fn fast_path(self) -> Option<FastPath> {
+        match self {
+            CommitRule::Fast(quorum) => Some(FastPath { quorum, conflict: None }),
+            CommitRule::FastAfter(quorum, index) => {
+                Some(FastPath { quorum, conflict: Some(index) })
+            }
+            CommitRule::Ordered | CommitRule::LeaderOnly => None,
+        }
+    }
+}
+
+impl Position {
+    /// The entries whose commit may make the reply final.
+    pub fn awaited(&self) -> impl Iterator<Item = Index> + use<> {
+        let conflict = self.commit_rule.fast_path().and_then(|path| path.conflict);
+        self.index.into_iter().chain(conflict)
+    }
+}
+
+/// Which voters must answer for the fast path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Rule {
+pub struct Quorum {
+    /// Each of these must answer.
     pub named: Regions,
+    /// So many must answer in all.
     pub at_least: u8,
 }
 
-impl Rule {
+impl Quorum {
+    /// Whether answers from the voters of `regions` are enough.
     pub fn is_met_by(self, regions: Regions) -> bool {
         regions.covers(self.named) && regions.len() >= usize::from(self.at_least)
     }
@@ -204,21 +363,27 @@ pub struct Advice {
 }
 
 /// Between two replicas of a shard. It goes to `to`'s node, which drops it if that life is over.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PeerMessage {
+    /// The sender.
     pub from: ReplicaId,
+    /// The receiver.
     pub to: Recipient,
+    /// What the sender says.
     pub body: PeerBody,
 }
 
+/// Whom a [`PeerMessage`] is for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Recipient {
+    /// That replica, and no later one on the same node.
     Replica(ReplicaId),
     /// Whichever replica of the shard that node has.
     Node(crate::ids::NodeId),
 }
 
 impl Recipient {
+    /// The node that the message is sent to.
     pub fn node(self) -> crate::ids::NodeId {
         match self {
             Recipient::Replica(replica) => replica.node(),
@@ -227,49 +392,83 @@ impl Recipient {
     }
 }
 
+/// What one replica tells another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerBody {
-    Raft(#[serde(with = "crate::codec::proto")] eraftpb::Message),
+    /// One of Raft's own messages.
+    Raft(#[serde(with = "crate::codec::proto")] raft::Message),
     /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
-    Sponsor(#[serde(with = "crate::codec::proto")] eraftpb::Message),
-    /// The leader of `term` asks for the ids of the records of `of_term`, from beyond `after`.
+    PreVoteCatchUp(#[serde(with = "crate::codec::proto")] raft::Message),
+    /// A new leader asks a witness for a page of the ids of its records.
     ListRecords {
+        /// The new leader's term. The witness answers only once that is on its disk, so it accepts
+        /// nothing more in an older one.
         term: Term,
+        /// The term whose records are wanted.
         of_term: Term,
+        /// The last id of the previous page, if there was one.
         after: Option<RequestId>,
     },
+    /// The answer to `ListRecords`.
     RecordIds {
+        /// The question's `term`.
         term: Term,
+        /// The question's `after`.
         after: Option<RequestId>,
+        /// The next ids, in order.
         ids: Vec<RequestId>,
+        /// Whether there may be another page.
         more: bool,
     },
-    /// The leader of `term` asks for bodies.
+    /// The leader asks a witness for the requests themselves.
     FetchRecords {
+        /// The leader's term.
         term: Term,
+        /// Which requests.
         ids: Vec<RequestId>,
     },
-    /// As many of those as fit in one message, as encoded [`Request`]s.
+    /// The answer to `FetchRecords`.
     Records {
+        /// The question's `term`.
         term: Term,
+        /// As many of the requests as fit in one message, each an encoded [`Request`].
         requests: Vec<Bytes>,
     },
-    /// A witness has held these for long. The leader fetches those that it has not logged.
+    /// A witness has held these records for long, perhaps because their client died before it
+    /// reached the leader. They would block their keys' fast path for ever, so the leader fetches
+    /// and runs those that it has not logged.
     Orphans {
+        /// The records' ids.
         ids: Vec<RequestId>,
     },
-    /// A client's request, from the leader that it was sent to, for its heir.
+    /// A client's request, passed on by a leader that has handed off to the receiver.
     Forwarded {
+        /// Whom to answer.
         client: ClientId,
+        /// The request as it arrived.
         message: ToReplica,
     },
-    /// A replica that hears from no leader asks where it stands, and to be let in if it should be.
-    Knock,
-    /// From a leader whose node the map no longer gives the shard to, where no newcomer would knock unasked.
-    Invite,
-    /// The answer to a knock from outside: as of committed entry `index`, the receiver is no member.
+    /// A replica that hears from no leader asks whether it is a member, and to be let in if it
+    /// should be.
+    JoinRequest,
+    /// From a leader whose node the map no longer gives the shard to. It asks for a `JoinRequest`.
+    /// The replica that is to replace it may have heard from a leader before, and would then not
+    /// ask by itself.
+    JoinInvitation,
+    /// The answer to a `JoinRequest` from a replica that is not wanted.
     NotMember {
+        /// The committed entry as of which the receiver is no member.
         index: Index,
+    },
+    /// From the leader of another shard, for this one's. Only here is the sender not one of this
+    /// shard's replicas.
+    FromShard(Box<ShardMessage>),
+    /// The same, passed on by the replica that got it.
+    ForwardedFromShard(Box<ShardMessage>),
+    /// From the leader: some member is behind, so keep the log for it if there is room.
+    KeepLog {
+        /// That member lacks the entries after this one.
+        after: Index,
     },
 }
 
@@ -283,19 +482,23 @@ pub enum Lane {
     Control = 1,
     /// Log entries.
     Log = 2,
-    /// Witness records and forwarded requests on their way to a leader.
+    /// Witness records, forwarded requests and other shards' messages, on their way to a leader.
     Recovery = 3,
+    /// Copies of a whole shard.
     Snapshot = 4,
 }
 
 impl PeerBody {
+    /// The connection that the message should take.
     pub fn lane(&self) -> Lane {
         match self {
             PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
-            PeerBody::Sponsor(_) => Lane::Log,
-            PeerBody::RecordIds { .. } | PeerBody::Records { .. } | PeerBody::Forwarded { .. } => {
-                Lane::Recovery
-            }
+            PeerBody::PreVoteCatchUp(_) => Lane::Log,
+            PeerBody::RecordIds { .. }
+            | PeerBody::Records { .. }
+            | PeerBody::Forwarded { .. }
+            | PeerBody::FromShard(_)
+            | PeerBody::ForwardedFromShard(_) => Lane::Recovery,
             _ => Lane::Control,
         }
     }

@@ -1,14 +1,16 @@
 //! Deliberate breaks of the safety rules, to show that the checks would notice.
 //!
-//! They exist only with debug assertions: in a release build [`broken`] is the constant `false`, and
-//! there is nothing to switch.
+//! They exist only with debug assertions: in a release build [`broken`] is the constant `false`,
+//! and there is nothing to switch.
 
 macro_rules! breaks {
     ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A safety rule that can be broken. Each is described by what then goes wrong.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Break { $($(#[$doc])* $name,)* }
 
         impl Break {
+            /// Every break there is.
             pub const ALL: &[Break] = &[$(Break::$name,)*];
         }
     };
@@ -23,15 +25,18 @@ breaks! {
     EvictWhenFull,
     /// A witness accepts a record that conflicts with one it holds.
     WitnessIgnoresConflicts,
-    /// The leader gives a fast verdict despite an uncommitted conflict.
-    VerdictIgnoresConflicts,
-    /// The leader gives fast verdicts before its barrier is committed.
-    VerdictBeforeBarrier,
-    /// While a tag's rule is changing, the new rule alone is enough.
-    VerdictDuringRuleChange,
-    /// A repeat gets a fast verdict.
+    /// The leader allows the fast path despite an uncommitted conflict.
+    LeaderIgnoresConflicts,
+    /// The client takes the fast path without waiting for the commit of the conflict that the
+    /// commit rule names.
+    ConflictNeedNotCommit,
+    /// The leader allows the fast path before its barrier is committed.
+    FastBeforeBarrier,
+    /// While a tag's quorum is changing, the new quorum alone is enough.
+    NewQuorumAlone,
+    /// A repeat may take the fast path.
     RepeatIsFast,
-    /// A long script gets a fast verdict, though no successor would replay it.
+    /// A long script may take the fast path, though no successor would replay it.
     LongScriptIsFast,
     /// A write that changed nothing gets no log entry.
     SkipLoggingNoOps,
@@ -53,15 +58,16 @@ breaks! {
     IgnoreFollows,
     /// A request completes before those it follows.
     CompleteBeforeFollowed,
-    /// A pipelined read gets no shadow, so its retry may see a later write.
-    NoShadowRead,
-    /// A read that passes a shadow counts on it all the same, to have waited for conflicts.
-    PassedShadowHidesConflict,
+    /// A pipelined read gets no logged read, so its retry may see a later write.
+    PipelinedReadNotLogged,
+    /// A read that passes a logged read counts on it all the same, to have waited for conflicts.
+    PassedLoggedReadHidesConflict,
     /// A new leader asks no witnesses.
     SkipRecovery,
     /// A new leader asks for the records of the term before its own, not of its last barrier.
     SkipBarrier,
-    /// A candidate asks for the records of its last committed barrier's term, though its log has a later one.
+    /// A candidate asks for the records of its last committed barrier's term, though its log has a
+    /// later one.
     AskEarlyForCommittedBarrier,
     /// A new leader hears only its own witness.
     RecoverFromMinority,
@@ -82,7 +88,7 @@ breaks! {
     /// It moves a home before its barrier.
     MoveHomeBeforeBarrier,
     /// A voter passes on entries that the current term's leader may not have had.
-    SponsorWithOlderLog,
+    CatchUpFromOlderLog,
     /// A new leader takes each voter's log to match its own, as far as it goes.
     TrustAnyLogEnd,
     /// A new leader skips a record whose holder has gone quiet.
@@ -105,50 +111,156 @@ breaks! {
     ReadUncommitted,
     /// The leader runs a logged request again.
     NoDeduplication,
+    /// A write whose reply has left the state for a cell looks new.
+    StoredReplyLooksNew,
+    /// The leader runs a second copy of a forwarded write.
+    OriginNotRemembered,
+    /// The leader runs a forwarded request ahead of those that its origin follows.
+    OriginOrderIgnored,
+    /// A forwarded write counts as run because its origin's watermark has passed it.
+    WatermarkSatisfiesFollows,
+    /// A new leader moves an origin's watermark before it has replayed everything.
+    WatermarkBeforeBarrier,
+    /// A gateway passes on an owner's refusal of a write that it has since taken back.
+    LateRefusalIsFinal,
+    /// A forwarded read is not logged when a command is pipelined behind it.
+    ForwardedReadNotLogged,
+    /// A gateway forwards a command although its own session has an earlier one of that connection.
+    ForwardOvertakesLocal,
     /// A forgotten session looks new.
     NoHorizon,
     /// A write that has timed out is reported as not applied.
     TimeoutIsTryAgain,
     /// An expiry conflicts with nothing.
     ExpiryWithoutConflict,
-    /// A founder with an empty disk takes up its old replica ids.
+    /// The deletion of a flushed key conflicts with nothing.
+    FlushWithoutConflict,
+    /// A new leader runs a flush before it has replayed the backlog.
+    FlushBeforeReplay,
+    /// A flush runs while transactions hold locks.
+    FlushIgnoresLocks,
+    /// A lock that is refused for its sake may complete by the fast path.
+    FlushRefusalIsFast,
+    /// A new leader does not take up the flush that its log has begun.
+    FlushForgotten,
+    /// A replay expires keys by the new leader's clock, though the first run found them alive.
+    ReplayByOwnClock,
+    /// Tokens and watch marks are timed by the leader's wall clock.
+    AgeByWallClock,
+    /// A token is used again by the fast path, though the drop of its period is uncommitted.
+    FastBehindTokenDrop,
+    /// A new leader drops periods of tokens before its barrier.
+    DropTokensBeforeBarrier,
+    /// A period of tokens is dropped as soon as it has ended.
+    DropTokensEarly,
+    /// A new leader does not index the tokens in the uncommitted part of its log.
+    InheritedTokensUnseen,
+    /// A leader looks for a token only in packs, and not in a cell of its own.
+    LooseTokensUnseen,
+    /// A bootstrap node with an empty disk takes up its old replica ids.
     ReuseReplicaId,
-    /// A founder keeps no note that its cluster has added nodes, so once emptied it may found a second.
-    ForgetGrowth,
+    /// Empty bootstrap nodes create a cluster that nobody has asked for.
+    BootstrapUnasked,
     /// Peers vouch for an old copy of a disk.
     TrustOldDisk,
-    /// While a voter is replaced, clients do without its twin's answers.
+    /// A starting node makes do with `f` of the `2f` other regions, which may all have been away.
+    TooFewVouch,
+    /// A starting node counts on starting peers even though its disk shows that the others were
+    /// away.
+    ForgetWhoWasAway,
+    /// A node knows of a peer's disk only what that peer has told it.
+    KeepMarksToOneself,
+    /// While a voter is replaced, clients do without its incoming voter's answers.
     OldVoterCountsAlone,
-    /// While a voter is replaced, its twin's answers are enough.
-    TwinCountsAlone,
-    /// A new leader asks a twin for records that clients did not wait for it to have.
-    RecoverFromAnyTwin,
-    /// A leader goes on serving until it hears from its heir.
-    ServeAfterBequest,
-    /// An heir that restarts takes up the term again.
-    InheritAfterRestart,
+    /// While a voter is replaced, its incoming voter's answers are enough.
+    IncomingVoterCountsAlone,
+    /// A new leader asks an incoming voter for records that clients did not wait for it to have.
+    RecoverFromAnyIncomingVoter,
+    /// A leader goes on serving until it hears from its transferee.
+    ServeAfterHandoff,
+    /// A transferee that restarts takes up the term again.
+    AcceptHandoffAfterRestart,
     /// The client counts answers from replicas that are not the view's voters.
     CountAnyReplica,
     /// A committed transaction unlocks its other shards without writing to them.
     SkipWriteBack,
     /// A commit's record is deleted before its locks are released.
     ForgetBeforeRelease,
-    /// A patrol unlocks an old transaction without first forbidding its commit.
+    /// A lock resolver unlocks an old transaction without first forbidding its commit.
     UnlockWithoutAborting,
-    /// A patrol unlocks a committed transaction as if it had aborted.
-    PatrolIgnoresCommit,
+    /// A lock resolver unlocks a committed transaction as if it had aborted.
+    ResolverIgnoresCommit,
     /// An abort's record expires, and nothing takes its place.
     NoAbortHorizon,
     /// A pipelined transaction commits even if the one before it did not.
-    DecideOutOfTurn,
+    DecideOutOfOrder,
     /// A transaction starts before its stream's earlier commands on its keys are complete.
     TransactionOvertakes,
+    /// A leader sends the home shard a locked key's value before the lock is committed.
+    GrantBeforeCommit,
+    /// It sends the value that the lock first read, though the key has since been written beneath
+    /// the lock.
+    GrantStaleValues,
+    /// It sends the value of a write beneath the lock before that write is committed.
+    GrantUncommittedValues,
+    /// It sends a value that was written beneath the lock and is past its time to live.
+    GrantOverdueValues,
+    /// It lets writes run beneath a lock whose values it has sent.
+    LockStaysProvisional,
+    /// It sends them while a write beneath the lock that changed nothing is uncommitted.
+    GrantPassesNoOp,
+    /// A decision beneath a lock may complete by the fast path, though its replay would be blocked.
+    DecisionBeneathLockIsFast,
+    /// A step may complete by the fast path though an early lock or a release on its keys is
+    /// uncommitted.
+    StepIgnoresLockChange,
+    /// A new leader does not replay a write that meets a lock.
+    ReplaySkipsLockedKey,
+    /// It goes on to replay or run others on the keys of a write that waits for a lock.
+    ReplayPassesStalledWrite,
+    /// The home shard has the others write back and unlock before its decision is committed.
+    ReleaseBeforeCommit,
+    /// A client takes a staged decision for a commit, without the answers to its locks.
+    StagedIsCommitted,
+    /// It takes a lock that was lost and then taken again for the one that the decision was staged
+    /// on.
+    AnyReceiptWillDo,
+    /// The home shard has a staged decision written back before its locks are confirmed.
+    StagedReleaseUnconfirmed,
+    /// It has that done before the decision itself is committed.
+    StagedReleaseBeforeCommit,
+    /// A lock resolver writes a staged decision back without asking whether its locks were
+    /// committed.
+    ResolverTrustsStaged,
+    /// A lock resolver undoes a staged decision without asking.
+    ResolverUndoesStaged,
+    /// A read without locks takes a staged decision for a commit.
+    SnapshotTrustsStaged,
+    /// An early decision may complete by the fast path, though no witness has the values that it
+    /// used.
+    EarlyDecisionIsFast,
+    /// A session's later step counts on following its early decision, whose keys the client never
+    /// named.
+    EarlyDecisionIsFollowed,
+    /// A read without locks does not check that the keys it saw first are unchanged.
+    SnapshotIgnoresChange,
+    /// It believes leaders that have not committed what they showed, and may have been deposed.
+    SnapshotUnconfirmed,
+    /// It takes a locked key's old value, though the lock's holder may have committed.
+    SnapshotIgnoresLocks,
+    /// It starts before its stream's earlier transactions on its keys have ended.
+    SnapshotOvertakes,
+    /// It is believed though it saw an earlier instant than the read before it in its stream.
+    SnapshotGoesBack,
+    /// It is believed though the read before it in its stream must be taken again.
+    SnapshotOutlivesFailure,
 }
 
 #[cfg(debug_assertions)]
 thread_local!(static ACTIVE: std::cell::Cell<Option<Break>> = named_by_environment().into());
 
-/// This is how `scripts/break-real-cluster` reaches every thread of a server built with `--profile sim`.
+/// This is how `scripts/break-real-cluster` reaches every thread of a server built with
+/// `--profile sim`.
 #[cfg(debug_assertions)]
 fn named_by_environment() -> Option<Break> {
     let name = std::env::var("ONETRIP_BREAK").ok()?;
@@ -162,11 +274,13 @@ pub fn set(rule: Option<Break>) {
     ACTIVE.set(rule);
 }
 
+/// Whether this rule is broken on this thread.
 #[cfg(debug_assertions)]
 pub fn broken(rule: Break) -> bool {
     ACTIVE.get() == Some(rule)
 }
 
+/// No rule is ever broken in a release build.
 #[cfg(not(debug_assertions))]
 pub const fn broken(_: Break) -> bool {
     false

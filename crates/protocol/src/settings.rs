@@ -1,7 +1,11 @@
-//! The knobs of the state machines. All but `regions` may differ between nodes without harm to safety.
+//! The settings of the state machines.
+//!
+//! The leader logs what it decides, so replicas need not agree on them: all but `regions` may
+//! differ between nodes without harm to safety.
 
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::Bounds;
 use crate::ids::Regions;
 
 /// How writes complete, so that designs can be compared on one build.
@@ -22,30 +26,48 @@ pub enum WritePath {
 /// The host calls `tick` on replicas and clients this often.
 pub const TICK_US: u64 = 50_000;
 
+/// A message of entries may always be this large, however small the batches and the window are. A
+/// link needs room for one beyond the window.
+pub(crate) const FULL_MESSAGE_BYTES: usize = 256 << 10;
+
+/// The settings of one replica. Sizes are for one shard.
 #[derive(Clone, Debug)]
 pub struct ReplicaSettings {
+    /// How many regions the cluster has, and so how many voters a shard.
     pub regions: usize,
+    /// How writes complete.
     pub write_path: WritePath,
     /// Where leaders should be. Empty means wherever clients are served best.
     pub leader_regions: Regions,
+    /// The unit of Raft's timeouts: about how long a follower does without its leader.
     pub election_timeout_us: u64,
     /// How long an entry stays open for more writes while none in it needs the ordered path.
     pub batch_delay_us: u64,
     /// An entry is closed at this size, and messages of entries or records are cut to about it.
     pub batch_bytes: usize,
-    /// Committed entries go to the store when this old or this many bytes.
-    pub checkpoint_delay_us: u64,
-    pub checkpoint_bytes: usize,
+    /// Committed entries go to the store, as one apply batch, before they are this old.
+    pub apply_delay_us: u64,
+    /// They also go once they come to this many bytes.
+    pub apply_batch_bytes: usize,
     /// Bound on the entries that are logged but not yet in the store.
     pub tail_bytes: usize,
-    /// Bound on the entries sent to one follower and not yet confirmed. The link must have room for it.
+    /// Bound on the entries sent to one follower and not yet confirmed. The link must have room for
+    /// it.
     pub in_flight_bytes: usize,
     /// Bound on the leader's copies of cells.
     pub cache_bytes: usize,
     /// Bound on the witness's records, overhead included.
     pub witness_bytes: usize,
-    /// Log kept behind the store's durable point, so that a follower can catch up without a snapshot.
+    /// Bound on the index of ONCE tokens. A leader whose index has reached it keeps new tokens
+    /// loose.
+    pub token_index_bytes: usize,
+    /// The usual life of a ONCE token. A leader keeps those with a longer one loose.
+    pub token_life_ms: u64,
+    /// Log kept behind the store's durable point, so that a follower can catch up without a
+    /// snapshot.
     pub retained_log_bytes: u64,
+    /// The most log that is kept for a member that is away, while the disk has room.
+    pub outage_log_bytes: u64,
     /// A record this old is offered to the leader.
     pub orphan_after_us: u64,
     /// A write that waits this long for one that it follows has its session closed.
@@ -54,51 +76,68 @@ pub struct ReplicaSettings {
     pub session_ttl_ms: u64,
     /// The least time that a leader waits before moving to a better region.
     pub placement_delay_us: u64,
+    /// Bounds that only the simulator changes.
+    pub bounds: Bounds,
 }
 
 impl ReplicaSettings {
-    /// The size of one page of witness records. Recovery must get somewhere however small batches are.
+    /// The size of one page of witness records. Recovery must get somewhere however small batches
+    /// are.
     pub(crate) fn page_bytes(&self) -> usize {
         self.batch_bytes.max(400)
     }
 
+    /// The usual settings for a cluster of so many regions.
     pub fn new(regions: usize) -> ReplicaSettings {
         ReplicaSettings {
             regions,
             write_path: WritePath::Best,
             leader_regions: Regions::NONE,
             election_timeout_us: 500_000,
-            batch_delay_us: 5_000,
-            batch_bytes: 256 << 10,
-            checkpoint_delay_us: 250_000,
-            checkpoint_bytes: 1 << 20,
+            batch_delay_us: 10_000,
+            batch_bytes: FULL_MESSAGE_BYTES,
+            apply_delay_us: 250_000,
+            apply_batch_bytes: 1 << 20,
             tail_bytes: 32 << 20,
             in_flight_bytes: 2 << 20,
             cache_bytes: 32 << 20,
             witness_bytes: 32 << 20,
+            token_index_bytes: 32 << 20,
+            token_life_ms: 600_000,
             retained_log_bytes: 32 << 20,
+            outage_log_bytes: 0,
             orphan_after_us: 2_000_000,
             hold_timeout_us: 5_000_000,
             session_ttl_ms: 600_000,
             placement_delay_us: 1_000_000,
+            bounds: Bounds::default(),
         }
     }
 }
 
+/// The settings of one client. Bounds are for one shard.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
+    /// How writes complete.
     pub write_path: WritePath,
     /// A request with no answer from the leader is sent again after this, then ever more slowly.
     pub retry_after_us: u64,
     /// The caller is told of failure after this. A write is still seen through.
     pub give_up_after_us: u64,
-    /// Bounds on one shard's incomplete requests. Beyond them, requests are refused unsent.
+    /// The most requests that may be incomplete. Any more are refused unsent.
     pub max_pending: usize,
+    /// The same bound, in bytes.
     pub max_pending_bytes: usize,
     /// A session idle for this long is replaced. Well below the replicas' `session_ttl_ms`.
     pub rotate_idle_us: u64,
     /// Slots in one shard's table of which tags are at home here, or hot. Two bytes each.
     pub hint_slots: usize,
+    /// Whether to ask leaders to see transactions through among themselves. Otherwise every step
+    /// comes from the client, as it does anyway when they cannot. Only tests turn it off.
+    pub leaders_assist: bool,
+    /// Whether they may decide on locks that are not committed yet, which saves a round trip. Only
+    /// tests turn it off.
+    pub leaders_stage: bool,
 }
 
 impl Default for ClientSettings {
@@ -111,6 +150,8 @@ impl Default for ClientSettings {
             max_pending_bytes: 16 << 20,
             rotate_idle_us: 60_000_000,
             hint_slots: 1 << 18,
+            leaders_assist: true,
+            leaders_stage: true,
         }
     }
 }

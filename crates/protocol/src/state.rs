@@ -1,12 +1,20 @@
-//! The replicated state that the protocol keeps for itself: sessions, members and witness rules.
+//! The replicated state that the protocol keeps for itself: sessions, members and named witnesses.
 //!
-//! It is a pure function of the log. It lives in memory and is saved as one cell with each checkpoint,
-//! so a write costs the store nothing for its session.
+//! Its main use is to run each write exactly once. For each session it holds the replies of the
+//! writes that are logged and that the client may still ask for, so a repeat gets the first reply.
+//! Each write says up to where its client has had replies, and those are then dropped. An idle
+//! session is forgotten altogether. The *horizon* then moves past its birth time, so that a late
+//! copy of one of its writes is refused instead of being taken for the start of a new session.
+//!
+//! The state is a pure function of the log. It lives in memory and is saved as one cell with each
+//! apply batch, so a write costs the store nothing for its session. The leader keeps it small by
+//! moving the replies that do not fit to cells of their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use raft::eraftpb::ConfState;
+
 use serde::{Deserialize, Serialize};
 
 use crate::by_seq::BySeq;
@@ -14,40 +22,65 @@ use crate::entry::Op;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::message::WriteResult;
 use crate::sabotage::{Break, broken};
+use crate::seq_set::SeqSet;
+use crate::tokens::Periods;
 
+/// The name of the cell that holds the encoded [`State`].
 pub const STATE_CELL: &[u8] = b"\0state";
 
+/// The protocol's own state, as of one entry of the log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
-    /// The last entry applied, and its term.
+    /// The last entry applied.
     pub index: Index,
+    /// That entry's term.
     pub term: Term,
+    /// Raft's configuration.
     pub members: Members,
+    /// The term of the last barrier. Every write that completed in an earlier term is in the log,
+    /// so a new leader needs the witnesses' records of this term alone.
     pub barrier_term: Term,
-    /// By region: whose answers clients count. Invariant: with a twin that counts, these include all Raft's voters.
+    /// By region: whose answers clients count. Invariant: with an incoming voter that counts, these
+    /// include all Raft's voters.
     pub voters: Vec<ReplicaId>,
-    pub twin: Option<Twin>,
-    /// By home region.
+    /// Set while one of `voters` is being replaced.
+    pub incoming: Option<IncomingVoter>,
+    /// By home region: the majority that must record the writes of tags at home there.
     pub witnesses: Vec<Regions>,
+    /// How long the shard has had leaders, as far as they have logged it. Each counts on from here
+    /// by its monotonic clock, so the age can fall behind the true time but never gains on it.
+    pub age_ms: u64,
+    /// Which ONCE tokens are kept, and until when.
+    pub tokens: Periods,
     /// Invariant: every forgotten session was born before this, so none can pass for new.
     horizon_ms: u64,
     sessions: BTreeMap<SessionId, Session>,
+    /// Stored replies that nobody can ask for any more, until their cells are deleted.
+    needless: VecDeque<(SessionId, RangeInclusive<Seq>)>,
+    /// The sum of the sessions' `reply_bytes`.
+    reply_bytes: usize,
+    /// The runs in all the sessions' `stored`.
+    stored_runs: usize,
 }
 
-/// The replica that is about to replace its region's voter. Clients send it all that they send the voter.
+/// The replica that is about to replace its region's voter. Clients send it all that they send the
+/// voter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Twin {
+pub struct IncomingVoter {
+    /// The new replica. Its region says which voter it replaces.
     pub id: ReplicaId,
-    /// The voter's answers count only together with the twin's.
+    /// The voter's answers count only together with the incoming voter's.
     pub counts: bool,
 }
 
 /// Raft's configuration, sorted so that all replicas store the same bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Members {
+    /// The voters, or in a joint configuration the new ones.
     pub voters: Vec<ReplicaId>,
-    /// The voters before a swap, while it is under way.
+    /// The voters before a replacement, while Raft is in its joint configuration.
     pub outgoing: Vec<ReplicaId>,
+    /// Replicas that are sent the log but do not vote.
     pub learners: Vec<ReplicaId>,
 }
 
@@ -55,25 +88,38 @@ pub struct Members {
 struct Session {
     /// Every write below this has completed, and so is in this log.
     completed_below: Seq,
+    /// Invariant: each logged write from `completed_below` on is either here or in `stored`.
     replies: BySeq<Bytes>,
+    /// The [`reply_cost`] of `replies`.
+    reply_bytes: usize,
+    /// The writes whose replies are in cells.
+    stored: SeqSet,
     closed: bool,
     last_used: Index,
 }
 
-/// What a log says of a request.
+/// About what a reply in the state takes of memory.
+pub fn reply_cost(reply: &Bytes) -> usize {
+    32 + reply.len()
+}
+
+/// Whether a request has run, according to one log.
 #[derive(Debug, PartialEq)]
-pub enum Standing {
+pub enum DedupStatus {
+    /// It has not been logged, and still may be.
     New,
     /// It was logged or is refused, and this is its result.
     Decided(WriteResult),
+    /// It was logged, and its reply is in a cell.
+    Stored,
     /// Its client has had its result.
     Completed,
 }
 
 impl State {
-    /// The state that a shard's founders all start from. It is a snapshot at index 1, so that a later
-    /// joiner, who starts from nothing, is always sent one.
-    pub fn founding(voters: Vec<ReplicaId>) -> State {
+    /// The state that a shard's bootstrap nodes all start from. It is a snapshot at index 1, so
+    /// that a later joiner, who starts from nothing, is always sent one.
+    pub fn initial(voters: Vec<ReplicaId>) -> State {
         let regions = voters.len();
         State {
             index: 1,
@@ -85,95 +131,183 @@ impl State {
         }
     }
 
+    /// Applies one operation of the entry with this term and index.
     pub fn apply(&mut self, term: Term, index: Index, op: Op) {
         match op {
             Op::Write { id, completed_below, reply } => {
                 let session = self.sessions.entry(id.session).or_default();
                 session.last_used = index;
+                let (bytes, runs) = (session.reply_bytes, session.stored.runs());
+                session.reply_bytes += reply_cost(&reply);
                 session.replies.insert(id.seq, reply);
                 session.completed_below = session.completed_below.max(completed_below);
-                session.replies.remove_below(session.completed_below);
+                let below = session.completed_below;
+                session
+                    .replies
+                    .take_below(below, |reply| session.reply_bytes -= reply_cost(&reply));
+                while let Some(run) =
+                    below.checked_sub(1).and_then(|last| session.stored.pop_through(last))
+                {
+                    self.needless.push_back((id.session, run));
+                }
+                self.reply_bytes = self.reply_bytes + session.reply_bytes - bytes;
+                self.stored_runs -= runs - session.stored.runs();
+            }
+            Op::StoreReplies { session, seqs } => self.store_replies(session, seqs),
+            Op::DeleteReplies { count } => {
+                for _ in 0..count {
+                    let (_, run) = self.needless.front_mut().expect("the leader counted them");
+                    if run.start() == run.end() {
+                        self.needless.pop_front();
+                    } else {
+                        *run = run.start() + 1..=*run.end();
+                    }
+                }
             }
             Op::Barrier => self.barrier_term = term,
-            Op::NameVoters { voters, twin } => (self.voters, self.twin) = (voters, twin),
+            Op::NameVoters { voters, incoming } => {
+                (self.voters, self.incoming) = (voters, incoming)
+            }
             Op::NameWitnesses { home, witnesses } => self.witnesses[usize::from(home)] = witnesses,
             Op::CloseSession(id) => {
                 let session = self.sessions.entry(id).or_default();
                 (session.closed, session.last_used) = (true, index);
             }
             Op::ForgetSession(id) => {
-                self.sessions.remove(&id);
+                let mut session = self.sessions.remove(&id).unwrap_or_default();
+                self.reply_bytes -= session.reply_bytes;
+                self.stored_runs -= session.stored.runs();
+                while let Some(run) = session.stored.pop_through(Seq::MAX) {
+                    self.needless.push_back((id, run));
+                }
                 if !broken(Break::NoHorizon) {
                     self.horizon_ms = self.horizon_ms.max(id.born_ms.saturating_add(1));
                 }
             }
-            Op::Digest(_) | Op::Bequest { .. } => {}
+            Op::Token(op) => self.tokens.apply(&op),
+            Op::Age(age_ms) => self.age_ms = age_ms,
+            Op::Digest(_)
+            | Op::BackupMarker(_)
+            | Op::BackupConfirmation(_)
+            | Op::Handoff { .. } => {}
         }
     }
 
-    pub fn standing(&self, id: RequestId) -> Standing {
+    fn store_replies(&mut self, id: SessionId, seqs: RangeInclusive<Seq>) {
+        let session = self.sessions.get_mut(&id).expect("it has replies");
+        let held = session.replies.iter(seqs.start().checked_sub(1)).map(|(seq, _)| seq);
+        self.stored_runs -= session.stored.runs();
+        for seq in held.take_while(|seq| seqs.contains(seq)).collect::<Vec<_>>() {
+            let bytes = reply_cost(&session.replies.remove(seq).expect("it is held"));
+            session.reply_bytes -= bytes;
+            self.reply_bytes -= bytes;
+            if !broken(Break::StoredReplyLooksNew) {
+                session.stored.insert(seq);
+            }
+        }
+        self.stored_runs += session.stored.runs();
+    }
+
+    /// Says whether the request has run, and with what result.
+    pub fn dedup_status(&self, id: RequestId) -> DedupStatus {
         let Some(session) = self.sessions.get(&id.session) else {
             if id.session.born_ms < self.horizon_ms {
-                return Standing::Decided(WriteResult::SessionExpired { horizon_ms: self.horizon_ms });
+                return DedupStatus::Decided(WriteResult::SessionExpired {
+                    horizon_ms: self.horizon_ms,
+                });
             }
-            return Standing::New;
+            return DedupStatus::New;
         };
         match session.replies.get(id.seq) {
-            Some(reply) => Standing::Decided(WriteResult::Reply(reply.clone())),
-            None if id.seq < session.completed_below => Standing::Completed,
-            None if session.closed => Standing::Decided(WriteResult::SessionClosed),
-            None => Standing::New,
+            Some(reply) => DedupStatus::Decided(WriteResult::Reply(reply.clone())),
+            None if id.seq < session.completed_below => DedupStatus::Completed,
+            None if session.stored.contains(id.seq) => DedupStatus::Stored,
+            None if session.closed => DedupStatus::Decided(WriteResult::SessionClosed),
+            None => DedupStatus::New,
         }
     }
 
     /// Whether the request could still be logged.
     pub fn is_new(&self, id: RequestId) -> bool {
-        self.standing(id) == Standing::New
+        self.dedup_status(id) == DedupStatus::New
     }
 
     /// Every write of the session above this could still be logged, so nothing has run behind it.
     pub fn logged_up_to(&self, id: SessionId) -> Seq {
         match self.sessions.get(&id) {
             Some(session) if session.closed => Seq::MAX,
-            Some(session) => session.replies.last().unwrap_or(session.completed_below),
+            Some(session) => {
+                session.replies.last().max(session.stored.last()).unwrap_or(session.completed_below)
+            }
             None if id.born_ms < self.horizon_ms => Seq::MAX,
             None => 0,
         }
     }
 
+    /// The sessions that have logged nothing after entry `index`.
     pub fn sessions_unused_since(&self, index: Index) -> impl Iterator<Item = SessionId> {
-        self.sessions.iter().filter(move |(_, session)| session.last_used <= index).map(|(&id, _)| id)
+        self.sessions
+            .iter()
+            .filter(move |(_, session)| session.last_used <= index)
+            .map(|(&id, _)| id)
+    }
+
+    /// Every known session, with the entry that last used it.
+    pub fn sessions(&self) -> impl ExactSizeIterator<Item = (Index, SessionId)> {
+        self.sessions.iter().map(|(&id, session)| (session.last_used, id))
+    }
+
+    /// Whether the session has logged anything, and has not been forgotten.
+    pub fn knows(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
+    }
+
+    /// Whether the write's reply is in the state itself.
+    pub fn holds_reply(&self, id: RequestId) -> bool {
+        self.sessions.get(&id.session).is_some_and(|session| session.replies.get(id.seq).is_some())
+    }
+
+    /// Those in the state itself, in order.
+    pub fn replies_of(&self, id: SessionId) -> impl Iterator<Item = (Seq, &Bytes)> {
+        self.sessions.get(&id).into_iter().flat_map(|session| session.replies.iter(None))
+    }
+
+    /// The [`reply_cost`] of all the replies in the state itself.
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
+    /// One session's part of [`State::reply_bytes`].
+    pub fn reply_bytes_of(&self, id: SessionId) -> usize {
+        self.sessions.get(&id).map_or(0, |session| session.reply_bytes)
+    }
+
+    /// How many runs of consecutive writes have their replies in cells, needless ones included.
+    pub fn runs(&self) -> usize {
+        self.stored_runs + self.needless.len()
+    }
+
+    /// How many runs of consecutive writes one session has with their replies in cells.
+    pub fn runs_of(&self, id: SessionId) -> usize {
+        self.sessions.get(&id).map_or(0, |session| session.stored.runs())
+    }
+
+    /// The writes whose replies' cells are to be deleted, in that order.
+    pub fn needless_replies(&self) -> impl Iterator<Item = RequestId> {
+        self.needless
+            .iter()
+            .flat_map(|&(session, ref run)| run.clone().map(move |seq| RequestId { session, seq }))
     }
 }
 
 impl Members {
-    pub fn from_raft(conf: &ConfState) -> Members {
-        let sorted = |ids: &[u64]| {
-            let mut ids: Vec<_> = ids.iter().copied().map(ReplicaId).collect();
-            ids.sort_by_key(|&id| (id.region(), id));
-            ids
-        };
-        Members {
-            voters: sorted(&conf.voters),
-            outgoing: sorted(&conf.voters_outgoing),
-            learners: sorted(&conf.learners),
-        }
-    }
-
-    pub fn to_raft(&self) -> ConfState {
-        let raw = |ids: &[ReplicaId]| ids.iter().map(|id| id.0).collect();
-        ConfState {
-            voters: raw(&self.voters),
-            voters_outgoing: raw(&self.outgoing),
-            learners: raw(&self.learners),
-            ..ConfState::default()
-        }
-    }
-
+    /// Voters, outgoing voters and learners. One that is in both halves of a joint configuration
+    /// comes twice.
     pub fn all(&self) -> impl Iterator<Item = ReplicaId> {
         self.voters.iter().chain(&self.outgoing).chain(&self.learners).copied()
     }
 
+    /// Whether the replica is a member of any kind.
     pub fn contains(&self, id: ReplicaId) -> bool {
         self.all().any(|member| member == id)
     }

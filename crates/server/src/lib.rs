@@ -1,19 +1,26 @@
-//! The server and the operator's tool.
+//! The server and the operator's tool, which are one program.
 //!
-//! - [`config`]: the configuration file.
-//! - `serve`: starting and stopping a node, and running its state machine.
-//! - `shards`: the threads that run its replicas.
-//! - [`admin`]: the `ONETRIP` commands, and `http`: metrics, health and the status page.
-//! - `backup`: cutting all shards at one moment, the backup file, and restoring.
-//! - [`cli`]: the command line, which is a client of those commands.
+//! The modules are listed from the bottom up, and each uses only those before it.
+//!
+//! - `config`: the configuration file, and how it divides the machine's cores and memory.
+//! - `shards`: the threads that run this node's replicas.
+//! - `node`: a running node's parts, and the messages between nodes.
+//! - `feed`: the change feed.
+//! - `backup`: taking a consistent copy of all shards, the backup file, and restoring.
+//! - `admin`: the `ONETRIP` commands of the Redis port.
+//! - `http`: metrics, health checks and the status page.
+//! - `serve`: starting a node, running its state machine, and stopping it.
+//! - [`cli`]: the command line. Apart from `serve` and `init`, its commands are clients of `admin`.
+//!
+//! The rules of replication are not here. They are state machines in `onetrip-protocol`, which do
+//! no IO. This crate gives them their input and carries out what they ask for.
 
-pub mod admin;
-mod allocator;
+mod admin;
 mod backup;
 pub mod cli;
-pub mod config;
+mod config;
+mod feed;
 mod http;
+mod node;
 mod serve;
 mod shards;
-
-pub use self::allocator::Recycler;

@@ -1,10 +1,13 @@
+//! The `onetrip` program.
+
 use std::process::ExitCode;
 
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: onetrip::Recycler = onetrip::Recycler;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    onetrip_commands::abort_on_panic_outside_commands();
     onetrip::cli::Cli::parse().run()
 }

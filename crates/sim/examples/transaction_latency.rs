@@ -1,6 +1,6 @@
-//! The latency of transactions on the reference topology in simulated time, where processors take no time
-//! and an fsync takes up to 1 ms. It shows what the protocol itself costs, however busy this machine is:
-//! `cargo run --release -p onetrip-sim --example transaction_latency`
+//! The latency of transactions on the reference topology in simulated time, where processors take
+//! no time and an fsync takes up to 1 ms. It shows what the protocol itself costs, however busy
+//! this machine is: `cargo run --release -p onetrip-sim --example transaction_latency`
 
 use onetrip_commands::{Command, Executor, Moment, Reply};
 use onetrip_protocol::ids::Regions;
@@ -24,7 +24,12 @@ struct Case {
 fn main() {
     let deposit = |n, _: &mut Dice| [format!("wallet{n}"), "zurich".into()];
     let cases = [
-        Case { name: "trades", rate: 1000, streams: 1000, keys: |n, _| [format!("a{n}"), format!("b{n}")] },
+        Case {
+            name: "trades",
+            rate: 1000,
+            streams: 1000,
+            keys: |n, _| [format!("a{n}"), format!("b{n}")],
+        },
         Case { name: "deposits", rate: 5000, streams: 1000, keys: deposit },
         Case { name: "deposits, one connection", rate: 5000, streams: 1, keys: deposit },
         Case {
@@ -71,7 +76,8 @@ fn measure(case: &Case, executor: &mut Executor) -> Vec<Vec<u64>> {
             let (gateway, [from, to]) =
                 (dice.below(setup.regions()), (case.keys)(sent.len() as u64, &mut dice));
             let moment = Moment { now_ms: world.gateway_clock_ms(gateway), seed: 0 };
-            let command = Command::parse(&["EVAL", PAY, "2", &from, &to], moment).expect("it is valid");
+            let command =
+                Command::parse(&["EVAL", PAY, "2", &from, &to], moment).expect("it is valid");
             world.submit(gateway, dice.between(1..=case.streams), command, sent.len());
             sent.push((gateway, world.env.now_us));
         }

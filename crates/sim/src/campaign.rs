@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::check::Violation;
 use crate::coverage::Coverage;
+use crate::fingerprint::Fingerprint;
 use crate::schedule::{self, Options};
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub struct Findings {
     /// By seed.
     pub failures: BTreeMap<u64, Violation>,
     pub coverage: Coverage,
+    /// By seed, if the options ask for them.
+    pub fingerprints: BTreeMap<u64, Fingerprint>,
 }
 
 pub struct Campaign<'a> {
@@ -46,10 +49,9 @@ impl Campaign<'_> {
                 let mut findings = findings.lock();
                 findings.schedules += 1;
                 findings.coverage.add_schedule(&report.coverage);
+                findings.fingerprints.extend(report.fingerprint.map(|it| (seed, it)));
                 if let Err(violation) = report.verdict {
                     findings.failures.insert(seed, violation);
-                    // A panic may have left a script half run.
-                    executor = Executor::default();
                 }
                 if (self.is_enough)(&findings) {
                     break;

@@ -1,4 +1,5 @@
-//! Counts of what the schedules reached. A check that never meets a hard case proves nothing about it.
+//! Counts of what the schedules reached. A check that never meets a hard case proves nothing about
+//! it.
 
 use std::fmt;
 
@@ -23,13 +24,19 @@ macro_rules! stats {
 stats! {
     Events SimulatedMs
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
-    Scripts Transactions OnceRepeats WatchesFailed
-    Crashes GracefulStops ClientDeaths DisksWiped LastFoundersWiped DisksRolledBack OldDisksFoundOut MapChanges Ambushes
-    HostileMessages
-    Elections RecoveryQuestions RecoveredWrites RepeatedWrites OrphanOffers Sponsorships TermsInherited Forwarded
-    TermsReturned ServedDuringReplay TwinsCounted AbortsExpired DecisionsTooOld
-    LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers RuleChanging BeforeBarrier ColdRequests
-    LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired StoresCompared
+    Scripts Flushes Transactions EarlyLocks GaveWay Unassisted ReadsWithoutLocks Staged
+    StagedVerified StagedLost WritesBeneathLocks StalledReplays
+    OnceRepeats TokensFoundInUse TokensUsedAgain WatchesFailed
+    Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
+    RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
+    HostileMessages ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
+    Elections RecoveryQuestions RecoveredWrites ReplaysCompared RepeatedWrites OrphanOffers
+    PreVoteCatchUps HandoffsAccepted Forwarded
+    TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld
+    LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
+    BeforeBarrier ColdRequests
+    LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
+    StoresCompared
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,33 +71,58 @@ impl Coverage {
             Kind::ListRecords => self.count(Stat::RecoveryQuestions),
             Kind::Orphans => self.count(Stat::OrphanOffers),
             Kind::Forwarded => self.count(Stat::Forwarded),
-            Kind::Sponsor => self.count(Stat::Sponsorships),
+            Kind::Forward => self.count(Stat::ForwardedToOwners),
+            Kind::LockNews => self.count(Stat::EarlyLocks),
+            Kind::PreVoteCatchUp => self.count(Stat::PreVoteCatchUps),
             _ => {}
         }
     }
 
     pub fn count_answer(&mut self, answer: &ClientBody) {
-        let ClientBody::Executed { id, result, place, .. } = answer else { return };
-        self.add(Stat::ServedDuringReplay, place.view.is_recovering().into());
-        if let (Role::Steps, WriteResult::Reply(reply)) = (Role::of_session(id.session), result)
-            && let Some(StepReply::TooOld { .. }) = StepReply::decode(reply)
-        {
-            self.count(Stat::DecisionsTooOld);
-        }
+        let reply = match answer {
+            ClientBody::Executed { result, position, .. } => {
+                self.add(Stat::CopiesNotRun, (*result == WriteResult::NotRun).into());
+                self.add(Stat::ServedDuringReplay, position.view.is_recovering().into());
+                let (Some(Role::Steps), WriteResult::Reply(reply)) =
+                    (Role::of_answer(answer), result)
+                else {
+                    return;
+                };
+                reply
+            }
+            ClientBody::ReadValue { result: WriteResult::Reply(reply), .. }
+                if Role::of_answer(answer) == Some(Role::Steps) =>
+            {
+                reply
+            }
+            _ => return,
+        };
+        self.count(match StepReply::decode(reply) {
+            Some(StepReply::TooOld { .. }) => Stat::DecisionsTooOld,
+            Some(StepReply::Staged(..)) => Stat::Staged,
+            Some(StepReply::Verified(true)) => Stat::StagedVerified,
+            Some(StepReply::Verified(false)) => Stat::StagedLost,
+            Some(StepReply::GaveWay) => Stat::GaveWay,
+            Some(StepReply::Unassisted) => Stat::Unassisted,
+            Some(StepReply::Evaluated { .. }) => Stat::ReadsWithoutLocks,
+            _ => return,
+        });
     }
 
     /// Once for each replica, when it stops.
     pub fn add_replica(&mut self, Status { counters, .. }: &Status) {
         self.add(Stat::Elections, counters.elections_won);
-        self.add(Stat::TermsInherited, counters.terms_inherited);
+        self.add(Stat::HandoffsAccepted, counters.handoffs_accepted);
         self.add(Stat::RecoveredWrites, counters.recovered_writes);
+        self.add(Stat::StalledReplays, counters.stalled_replays);
+        self.add(Stat::WritesBeneathLocks, counters.writes_beneath_locks);
         self.add(Stat::RepeatedWrites, counters.repeated_writes);
         self.add(Stat::LeaderConflicts, counters.slow_conflict);
         self.add(Stat::WitnessConflicts, counters.witness_conflicts);
         self.add(Stat::WitnessFull, counters.witness_full);
         self.add(Stat::LeaderFull, counters.refused_full);
         self.add(Stat::HeldForFollowers, counters.held_for_followers);
-        self.add(Stat::RuleChanging, counters.slow_rule_changing);
+        self.add(Stat::QuorumChanging, counters.slow_quorum_changing);
         self.add(Stat::BeforeBarrier, counters.slow_new_leader);
         self.add(Stat::ColdRequests, counters.cold_requests);
         self.add(Stat::SnapshotsInstalled, counters.snapshots_installed);
@@ -109,7 +141,8 @@ impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<22}{:>14}  in schedules", "", "total")?;
         Stat::ALL.iter().try_for_each(|&stat| {
-            let share = 100.0 * self.schedules_with[stat as usize] as f64 / self.schedules.max(1) as f64;
+            let share =
+                100.0 * self.schedules_with[stat as usize] as f64 / self.schedules.max(1) as f64;
             writeln!(f, "{:<22}{:>14}  {share:>5.1}%", format!("{stat:?}"), self.total(stat))
         })
     }

@@ -64,10 +64,11 @@ impl Dice {
         unreachable!("the draw is below the sum of the weights")
     }
 
-    /// Leaves out about half of the choices and weighs the rest anew. Bugs that need much of one thing
-    /// and none of another never show in an even mix.
+    /// Leaves out about half of the choices and weighs the rest anew. Bugs that need much of one
+    /// thing and none of another never show in an even mix.
     pub fn swarm<T: Copy>(&mut self, choices: &[(T, u64)]) -> Vec<(T, u64)> {
-        let kept = self.weighted(&choices.iter().map(|choice| (*choice, choice.1)).collect::<Vec<_>>());
+        let kept =
+            self.weighted(&choices.iter().map(|choice| (*choice, choice.1)).collect::<Vec<_>>());
         let mut mix = vec![kept];
         for &(choice, weight) in choices {
             if self.chance(0.5) {

@@ -1,8 +1,8 @@
 //! What clients asked for and what they were told. The promises are checked against this alone.
 //!
 //! Every write stores its own number, so a value says who wrote it. Most keys are *ledgers*, which
-//! are only appended to: a ledger's last value is then the order of all its writes, and no search is
-//! needed. *Leases* are overwritten, deleted and expired.
+//! are only appended to: a ledger's last value is then the order of all its writes, and no search
+//! is needed. *Leases* are overwritten, deleted and expired.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -42,6 +42,8 @@ pub enum Action {
     },
     /// Deletes a lease.
     Take,
+    /// Deletes a lease without learning who held it, as a flush does.
+    Clear,
 }
 
 impl Action {
@@ -67,6 +69,7 @@ pub enum Seen {
     AppendedAt(usize),
     /// Who had written a lease, before the step.
     Holder(Option<OpId>),
+    Cleared,
 }
 
 /// The condition of an EXEC, whose first step is on the watched key.
@@ -155,7 +158,18 @@ impl History {
 
     /// Its first acknowledgement, and what that said.
     pub fn acknowledged(&self, operation: OpId) -> Option<(&Answer, &[Seen])> {
-        self.sends_of(operation).filter_map(Send::acknowledgement).min_by_key(|(answer, _)| answer.at)
+        self.sends_of(operation)
+            .filter_map(Send::acknowledgement)
+            .min_by_key(|(answer, _)| answer.at)
+    }
+
+    /// Whether some flush has no known outcome, and so may yet take effect.
+    pub fn has_open_flush(&self) -> bool {
+        (0..self.operations.len()).any(|operation| {
+            self.operations[operation].steps.iter().any(|step| step.action == Action::Clear)
+                && self.began(operation).is_some()
+                && self.acknowledged(operation).is_none()
+        })
     }
 
     pub fn describe(&self, operation: OpId) -> impl fmt::Display {

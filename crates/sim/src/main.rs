@@ -26,9 +26,16 @@ struct Arguments {
     /// Adds a client that sends malformed and lying messages to each schedule.
     #[arg(long, global = true)]
     hostile: bool,
-    /// Adds a stream of hand-overs, moves and clocks that are hours wrong to each schedule.
+    /// Adds a stream of handoffs, moves and clocks that are hours wrong to each schedule.
     #[arg(long, global = true)]
     restless: bool,
+    /// Makes the rare conditions common: seven regions, mixed settings, tiny bounds, long and dense
+    /// schedules.
+    #[arg(long, global = true)]
+    harsh: bool,
+    /// Keeps the leases in one shard, and flushes it now and then.
+    #[arg(long, global = true)]
+    flushes: bool,
 }
 
 #[derive(Subcommand)]
@@ -41,6 +48,11 @@ enum Command {
         first: u64,
         #[arg(long, default_value_t = 20)]
         max_failures: usize,
+    },
+    /// Prints two hashes of each schedule's whole run, for `scripts/same-traces`.
+    Fingerprints {
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
     },
     /// Prints every step of one schedule.
     Replay {
@@ -73,11 +85,16 @@ enum Command {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let threads =
-        arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let options = Options { traced: false, hostile: arguments.hostile, restless: arguments.restless };
+    let threads = arguments
+        .threads
+        .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let Arguments { hostile, restless, harsh, flushes, .. } = arguments;
+    let options = Options { hostile, restless, harsh, flushes, ..Options::default() };
     let passed = match arguments.command {
-        Command::Run { seeds, first, max_failures } => run(first, seeds, options, max_failures, threads),
+        Command::Run { seeds, first, max_failures } => {
+            run(first, seeds, options, max_failures, threads)
+        }
+        Command::Fingerprints { seeds } => print_fingerprints(seeds, options, threads),
         Command::Replay { seed, rule } => sabotage::switch_on(rule) && replay(seed, options),
         Command::Scenario { files, accept, trace, rule } => {
             sabotage::switch_on(rule) && files.iter().all(|file| perform(file, accept, trace))
@@ -105,7 +122,8 @@ fn run(first: u64, seeds: u64, options: Options, max_failures: usize, threads: u
     let (schedules, failed, seconds) =
         (findings.schedules, findings.failures.len(), started.elapsed().as_secs_f64());
     println!(
-        "{schedules} schedules from seed {first}, {failed} failed, in {seconds:.1} s on {threads} threads"
+        "{schedules} schedules from seed {first}, {failed} failed, in {seconds:.1} s on \
+         {threads} threads"
     );
     if failed > 0 {
         println!("`onetrip-sim replay SEED` shows what happened");
@@ -113,21 +131,44 @@ fn run(first: u64, seeds: u64, options: Options, max_failures: usize, threads: u
     failed == 0
 }
 
+/// A schedule that breaks a promise is marked, so that it differs from one that does not.
+fn print_fingerprints(seeds: u64, options: Options, threads: usize) -> bool {
+    let campaign = Campaign {
+        seeds: 0..seeds,
+        options: Options { fingerprinted: true, ..options },
+        threads,
+        prepare: &|| {},
+        is_enough: &|_| false,
+        progress: ProgressBar::new(seeds),
+    };
+    let findings = campaign.run();
+    findings.fingerprints.iter().all(|(seed, fingerprint)| {
+        let outcome = if findings.failures.contains_key(seed) { "failed" } else { "passed" };
+        writeln!(std::io::stdout(), "{seed} {outcome} {fingerprint}").is_ok()
+    })
+}
+
 fn replay(seed: u64, options: Options) -> bool {
     let report = schedule::run(seed, &mut Executor::default(), Options { traced: true, ..options });
-    let verdict = report.verdict.as_ref().map_or_else(ToString::to_string, |()| "every promise held".into());
+    let verdict =
+        report.verdict.as_ref().map_or_else(ToString::to_string, |()| "every promise held".into());
     // A reader that has seen enough may close the pipe.
-    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", report.trace.unwrap_or_default());
+    let _ =
+        writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", report.trace.unwrap_or_default());
     report.verdict.is_ok()
 }
 
 fn perform(file: &Path, accept: bool, traced: bool) -> bool {
-    let script = std::fs::read_to_string(file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
+    let script =
+        std::fs::read_to_string(file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
     let performance = scenario::perform(&script, traced);
-    let _ = write!(std::io::stdout(), "{}{}", performance.trace.unwrap_or_default(), performance.text);
+    let _ =
+        write!(std::io::stdout(), "{}{}", performance.trace.unwrap_or_default(), performance.text);
     match &performance.verdict {
         Err(violation) => println!("{}: {violation}", file.display()),
-        Ok(()) if accept => std::fs::write(file, performance.text).expect("the scenario can be written"),
+        Ok(()) if accept => {
+            std::fs::write(file, performance.text).expect("the scenario can be written")
+        }
         Ok(()) => {}
     }
     performance.verdict.is_ok()

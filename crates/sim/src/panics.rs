@@ -17,13 +17,16 @@ thread_local! {
     static CAUGHT: RefCell<Option<Caught>> = const { RefCell::new(None) };
 }
 
-pub fn catch(wants_backtrace: bool, work: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
+pub fn catch(
+    wants_backtrace: bool,
+    work: impl FnOnce() -> Result<(), Violation>,
+) -> Result<(), Violation> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
             CAUGHT.with_borrow_mut(|caught| match caught {
-                Some(caught) if cfg!(panic = "unwind") => {
+                Some(caught) => {
                     caught.text = info.to_string().replace('\n', " ");
                     if caught.wants_backtrace {
                         caught.text += &format!("\n{}", Backtrace::force_capture());
@@ -36,5 +39,6 @@ pub fn catch(wants_backtrace: bool, work: impl FnOnce() -> Result<(), Violation>
     CAUGHT.set(Some(Caught { text: String::new(), wants_backtrace }));
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     let text = CAUGHT.take().map(|caught| caught.text).unwrap_or_default();
-    outcome.unwrap_or_else(|_| Err(Promise::NoPanic.broken(text)))
+    // The executor turns a command's panic into a reply, but it is a bug all the same.
+    outcome.ok().filter(|_| text.is_empty()).unwrap_or_else(|| Err(Promise::NoPanic.broken(text)))
 }

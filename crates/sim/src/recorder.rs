@@ -1,13 +1,13 @@
 //! Sends operations through the gateways, and keeps the [`History`] of their answers.
 
-use onetrip_commands::{Command, Moment, Reply};
+use onetrip_commands::{Command, Key, Moment, Reply};
 use onetrip_protocol::client::{Completion, Failure};
 
 use crate::check::{Promise, Violation};
 use crate::coverage::Stat;
 use crate::dice::Dice;
-use crate::history::{History, OpId, Outcome, Step, Watched};
-use crate::redis::{self, Form};
+use crate::history::{Action, History, KeyKind, KeySpec, OpId, Outcome, Step, Watched};
+use crate::redis::{self, FLUSHED_SHARD, Form, Token};
 use crate::world::World;
 
 /// One connection to one gateway.
@@ -28,8 +28,9 @@ pub struct Call {
 
 struct Manner {
     form: Form,
-    /// It has a ONCE token.
-    once: bool,
+    token: Option<Token>,
+    /// The key of its token, if that is shared.
+    shared_token: Option<Key>,
     first_sent_us: u64,
 }
 
@@ -40,6 +41,8 @@ pub struct Recorder {
     pub calls: Vec<Call>,
     /// By operation.
     manners: Vec<Manner>,
+    /// The acknowledged operations that took a shared token.
+    takers: Vec<OpId>,
 }
 
 impl Recorder {
@@ -50,37 +53,81 @@ impl Recorder {
         once: bool,
         watched: Option<Watched>,
     ) -> OpId {
-        self.manners.push(Manner { form, once, first_sent_us: u64::MAX });
+        self.manners.push(Manner {
+            form,
+            token: once.then_some(Token::Own),
+            shared_token: None,
+            first_sent_us: u64::MAX,
+        });
         self.history.add_operation(steps, watched)
+    }
+
+    /// Adds a flush of the [`FLUSHED_SHARD`]. It must be sent on a connection of its own, as a
+    /// gateway does.
+    pub fn add_flush(&mut self, shards: u16) -> OpId {
+        let is_flushed =
+            |key: &KeySpec| Key::user(key.name.as_bytes()).shard(shards) == FLUSHED_SHARD;
+        let keys = self.history.keys.iter().enumerate().filter(|(_, key)| is_flushed(key));
+        let keys = keys
+            .inspect(|(_, key)| assert_eq!(key.kind, KeyKind::Lease, "{} is a ledger", key.name));
+        let steps = keys.map(|(key, _)| Step { key, action: Action::Clear }).collect();
+        self.add_operation(steps, Form::Flush { shards }, false, None)
+    }
+
+    /// Gives an unsent operation the shared token. It must write its own number, so that no other
+    /// is the same command.
+    pub fn share_token(&mut self, operation: OpId) {
+        self.manners[operation].token = Some(Token::Shared);
     }
 
     /// Returns its ticket.
     pub fn send(&mut self, world: &mut World, operation: OpId, caller: Caller) -> usize {
-        let Manner { form, once, first_sent_us } = &mut self.manners[operation];
+        let Manner { form, token, shared_token, first_sent_us } = &mut self.manners[operation];
         *first_sent_us = world.env.now_us.min(*first_sent_us);
-        let command =
-            redis::command(&self.history, operation, form, *once, moment(world, caller, self.calls.len()));
+        let command = redis::command(
+            &self.history,
+            operation,
+            form,
+            *token,
+            moment(world, caller, self.calls.len()),
+        );
+        *shared_token = command.keys.last().filter(|_| *token == Some(Token::Shared)).cloned();
         // A connection does not outlive its gateway.
         let life = u64::from(world.gateways[caller.gateway].life);
-        let send =
-            self.history.record_send(operation, life << 48 | (caller.gateway as u64) << 32 | caller.stream);
+        let send = self
+            .history
+            .record_send(operation, life << 48 | (caller.gateway as u64) << 32 | caller.stream);
         let Caller { gateway, stream } = caller;
         world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
+        world.env.coverage.add(Stat::Flushes, matches!(form, Form::Flush { .. }).into());
         world.env.note(format_args!(
-            "SEND c{gateway} stream={stream} {} {form:?} once={once}",
+            "SEND c{gateway} stream={stream} {} {form:?} token={token:?}",
             self.history.describe(operation)
         ));
         self.submit(world, command, caller, Some(send))
     }
 
     pub fn watch(&mut self, world: &mut World, key: usize, caller: Caller) -> usize {
-        let command =
-            Command::watch(self.history.keys[key].name.as_bytes(), moment(world, caller, self.calls.len()));
+        let command = Command::watch(
+            self.history.keys[key].name.as_bytes(),
+            moment(world, caller, self.calls.len()),
+        );
         self.submit(world, command.expect("keys are short"), caller, None)
     }
 
-    fn submit(&mut self, world: &mut World, command: Command, caller: Caller, send: Option<usize>) -> usize {
-        self.calls.push(Call { caller, send, life: world.gateways[caller.gateway].life, is_answered: false });
+    fn submit(
+        &mut self,
+        world: &mut World,
+        command: Command,
+        caller: Caller,
+        send: Option<usize>,
+    ) -> usize {
+        self.calls.push(Call {
+            caller,
+            send,
+            life: world.gateways[caller.gateway].life,
+            is_answered: false,
+        });
         world.submit(caller.gateway, caller.stream, command, self.calls.len() - 1);
         self.calls.len() - 1
     }
@@ -94,20 +141,70 @@ impl Recorder {
         self.calls[ticket].is_answered = true;
         let Some(send) = self.calls[ticket].send else { return Ok(()) };
         let operation = self.history.sends[send].operation;
+        let only_reads =
+            !self.history.operations[operation].steps.iter().any(|step| step.action.writes());
         let outcome = match result {
+            // A leader whose log is half full refuses long pipelined reads in the reply itself.
+            Ok(completion) if only_reads && says_try_again(completion) => Outcome::TryAgain,
+            Ok(completion) if self.is_refused_by_token(operation, completion) => {
+                world.env.coverage.count(Stat::TokensFoundInUse);
+                Outcome::TryAgain
+            }
             Ok(completion) => {
+                self.check_token_life(world, operation)?;
                 let reply = Reply::decode(&completion.reply);
-                let seen = redis::read_reply(&self.history, operation, &self.manners[operation].form, &reply);
-                let strange = || format!("{} was answered {reply:?}", self.history.describe(operation));
+                let seen = redis::read_reply(
+                    &self.history,
+                    operation,
+                    &self.manners[operation].form,
+                    &reply,
+                );
+                let strange =
+                    || format!("{} was answered {reply:?}", self.history.describe(operation));
                 Outcome::Done(seen.ok_or_else(|| Promise::Serializable.broken(strange()))?)
             }
             Err(Failure::TryAgain(_)) => Outcome::TryAgain,
             Err(Failure::Unknown(_)) => Outcome::Unknown,
         };
         let how = result.as_ref().map(|completion| completion.path);
-        world.env.note(format_args!("ANSWER {} {outcome:?} {how:?}", self.history.describe(operation)));
+        world
+            .env
+            .note(format_args!("ANSWER {} {outcome:?} {how:?}", self.history.describe(operation)));
         world.env.coverage.add(Stat::WatchesFailed, (outcome == Outcome::Done(Vec::new())).into());
-        self.history.record_answer(send, outcome, world.clocks_since(self.manners[operation].first_sent_us));
+        self.history.record_answer(
+            send,
+            outcome,
+            world.clocks_since(self.manners[operation].first_sent_us),
+        );
+        Ok(())
+    }
+
+    fn is_refused_by_token(&self, operation: OpId, completion: &Completion) -> bool {
+        self.manners[operation].shared_token.is_some()
+            && matches!(Reply::decode(&completion.reply),
+                Reply::Error(text) if text.contains("different command"))
+    }
+
+    /// Two operations can have taken one token only if its life fits between them.
+    fn check_token_life(&mut self, world: &mut World, operation: OpId) -> Result<(), Violation> {
+        let Manner { shared_token: token @ Some(_), first_sent_us, .. } = &self.manners[operation]
+        else {
+            return Ok(());
+        };
+        // By the fastest monotonic clock.
+        let life_us = redis::SHARED_TOKEN_TTL_MS * 1_000_000 / (1000 + world.env.setup.clock_drift);
+        for &other in
+            self.takers.iter().filter(|&&other| self.manners[other].shared_token == *token)
+        {
+            world.env.coverage.count(Stat::TokensUsedAgain);
+            if world.env.now_us < self.manners[other].first_sent_us.min(*first_sent_us) + life_us {
+                let [one, other] =
+                    [operation, other].map(|operation| self.history.describe(operation));
+                return Err(Promise::AtMostOnce
+                    .broken(format!("{one} and {other} took one token within its life")));
+            }
+        }
+        self.takers.push(operation);
         Ok(())
     }
 
@@ -118,11 +215,16 @@ impl Recorder {
 
     /// Calls that a living gateway has yet to answer.
     pub fn unanswered(&self, world: &World) -> usize {
-        let is_owed = |&ticket: &usize| !self.calls[ticket].is_answered && self.is_connected(world, ticket);
+        let is_owed =
+            |&ticket: &usize| !self.calls[ticket].is_answered && self.is_connected(world, ticket);
         (0..self.calls.len()).filter(is_owed).count()
     }
 }
 
 fn moment(world: &World, caller: Caller, ticket: usize) -> Moment {
     Moment { now_ms: world.gateway_clock_ms(caller.gateway), seed: Dice::new(ticket as u64).bits() }
+}
+
+fn says_try_again(completion: &Completion) -> bool {
+    matches!(Reply::decode(&completion.reply), Reply::Error(text) if text.starts_with("TRYAGAIN"))
 }

@@ -1,29 +1,47 @@
 //! Operations as Redis commands, and their replies as what each step saw.
 
 use bytes::Bytes;
+use onetrip_commands::flush::Flush;
 use onetrip_commands::{Command, Moment, Once, Op, Reply, Watch};
 
 use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
 
 /// The digits of an operation's number in a value.
 const WIDTH: usize = 4;
-/// Beyond the reach of any clock fault.
-const TOKEN_TTL_MS: u64 = 86_400_000;
+/// Longer than a schedule, so no token may lapse. Clocks are often wrong by more than this.
+const TOKEN_TTL_MS: u64 = 300_000;
+/// Short enough for several lives in a schedule.
+pub const SHARED_TOKEN_TTL_MS: u64 = 500;
+
+/// The one shard that is ever flushed. No ledger may be there then, since ledgers never shrink.
+pub const FLUSHED_SHARD: u16 = 0;
+
+/// An operation's ONCE token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Token {
+    /// Its own, under which it may be repeated.
+    Own,
+    /// A short-lived one that other operations use too. It is refused while the token lives, and
+    /// never repeated.
+    Shared,
+}
 
 /// Answers as APPEND does.
 const APPEND_TO_HASH: &str = "local n = redis.call('HLEN', KEYS[1]) \
     redis.call('HSET', KEYS[1], n, ARGV[1]) return (n + 1) * #ARGV[1]";
 
-/// Appends to all its keys or to none, by a coin and the first key's length. So a replay gives another
-/// reply if it meets another state or other random numbers. A length that it left alone is negative.
-const MAYBE_APPEND: &str = "local go = (redis.call('STRLEN', KEYS[1]) / #ARGV[1] + math.random(0, 1)) % 2 == 0 \
+/// Appends to all its keys or to none, by a coin and the first key's length. So a replay gives
+/// another reply if it meets another state or other random numbers. A length that it left alone is
+/// negative.
+const MAYBE_APPEND: &str = "local go = (redis.call('STRLEN', KEYS[1]) / #ARGV[1] + \
+    math.random(0, 1)) % 2 == 0 \
     local lengths = {} \
     for i, key in ipairs(KEYS) do \
       lengths[i] = go and redis.call('APPEND', key, ARGV[1]) or -1 - redis.call('STRLEN', key) \
     end return lengths";
 
 /// Costs more steps than a replay allows, and little time.
-const DAWDLE: &str = "string.rep('', 30000) ";
+const DAWDLE: &str = "for _ = 1, 30000 do end ";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Form {
@@ -40,12 +58,25 @@ pub enum Form {
     },
     /// Of reads of text.
     Mget,
+    /// Of the [`FLUSHED_SHARD`], among so many. Its steps clear every key that is there.
+    Flush {
+        shards: u16,
+    },
 }
 
-pub fn command(history: &History, operation: OpId, form: &Form, once: bool, moment: Moment) -> Command {
+pub fn command(
+    history: &History,
+    operation: OpId,
+    form: &Form,
+    token: Option<Token>,
+    moment: Moment,
+) -> Command {
     let steps = &history.operations[operation].steps;
     let value = format!("{operation:0WIDTH$}");
-    let once = once.then(|| Once { token: value.clone().into(), ttl_ms: TOKEN_TTL_MS });
+    let once = token.map(|token| match token {
+        Token::Own => Once { token: value.clone().into(), ttl_ms: TOKEN_TTL_MS },
+        Token::Shared => Once { token: "shared".into(), ttl_ms: SHARED_TOKEN_TTL_MS },
+    });
     let names = || steps.iter().map(|step| &*history.keys[step.key].name);
     let ops = || steps.iter().map(|&step| step_op(history, step, &value)).collect::<Vec<_>>();
     let command = match form {
@@ -62,6 +93,7 @@ pub fn command(history: &History, operation: OpId, form: &Form, once: bool, mome
                 ["EVAL", &source, &count].into_iter().chain(names()).chain([&*value]).collect();
             Command::single(&op(&words), once.as_ref(), moment)
         }
+        Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
         Form::Mget => Command::single(
             &op(&["MGET"].into_iter().chain(names()).collect::<Vec<_>>()),
             once.as_ref(),
@@ -83,8 +115,11 @@ fn step_op(history: &History, step: Step, value: &str) -> Op {
         (_, Action::Append) => op(&["APPEND", key, value]),
         (_, Action::Create) => op(&["SETNX", key, value]),
         (_, Action::Swap { until_ms: None }) => op(&["GETSET", key, value]),
-        (_, Action::Swap { until_ms: Some(ms) }) => op(&["SET", key, value, "GET", "PXAT", &ms.to_string()]),
+        (_, Action::Swap { until_ms: Some(ms) }) => {
+            op(&["SET", key, value, "GET", "PXAT", &ms.to_string()])
+        }
         (_, Action::Take) => op(&["GETDEL", key]),
+        (_, Action::Clear) => unreachable!("only a flush clears"),
     }
 }
 
@@ -94,10 +129,18 @@ fn op(words: &[&str]) -> Op {
 }
 
 /// None if no run of the operation could have given that reply.
-pub fn read_reply(history: &History, operation: OpId, form: &Form, reply: &Reply) -> Option<Vec<Seen>> {
+pub fn read_reply(
+    history: &History,
+    operation: OpId,
+    form: &Form,
+    reply: &Reply,
+) -> Option<Vec<Seen>> {
     let steps = &history.operations[operation].steps;
     let replies = match (form, reply) {
         (Form::Plain, reply) => std::slice::from_ref(reply),
+        (Form::Flush { .. }, reply) => {
+            return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
+        }
         (Form::Watched { .. }, Reply::NilArray) => return Some(Vec::new()),
         (_, Reply::Array(replies)) if replies.len() == steps.len() => replies,
         _ => return None,
@@ -128,7 +171,9 @@ fn seen(kind: KeyKind, action: Action, reply: &Reply) -> Option<Seen> {
             }
             Seen::Ledger(ledger.into_iter().collect::<Option<_>>()?)
         }
-        (KeyKind::Hash, Action::Length, &Reply::Int(fields)) => Seen::Length(fields.try_into().ok()?),
+        (KeyKind::Hash, Action::Length, &Reply::Int(fields)) => {
+            Seen::Length(fields.try_into().ok()?)
+        }
         (_, Action::Length, &Reply::Int(bytes)) => Seen::Length(entries(bytes)?),
         (_, Action::Append, &Reply::Int(bytes @ 1..)) => Seen::AppendedAt(entries(bytes)? - 1),
         (_, Action::Append, &Reply::Int(bytes)) => Seen::Length(entries(-1 - bytes)?),

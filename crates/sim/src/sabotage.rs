@@ -1,7 +1,9 @@
-//! Shows that the checks can fail: each safety rule is broken in turn, and some promise must give way.
+//! Shows that the checks can fail: each safety rule is broken in turn, and some promise must give
+//! way.
 
 use indicatif::ProgressBar;
 use onetrip_protocol::sabotage::{Break, broken};
+use parking_lot::Mutex;
 
 use crate::campaign::{Campaign, Findings};
 use crate::check::{Promise, Violation};
@@ -16,7 +18,8 @@ pub fn switch_on(name: Option<String>) -> bool {
 /// Prints a line for each break. True if all were caught.
 pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
     let rules: Option<Vec<_>> = names.iter().map(|name| named(name)).collect();
-    let Some(rules) = rules.map(|rules| if rules.is_empty() { Break::ALL.to_vec() } else { rules }) else {
+    let Some(rules) = rules.map(|rules| if rules.is_empty() { Break::ALL.to_vec() } else { rules })
+    else {
         return false;
     };
     if !is_possible(rules[0]) {
@@ -24,8 +27,8 @@ pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
     }
     let mut missed = 0;
     println!("{:<26}{:<32}in a scenario", "break", "in a random schedule");
-    for &rule in &rules {
-        let catches = [by_schedule(rule, seeds, threads), by_scenario(rule)];
+    for (&rule, by_scenario) in rules.iter().zip(by_scenarios(&rules, threads)) {
+        let catches = [by_schedule(rule, seeds, threads), by_scenario];
         missed += usize::from(catches == [None, None]);
         let [schedule, scenario] = catches.map(|catch| catch.unwrap_or("-".into()));
         println!("{:<26}{schedule:<32}{scenario}", format!("{rule:?}"));
@@ -36,7 +39,10 @@ pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
 
 /// A failed assertion or a hang would not show that the checks of the clients' record bite.
 fn is_wrong_answer(violation: &Violation) -> bool {
-    !matches!(violation.promise, Promise::NoPanic | Promise::Settles | Promise::SoundDisksStay)
+    !matches!(
+        violation.promise,
+        Promise::NoPanic | Promise::Settles | Promise::Progress | Promise::SoundDisksStay
+    )
 }
 
 fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<String> {
@@ -51,6 +57,19 @@ fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<String> {
     let (seed, violation) =
         campaign.run().failures.into_iter().find(|(_, violation)| is_wrong_answer(violation))?;
     Some(format!("{:?}, seed {seed}", violation.promise))
+}
+
+/// [`by_scenario`] for each rule. A break holds for one thread, so they can be tried side by side.
+fn by_scenarios(rules: &[Break], threads: usize) -> Vec<Option<String>> {
+    let mut catches = vec![None; rules.len()];
+    let waiting = Mutex::new(rules.iter().zip(&mut catches));
+    let work = || {
+        for (&rule, catch) in std::iter::from_fn(|| waiting.lock().next()) {
+            *catch = by_scenario(rule);
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    catches
 }
 
 fn by_scenario(rule: Break) -> Option<String> {
@@ -76,7 +95,9 @@ fn is_possible(rule: Break) -> bool {
     let is_possible = set(Some(rule)) && broken(rule);
     set(None);
     if !is_possible {
-        eprintln!("no rule can be broken in a release build; build the simulator with `--profile sim`");
+        eprintln!(
+            "no rule can be broken in a release build; build the simulator with `--profile sim`"
+        );
     }
     is_possible
 }

@@ -16,12 +16,17 @@ fn send_to_all(world: &mut World, seq: u64, execute: bool) {
         completed_below: seq,
         follows: Default::default(),
         region: 0,
+        origin: None,
         command: Command::parse(&["INCR", "x"], Moment::default()).unwrap(),
     };
     let execute = execute.then_some(Execute { view: Default::default(), witnesses: Regions::NONE });
     let write = ToReplica::Write { request: codec::encode(&request), record: true, execute };
     for node in 0..3 {
-        world.env.send(Host::of_client(CLIENT), Host::Node(node), Message::Request(0, CLIENT, write.clone()));
+        world.env.send(
+            Host::of_client(CLIENT),
+            Host::Node(node),
+            Message::Request(0, CLIENT, write.clone()),
+        );
     }
 }
 

@@ -15,7 +15,10 @@ const _: () = {
 #[test]
 fn a_break_can_be_switched_on_only_with_debug_assertions() {
     for &rule in Break::ALL {
-        assert_eq!(onetrip_sim::sabotage::switch_on(Some(format!("{rule:?}"))), cfg!(debug_assertions));
+        assert_eq!(
+            onetrip_sim::sabotage::switch_on(Some(format!("{rule:?}"))),
+            cfg!(debug_assertions)
+        );
         assert_eq!(broken(rule), cfg!(debug_assertions));
     }
 }

@@ -1,4 +1,5 @@
-//! A restore writes cells that its commands do not name, so recovery can't tell what waits for them.
+//! A restore writes cells that its commands do not name, so recovery can't tell what waits for
+//! them.
 
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Cells, Command, Executor, Moment, Outcome, Reply};
@@ -20,9 +21,11 @@ fn command(words: &[&str]) -> Command {
     Command::parse(words, Moment::default()).unwrap()
 }
 
-fn answer(world: &mut World, patience_us: u64) -> Option<Reply> {
-    world.run_until(world.env.now_us + patience_us);
-    let Notice::Answered(_, result) = world.env.notices.pop()? else { panic!("a promise was broken") };
+fn answer(world: &mut World, timeout_us: u64) -> Option<Reply> {
+    world.run_until(world.env.now_us + timeout_us);
+    let Notice::Answered(_, result) = world.env.notices.pop()? else {
+        panic!("a promise was broken")
+    };
     Some(Reply::decode(&result.unwrap().reply))
 }
 
@@ -31,7 +34,8 @@ fn a_finished_restore_is_seen_by_a_leader_that_serves_while_it_replays() {
     let (setup, mut executor) = (Setup::calm(3), Executor::default());
     let set = executor.execute(&command(&["SET", "x", "restored"]), Default::default(), 0, &Empty);
     let Outcome::Done { effects, .. } = set else { panic!("nothing holds the key") };
-    let cells = effects.iter().map(|(cell, value)| (&cell[..], value.as_deref().unwrap())).collect();
+    let cells =
+        effects.iter().map(|(cell, value)| (&cell[..], value.as_deref().unwrap())).collect();
 
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);

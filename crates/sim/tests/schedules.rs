@@ -17,7 +17,8 @@ fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
 #[test]
 fn schedules_keep_every_promise_and_reach_every_rare_path() {
     let coverage = run_all(0..500, Options::default());
-    let needs_an_option = [Stat::HostileMessages, Stat::AbortsExpired, Stat::DecisionsTooOld];
+    let needs_an_option =
+        [Stat::HostileMessages, Stat::AbortsExpired, Stat::DecisionsTooOld, Stat::Flushes];
     for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
     }
@@ -35,17 +36,49 @@ fn restless_leaders_keep_every_promise() {
     assert!(coverage.total(Stat::TermsReturned) > 500 && coverage.total(Stat::AbortsExpired) > 0);
 }
 
-/// The second run is on another thread, whose hash maps are seeded otherwise, and with a used interpreter.
+/// The second run is on another thread, whose hash maps are seeded otherwise, and with a used
+/// interpreter.
 #[test]
 fn a_seed_replays_exactly() {
     let traced = Options { traced: true, ..Options::default() };
-    let first: Vec<_> = (0..40).map(|seed| schedule::run(seed, &mut Executor::default(), traced)).collect();
+    let first: Vec<_> =
+        (0..40).map(|seed| schedule::run(seed, &mut Executor::default(), traced)).collect();
     let again = move || {
         let mut executor = Executor::default();
         for (seed, first) in (0..).zip(first) {
             assert!(schedule::run(seed, &mut executor, traced).trace == first.trace, "seed {seed}");
-            assert_eq!(schedule::run(seed, &mut executor, Options::default()).coverage, first.coverage);
+            assert_eq!(
+                schedule::run(seed, &mut executor, Options::default()).coverage,
+                first.coverage
+            );
         }
     };
     std::thread::spawn(again).join().unwrap();
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_fingerprint_repeats_and_changes_with_the_behaviour() {
+    use onetrip_protocol::sabotage::{self, Break};
+
+    let fingerprint = |seed| {
+        let options = Options { fingerprinted: true, ..Options::default() };
+        schedule::run(seed, &mut Executor::default(), options).fingerprint.unwrap().to_string()
+    };
+    let fingerprints = move || Vec::from_iter((0..10).map(fingerprint));
+    let usual = fingerprints();
+    assert_eq!(std::thread::spawn(fingerprints).join().unwrap(), usual);
+    sabotage::set(Some(Break::AcceptBeforeSync));
+    assert_ne!(fingerprints(), usual);
+}
+
+#[test]
+fn harsh_schedules_keep_every_promise() {
+    run_all(0..100, Options { harsh: true, ..Options::default() });
+}
+
+#[test]
+fn flushes_keep_every_promise() {
+    let coverage = run_all(0..300, Options { flushes: true, ..Options::default() });
+    assert!(coverage.total(Stat::Flushes) > 1_000);
 }

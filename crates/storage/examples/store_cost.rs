@@ -1,94 +1,120 @@
 //! What the store costs for each write of the reference workload, on one replica.
 //!
-//! `cargo run --release -p onetrip-storage --example store_cost -- [MILLIONS_OF_WRITES] [MEMORY_MB] [READS]`
+//! ```text
+//! cargo run --release -p onetrip-storage --example store_cost -- \
+//!     [MILLIONS_OF_WRITES] [MEMORY_MB] [BATCH_KB]
+//! ```
 //!
-//! With `READS`, each write first reads its key as a leader would.
+//! Afterwards it reads cells as a leader does that lacks them in its own cache. Times are processor
+//! time.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
-use onetrip_commands::{Cells, tag_cell};
-use onetrip_protocol::replica::Store;
-use onetrip_storage::{Disk, DiskSettings};
+use bytes::Bytes;
+use onetrip_commands::{Cell, Cells, Effects, tag_cell};
+use onetrip_protocol::entry::Builder;
+use onetrip_protocol::replica::{ApplyBatch, Store};
+use onetrip_storage::{Disk, DiskSettings, Progress, Watcher};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const SHARDS: u64 = 32;
-const PLAYERS: f64 = 1e6;
-const WRITES_A_CHECKPOINT: usize = 400;
-const WRITES_A_SECOND: f64 = 150_000.0;
+const SHARDS: usize = 32;
+const PLAYERS: f64 = 700_000.0;
+const READS: usize = 200_000;
+const WRITES_AN_ENTRY: usize = 16;
 
 fn main() {
-    let number =
-        |at, default| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
-    let (writes, memory_mb, reads) = (number(1, 8) * 1_000_000, number(2, 2048), std::env::args().len() > 3);
+    let number = |at, default| {
+        std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"))
+    };
+    let (writes, memory_mb) = (number(1, 4) * 1_000_000, number(2, 2048));
+    let apply_batch_bytes = number(3, 8192) << 10;
     let dir = tempfile::tempdir().unwrap();
     let disk =
-        Disk::open(dir.path(), DiskSettings::new(memory_mb << 20), Arc::new(|e| panic!("{e}"))).unwrap();
-    let shards: Vec<_> = (0..SHARDS).map(|_| disk.stage()).collect();
-    let views: Vec<_> = shards.iter().map(|cells| disk.view(cells.id())).collect();
+        Disk::open(dir.path(), DiskSettings::new(memory_mb << 20), Arc::new(|e| panic!("{e}")))
+            .unwrap();
+    let views: Vec<_> = (0..SHARDS).map(|_| disk.view(disk.stage().keep())).collect();
+    let (stored, wait) = mpsc::channel();
+    let watcher: Watcher = Arc::new(move |progress| {
+        if let Progress::Stored(_) = progress {
+            stored.send(()).unwrap();
+        }
+    });
     let mut random = SmallRng::seed_from_u64(1);
-    let noise: Vec<u8> = (0..1 << 20).map(|_| random.random()).collect();
-    let (mut inserting, mut reading, mut longest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
-    let (mut logical_bytes, mut misses) = (0, 0);
-    let started = Instant::now();
+    let noise: Bytes = (0..1 << 20).map(|_| random.random()).collect();
+    let mut unstored = vec![(Vec::new(), 0); SHARDS];
+    let mut entry = Builder::default();
 
-    for round in 0..writes / WRITES_A_CHECKPOINT {
-        let shard = round % shards.len();
-        let mut cells = BTreeMap::new();
-        for at in 0..WRITES_A_CHECKPOINT {
-            let effects = one_write(&mut random, round * WRITES_A_CHECKPOINT + at);
-            if reads {
-                let (view, began) = (&views[shard], Instant::now());
-                view.get(&effects[0].0);
-                if view.take_missed() {
-                    misses += 1;
-                    view.allow_disk_reads(true);
-                    view.get(&effects[0].0);
-                    view.allow_disk_reads(false);
-                }
-                reading += began.elapsed();
-            }
-            for (cell, bytes) in effects {
-                logical_bytes += cell.len() + bytes;
-                cells.insert(cell, &noise[random.random_range(0..1 << 19)..][..bytes]);
+    for round in 0..writes / WRITES_AN_ENTRY {
+        let view = &views[round % SHARDS];
+        (0..WRITES_AN_ENTRY).for_each(|_| entry.push_effects(&one_write(&mut random, &noise)));
+        let (entries, bytes) = &mut unstored[round % SHARDS];
+        *bytes += entry.bytes();
+        entries.push(entry.finish().into());
+        if *bytes >= apply_batch_bytes {
+            let (entries, _) = std::mem::take(&mut unstored[round % SHARDS]);
+            let apply_batch = ApplyBatch { index: round as u64, entries, ..ApplyBatch::default() };
+            disk.apply_batch(view.id(), apply_batch, watcher.clone());
+            wait.recv().unwrap();
+        }
+    }
+    for (view, (entries, _)) in views.iter().zip(unstored) {
+        disk.apply_batch(
+            view.id(),
+            ApplyBatch { entries, ..ApplyBatch::default() },
+            watcher.clone(),
+        );
+        wait.recv().unwrap();
+    }
+    let [absent, small, large] = ["{}:inventory/new", "{}:wallet", "{}:session"].map(|name| {
+        let began = cpu_time(libc::CLOCK_THREAD_CPUTIME_ID);
+        for view in views.iter().cycle().take(READS) {
+            let cell = cell(draw_player(&mut random), name);
+            view.get(&cell);
+            if view.take_missed() {
+                view.allow_disk_reads(true);
+                view.get(&cell);
+                view.allow_disk_reads(false);
             }
         }
-        let began = Instant::now();
-        shards[shard].write(cells.iter().map(|(cell, value)| (&cell[..], *value))).unwrap();
-        inserting += began.elapsed();
-        longest = longest.max(began.elapsed());
-        let due = Duration::from_secs_f64((round * WRITES_A_CHECKPOINT) as f64 / WRITES_A_SECOND);
-        std::thread::sleep(due.saturating_sub(started.elapsed()));
-    }
+        (cpu_time(libc::CLOCK_THREAD_CPUTIME_ID) - began).as_secs_f64() * 1e6 / READS as f64
+    });
+    disk.flush().unwrap();
 
     let each_us = |total: Duration| total.as_secs_f64() * 1e6 / writes as f64;
-    let background = cpu_time(libc::CLOCK_PROCESS_CPUTIME_ID) - cpu_time(libc::CLOCK_THREAD_CPUTIME_ID);
     let stats = disk.stats();
     println!(
-        "us a write: insert {:.2}, flush and compact {:.2}, read {:.2} ({:.0}% missed); \
-         write amplification {:.1}; {} MB on disk; longest insert {longest:.0?}",
-        each_us(inserting),
-        each_us(background),
-        each_us(reading),
-        100.0 * f64::from(misses) / writes as f64,
-        stats.store_bytes_written as f64 / logical_bytes as f64,
+        "us a write: insert {:.2}, flush {:.2}, compact {:.2}; us a read: absent {absent:.2}, \
+         wallet {small:.2}, session {large:.2}; {} bytes written a write; {} MB on disk",
+        each_us(cpu_time_of("store-apply")),
+        each_us(cpu_time_of("rocksdb:high")),
+        each_us(cpu_time_of("rocksdb:low")),
+        stats.store_bytes_written / writes as u64,
         stats.store_bytes >> 20,
     );
 }
 
-/// The cells that one write sets and the sizes of their values. The first is the one that it reads.
-fn one_write(random: &mut SmallRng, number: usize) -> Vec<(Vec<u8>, usize)> {
-    let player = (random.random::<f64>().powi(2) * PLAYERS) as u64 / SHARDS;
-    let cell = |name: String| [tag_cell(format!("player:{player}").as_bytes()), name.into_bytes()].concat();
-    let (wallet, inventory) = ((cell("wallet".into()), 30), (cell("inventory".into()), 30));
-    let slot = random.random_range(0..16);
-    match random.random_range(0..100) {
-        0..35 => vec![wallet, inventory, (cell(format!("inventory/item{number}")), 200)],
-        35..61 => vec![wallet],
-        61..81 => vec![(cell("session".into()), 780), ([&[0x20][..], &number.to_be_bytes()].concat(), 24)],
-        _ => vec![inventory, (cell(format!("inventory/slot{slot}")), 750)],
+/// One of a shard's players, the first of whom is 140 times as busy as the last.
+fn draw_player(random: &mut SmallRng) -> usize {
+    ((141f64.powf(random.random()) - 1.0) / 140.0 * PLAYERS) as usize / SHARDS
+}
+
+fn cell(player: usize, name: &str) -> Cell {
+    [&tag_cell(format!("p:0123abcd:{player}").as_bytes()), name.as_bytes()].concat()
+}
+
+fn one_write(random: &mut SmallRng, noise: &Bytes) -> Effects {
+    let (player, kind, item) =
+        (draw_player(random), random.random_range(0..100), random.random::<u32>());
+    let mut set = |name: &str, bytes| {
+        (cell(player, name), Some(noise.slice(random.random_range(0..1 << 19)..).slice(..bytes)))
+    };
+    match kind {
+        0..35 => vec![set(&format!("{{}}:inventory/item{item}"), 200), set("{}:wallet", 10)],
+        35..61 => vec![set("{}:wallet", 10)],
+        61..81 => vec![set("{}:session", 770)],
+        _ => vec![set("{}:inventory/gear", 750)],
     }
 }
 
@@ -97,4 +123,15 @@ fn cpu_time(clock: libc::clockid_t) -> Duration {
     // SAFETY: `time` is a valid place to write to.
     unsafe { libc::clock_gettime(clock, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Of all threads with this name.
+fn cpu_time_of(name: &str) -> Duration {
+    let threads =
+        std::fs::read_dir("/proc/self/task").unwrap().map(|thread| thread.unwrap().path());
+    let read = |path| std::fs::read_to_string(path).unwrap();
+    let named = threads.filter(|thread| read(thread.join("comm")).trim() == name);
+    let nanos = named
+        .map(|thread| read(thread.join("schedstat")).split(' ').next().unwrap().parse().unwrap());
+    nanos.map(Duration::from_nanos).sum()
 }

@@ -1,48 +1,70 @@
 //! The log and the store as one thing, and the few operations that need both.
+//!
+//! A replica's life on the disk is: [`Disk::create`], then [`Disk::load`] at each start,
+//! [`Disk::save`] for what it must not forget, apply batches for what has committed, and at last
+//! [`Disk::remove`]. To install a snapshot, its host fills new cells from [`Disk::stage`], and then
+//! saves a record that names them.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::Cells;
-use onetrip_protocol::ids::{ReplicaId, ShardId};
-use onetrip_protocol::replica::{Checkpoint, LogReader, Saved, Store as _};
-use onetrip_protocol::state::STATE_CELL;
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
+use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _};
+use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::tokens::SavedTokens;
 
-use crate::chore::Chore;
-use crate::error::Alarm;
+use crate::alarm::Alarm;
+use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
-use crate::store::Store;
+use crate::space::Space;
+use crate::store::{Store, Threads};
+use crate::watchdog::Probe;
 use crate::{
-    CellsId, CellsView, DiskSettings, DiskStats, Frozen, OnFailure, ShardSave, Staged, StorageError, Watcher,
-    folder, shredder,
+    CellsId, CellsView, DiskSettings, DiskStats, Frozen, Holds, LogPage, OnFailure, ShardSave,
+    Staged, StorageError, Watcher, delete_scheduler, folder,
 };
 
+/// An open data folder. Any thread may use it, and a call waits for the disk only if it says that
+/// it blocks.
 pub struct Disk {
     log: Log,
     store: Arc<Store>,
     alarm: Arc<Alarm>,
-    _store_threads: crate::store::Threads,
-    _shredders: [Chore; 2],
+    probe: Probe,
+    space: Space,
+    _store_threads: Threads,
+    _delete_schedulers: [BackgroundThread; 2],
 }
 
+/// A replica for [`Disk::create`] to make.
 pub struct NewReplica {
+    /// Its shard.
     pub shard: ShardId,
+    /// Its Raft id, which no earlier replica may have had.
     pub id: ReplicaId,
-    /// The state cell of a founder. One that will join has none.
+    /// The state cell of a bootstrap node. One that will join has none.
     pub state: Option<Bytes>,
 }
 
 /// All that is needed to run a replica.
 pub struct SavedReplica {
+    /// Its Raft id.
     pub id: ReplicaId,
+    /// Names its cells in the store.
     pub cells: CellsId,
+    /// Its state, vote, witness records, and the extent of its log.
     pub saved: Saved,
+    /// Reads its log entries.
     pub log: Box<dyn LogReader>,
 }
 
 impl Disk {
-    /// Opens the folder, making it if need be. The stamp stays as it was.
+    /// Opens the folder, making it if need be. The LSN stays as it was.
     pub fn open(
         dir: &Path,
         settings: DiskSettings,
@@ -61,23 +83,34 @@ impl Disk {
     ) -> Result<Arc<Disk>, StorageError> {
         let alarm = Arc::new(Alarm::new(dir.to_owned(), on_failure));
         let log = Log::open(&dir.join("log"), made, settings, alarm.clone())?;
-        if !made && log.stamp() > 0 {
+        if !made && log.lsn() > 0 {
             return Err(StorageError::Corrupt("the format file is missing".into()));
         }
-        let (store, _store_threads) = Store::open(&dir.join("store"), made, settings, alarm.clone())?;
+        let store = Store::open(&dir.join("store"), made, settings, alarm.clone())?;
+        let _store_threads = Threads::start(store.clone());
         let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
         store.keep_only(&in_use, log.unused_cells())?;
         if !made {
             folder::mark_made(dir)?;
         }
-        let _shredders = ["log", "store"].map(|part| shredder::start(dir.join(part)));
-        Ok(Arc::new(Disk { log, store, alarm, _store_threads, _shredders }))
+        let _delete_schedulers =
+            ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));
+        Ok(Arc::new(Disk {
+            log,
+            store,
+            alarm,
+            probe: Probe::start(dir),
+            space: Space::watch(dir, settings),
+            _store_threads,
+            _delete_schedulers,
+        }))
     }
 
-    /// Rises with every synced batch, and is saved in it. Zero for a folder that holds nothing.
-    /// Whoever has seen a higher stamp from this node knows that its disk has gone back in time.
-    pub fn stamp(&self) -> u64 {
-        self.log.stamp()
+    /// The log sequence number (LSN). It rises with every synced batch, and is saved in it. Zero
+    /// for a folder that holds nothing. Whoever has seen a higher LSN from this node knows that its
+    /// disk has gone back in time.
+    pub fn lsn(&self) -> u64 {
+        self.log.lsn()
     }
 
     /// One of the node's own small values.
@@ -90,6 +123,7 @@ impl Disk {
         self.log.commit(vec![Change::Put { key: key.to_owned(), value: value.to_vec() }])
     }
 
+    /// The replicas that the synced log names, in order of shard.
     pub fn replicas(&self) -> Vec<(ShardId, ReplicaId)> {
         self.log.replicas().into_iter().map(|(shard, record)| (shard, record.id)).collect()
     }
@@ -103,7 +137,12 @@ impl Disk {
             if let Some(state) = &replica.state {
                 cells.write([(STATE_CELL, &state[..])])?;
             }
-            changes.push(Change::Create { shard: replica.shard, id: replica.id, cells: cells.id() });
+            changes.push(Change::Create {
+                shard: replica.shard,
+                id: replica.id,
+                cells: cells.id(),
+                has_state: replica.state.is_some(),
+            });
             staged.push(cells);
         }
         if replicas.iter().any(|replica| replica.state.is_some()) {
@@ -116,17 +155,46 @@ impl Disk {
         self.log.commit(changes)
     }
 
+    /// Makes loading every replica far quicker. Call it before any of them runs, and then load them
+    /// all. Blocks.
+    pub fn prefetch(&self) {
+        self.log.prefetch(|record| {
+            let view = self.view(record.cells);
+            view.allow_disk_reads(true);
+            // A state that cannot be decoded is reported when its replica opens.
+            let index = |state: Bytes| {
+                codec::decode::<State>(&state).map_or(Index::MAX, |state| state.index)
+            };
+            view.get(STATE_CELL).map_or(0, index)
+        });
+    }
+
+    /// Reads back the shard's replica, if it has one here. Blocks.
     pub fn load(&self, shard: ShardId) -> Result<Option<SavedReplica>, StorageError> {
         let Some(record) = self.log.replica(shard) else { return Ok(None) };
         let view = self.view(record.cells);
         view.allow_disk_reads(true);
+        let state = view.get(STATE_CELL);
+        // RocksDB takes a manifest that was cut short for an older one, and forgets the later
+        // files.
+        if record.has_state && state.is_none() {
+            return Err(self
+                .alarm
+                .raise(StorageError::Corrupt(format!("the store has lost shard {shard}"))));
+        }
         let saved = Saved {
-            state: view.get(STATE_CELL),
+            state,
+            tokens: SavedTokens::read(&view, rand::random()),
             hard_state: record.hard_state(),
             log: record.entries.first_and_last(),
             records: self.log.witness_batches(&record).map_err(|error| self.alarm.raise(error))?,
         };
-        Ok(Some(SavedReplica { id: record.id, cells: record.cells, saved, log: self.log.reader(shard) }))
+        Ok(Some(SavedReplica {
+            id: record.id,
+            cells: record.cells,
+            saved,
+            log: self.log.reader(shard, &record),
+        }))
     }
 
     /// Deletes a replica that has stopped running, after all its earlier saves. Does not block.
@@ -135,22 +203,68 @@ impl Disk {
         self.log.submit(vec![Change::Remove { shard }], Box::new(move || store.discard(cells)));
     }
 
-    /// Appends to the log, after all earlier calls, and calls `synced` on the log's thread. If the disk
-    /// fails, `synced` is never called. Blocks only while the log is far behind.
+    /// Appends to the log, after all earlier calls, and calls `synced` on the log's thread. If the
+    /// disk fails, `synced` is never called. Blocks only while the log is far behind.
     pub fn save(&self, saves: Vec<ShardSave>, synced: impl FnOnce() + Send + 'static) {
         self.log.submit(saves.into_iter().map(Change::Save).collect(), Box::new(synced));
     }
 
+    /// Whether so much waits to be saved that callers should take on no more. If they do, `save`
+    /// will soon block.
+    pub fn is_log_behind(&self) -> bool {
+        self.log.is_behind()
+    }
+
+    /// Committed entries of the replica that has these cells, from `from` and short of `until`, up
+    /// to about `max_bytes`. Blocks.
+    pub fn read_log(
+        &self,
+        replica: (ShardId, CellsId),
+        (from, until): (Index, Index),
+        max_bytes: u64,
+    ) -> Result<LogPage, StorageError> {
+        self.log.history(replica, (from, until), max_bytes)
+    }
+
+    /// Each replica's shard, and the indexes of the first and last entries in its log.
+    pub fn log_spans(&self) -> Vec<(ShardId, (Index, Index))> {
+        self.log.spans()
+    }
+
+    /// About how much the log has been given since the disk was opened.
+    pub fn appended_log_bytes(&self) -> u64 {
+        self.log.appended_bytes()
+    }
+
+    /// Keeps entries that their replicas have given up, in place of the earlier holds. A restart
+    /// forgets them.
+    pub fn hold_log(&self, holds: Holds) {
+        self.log.submit_alone(Change::Hold(holds));
+    }
+
+    /// Adds to the entries that a replica's log will begin with if it installs these staged cells.
+    /// They must follow the earlier ones without a gap, and in the end reach exactly the snapshot's
+    /// index. Blocks.
+    pub fn backfill_log(&self, cells: CellsId, entries: Vec<Entry>) -> Result<(), StorageError> {
+        self.log.commit(vec![Change::Backfill { cells, entries }])
+    }
+
+    /// Deletes the backfill of these cells, unless a save that installs them came earlier.
+    pub fn drop_backfill(&self, cells: CellsId) {
+        self.log.submit_alone(Change::DropBackfill { cells });
+    }
+
+    /// A reader of these cells, for use on one thread.
     pub fn view(&self, cells: CellsId) -> CellsView {
         CellsView::new(self.store.clone(), cells)
     }
 
-    /// Applies a checkpoint on another thread, after all earlier ones for these cells.
-    pub fn checkpoint(&self, cells: CellsId, checkpoint: Checkpoint, watcher: Watcher) {
-        self.store.checkpoint(cells, checkpoint, watcher);
+    /// Applies an apply batch on another thread, after all earlier ones for these cells.
+    pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {
+        self.store.apply_batch(cells, apply_batch, watcher);
     }
 
-    /// Hands `then` the cells exactly as of the checkpoints issued so far. It must not block.
+    /// Hands `then` the cells exactly as of the apply batches issued so far. It must not block.
     pub fn freeze(&self, cells: CellsId, then: impl FnOnce(Frozen) + Send + 'static) {
         self.store.freeze(cells, Box::new(then));
     }
@@ -160,16 +274,50 @@ impl Disk {
         Staged::new(self.store.clone())
     }
 
-    /// Deletes cells that the synced log no longer names, after their last checkpoint.
+    /// Deletes cells that the synced log no longer names, after their last apply batch.
     pub fn discard(&self, cells: CellsId) {
         self.store.discard(cells);
     }
 
-    /// Makes every stored checkpoint durable. Blocks.
+    /// Makes every stored apply batch durable. Blocks.
     pub fn flush(&self) -> Result<(), StorageError> {
         self.store.flush()
     }
 
+    /// The longest that any write or sync now under way has taken. It never waits for the disk
+    /// itself.
+    pub fn stuck_for(&self) -> Duration {
+        self.log
+            .stopwatch()
+            .running_for()
+            .max(self.store.stuck_for())
+            .max(self.probe.stopwatch.running_for())
+    }
+
+    /// How many synced writes have ended, as a count that wraps, and how long they took in all. An
+    /// idle disk has one a second.
+    pub fn sync_times(&self) -> (u32, Duration) {
+        let (log, probe) = (self.log.stopwatch().totals(), self.probe.stopwatch.totals());
+        (log.0.wrapping_add(probe.0), log.1 + probe.1)
+    }
+
+    /// Whether the disk had room to spare a moment ago. It never waits for the disk itself.
+    pub fn has_room(&self) -> bool {
+        self.space.has_room(u64::MAX)
+    }
+
+    /// As [`Disk::has_room`], but no more is reserved for compactions than the store's own size, so
+    /// a small store on a large and mostly full disk has room too. It may block.
+    pub fn has_room_beside_store(&self) -> bool {
+        self.has_room() || self.space.has_room(self.stats().store_bytes)
+    }
+
+    /// The size of the file system, if it is known.
+    pub fn total_bytes(&self) -> Option<u64> {
+        self.space.total_bytes
+    }
+
+    /// The sizes of the log and the store, and their totals so far.
     pub fn stats(&self) -> DiskStats {
         let mut stats = DiskStats::default();
         self.log.report(&mut stats);

@@ -7,7 +7,7 @@ use std::path::Path;
 use crate::StorageError;
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 7;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "onetrip data format ";
 const DAMAGED_FILE: &str = "DAMAGED";
@@ -16,11 +16,16 @@ const DAMAGED_FILE: &str = "DAMAGED";
 pub fn is_made(dir: &Path) -> Result<bool, StorageError> {
     let format = read(&dir.join(FORMAT_FILE))?;
     if let Some(text) = &format {
-        match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse::<u32>().ok()) {
+        // The line is there twice, so that a flipped digit is taken for damage and not for another
+        // version.
+        let line = text.lines().next().filter(|first| text.lines().all(|line| line == *first));
+        match line.and_then(|line| line.strip_prefix(FORMAT_PREFIX)?.parse::<u32>().ok()) {
             Some(FORMAT_VERSION) => {}
             Some(found) => {
                 return Err(StorageError::Format(format!(
-                    "{} holds data format {found}, but this program understands only {FORMAT_VERSION}",
+                    "{} holds data format {found}, but this program understands only \
+                     {FORMAT_VERSION}. Take a backup with the program that wrote it, and restore \
+                     that into a new cluster",
                     dir.display()
                 )));
             }
@@ -34,7 +39,7 @@ pub fn is_made(dir: &Path) -> Result<bool, StorageError> {
 }
 
 pub fn mark_made(dir: &Path) -> Result<(), StorageError> {
-    write_atomically(dir, FORMAT_FILE, &format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n"))
+    write_atomically(dir, FORMAT_FILE, &format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2))
         .map_err(|error| StorageError::io("writing the format file", &error))
 }
 

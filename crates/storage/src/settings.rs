@@ -4,32 +4,35 @@ use std::time::Duration;
 
 const MIB: usize = 1 << 20;
 
+/// The settings of a [`crate::Disk`].
 #[derive(Clone, Debug)]
 pub struct DiskSettings {
-    /// Everything that the store keeps in memory: write buffers, cached blocks, indexes and filters.
+    /// Everything that the store keeps in memory: write buffers, cached blocks, indexes and
+    /// filters.
     pub memory_bytes: usize,
     /// Old log files are reused once the log is this large. A restart scans all of it.
     pub log_bytes: u64,
-    /// The least time from the start of one fsync to the next. Each costs as much processor time as
-    /// a dozen writes do, so a busy log lets them gather.
-    pub sync_gap: Duration,
+    /// Spaces out a busy log's fsyncs: see [`onetrip_pacing::Pacer`].
+    pub batch_interval: Duration,
     /// The store is flushed at least this often while it has unflushed writes.
     pub flush_after: Duration,
-    /// Threads that apply checkpoints, and threads that compact.
+    /// Threads that apply apply batches, and threads that compact.
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
     pub store_bytes_per_s: usize,
-    /// Whether a read that may not wait tries the files, for as long as the kernel has them in memory.
+    /// Whether a read that may not wait tries the files, for as long as the kernel has them in
+    /// memory.
     pub tries_page_cache: bool,
 }
 
 impl DiskSettings {
+    /// The defaults for a store that may use this much memory.
     pub fn new(memory_bytes: usize) -> DiskSettings {
         DiskSettings {
             memory_bytes,
             // Room for two write buffers' entries, their witness records, and the retained log.
             log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,
-            sync_gap: Duration::from_micros(350),
+            batch_interval: Duration::ZERO,
             flush_after: Duration::from_secs(60),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,

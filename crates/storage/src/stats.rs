@@ -9,18 +9,20 @@ const SYNC_BOUNDS_US: [u64; 12] =
 /// Totals are since the disk was opened.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct DiskStats {
+    /// The batches that the log has written and synced.
     pub syncs: u64,
+    /// The time that those took.
     pub sync_us_total: u64,
     /// For each bound in microseconds, how many syncs took no longer.
     pub sync_buckets: Vec<(u64, u64)>,
+    /// The bytes of those batches.
     pub log_bytes_written: u64,
     /// By flushes and compactions.
     pub store_bytes_written: u64,
+    /// The size of the log's files now.
     pub log_bytes: u64,
+    /// The size of the store's files now.
     pub store_bytes: u64,
-    pub memtable_bytes: u64,
-    /// Includes `memtable_bytes`, which are charged to the cache.
-    pub cache_bytes: u64,
 }
 
 #[derive(Default)]

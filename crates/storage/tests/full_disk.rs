@@ -1,4 +1,5 @@
-//! A limit on file size stands in for a full disk. It binds the whole process, hence a test file of its own.
+//! A limit on file size stands in for a full disk. It binds the whole process, hence a test file of
+//! its own.
 
 use std::sync::{Arc, mpsc};
 
@@ -19,8 +20,12 @@ fn a_full_disk_confirms_nothing_more_and_loses_nothing() {
     let (tell, failures) = mpsc::channel();
     let open = || {
         let tell = tell.clone();
-        Disk::open(dir.path(), DiskSettings::new(8 << 20), Arc::new(move |error| tell.send(error).unwrap()))
-            .unwrap()
+        Disk::open(
+            dir.path(),
+            DiskSettings::new(8 << 20),
+            Arc::new(move |error| tell.send(error).unwrap()),
+        )
+        .unwrap()
     };
     let disk = open();
     limit_files_to(100_000);

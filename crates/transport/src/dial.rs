@@ -1,4 +1,7 @@
 //! Making connections, and keeping a link connected.
+//!
+//! A link dials again whenever its connection fails, with a short exponential backoff, until it is
+//! closed. Its senders notice only that some messages were lost.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -6,28 +9,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
-use onetrip_protocol::geography::Slack;
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::message::Lane;
-use parking_lot::RwLock;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
-use crate::traffic::{Meter, Traffic};
+use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
-    ClientKey, ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Secret, Security, Socket, Stream,
-    WIRE_VERSION, Welcome, pump, socket,
+    ClientKey, ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Secret, Security, Socket,
+    Stream, WIRE_VERSION, Welcome, connection, socket,
 };
 
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_QUEUE_BYTES: usize = 64 << 20;
-const FIRST_REDIAL: Duration = Duration::from_millis(20);
-const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
 /// Who we are to the nodes that we dial.
 #[derive(Clone)]
@@ -36,8 +37,6 @@ pub struct Dialer {
     region: Option<Region>,
     tls: Option<ClientTls>,
     pub(crate) traffic: Arc<Traffic>,
-    /// A program outside the cluster knows of none.
-    pub(crate) slack: Arc<RwLock<Slack>>,
     /// The most that waits on a log link. Other lanes get a part of it.
     pub(crate) queue_bytes: usize,
 }
@@ -46,6 +45,9 @@ pub struct Dialer {
 pub trait LinkEvents: Send + Sync + 'static {
     /// The link is up, for the first time or again. What was sent before may have been lost.
     fn connected(&self, node: NodeId);
+    /// Only a node's own client is told of this.
+    fn disconnected(&self, _node: NodeId) {}
+    /// A frame has arrived from `node`.
     fn frame(&self, node: NodeId, frame: Frame);
     /// The link keeps dialing all the same.
     fn refused(&self, _node: NodeId, _why: &Refusal) {}
@@ -53,7 +55,12 @@ pub trait LinkEvents: Send + Sync + 'static {
 
 impl Dialer {
     /// One of the cluster's nodes. Until it has joined it lacks an id, and can only make calls.
-    pub fn member(cluster: Option<u64>, node: Option<NodeId>, region: Region, security: &Security) -> Dialer {
+    pub fn member(
+        cluster: Option<u64>,
+        node: Option<NodeId>,
+        region: Region,
+        security: &Security,
+    ) -> Dialer {
         Dialer::for_node(cluster, node.map(|node| (node, 0)), region, security)
     }
 
@@ -69,7 +76,6 @@ impl Dialer {
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             traffic: Arc::default(),
-            slack: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
         }
     }
@@ -84,21 +90,21 @@ impl Dialer {
 
     /// A program outside the cluster, with a user's name and password if the cluster wants them.
     pub fn user(login: Option<(String, Secret)>, tls: Option<ClientTls>) -> Dialer {
-        let credentials =
-            login.map_or(Credentials::Anonymous, |(name, password)| Credentials::User { name, password });
+        let credentials = login.map_or(Credentials::Anonymous, |(name, password)| {
+            Credentials::User { name, password }
+        });
         let hello = Hello { cluster: None, target: None, credentials, client: None };
         Dialer {
             hello,
             region: None,
             tls,
             traffic: Arc::default(),
-            slack: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
         }
     }
 
     /// From now on dials only nodes of `cluster`, and from `region`.
-    pub fn settled(mut self, cluster: u64, region: Region) -> Dialer {
+    pub fn for_cluster(mut self, cluster: u64, region: Region) -> Dialer {
         (self.hello.cluster, self.region) = (Some(cluster), Some(region));
         self
     }
@@ -135,16 +141,20 @@ impl Dialer {
         let mut tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         socket::tune(&tcp);
         let handshake = async {
-            tcp.write_all(&Preamble { version: WIRE_VERSION, lane, region: self.region }.encode()).await?;
+            tcp.write_all(&Preamble { version: WIRE_VERSION, lane, region: self.region }.encode())
+                .await?;
             let socket = match &self.tls {
                 Some(tls) => tls.connect(tcp).await?,
                 None => Socket::Plain(tcp),
             };
-            let mut stream = Stream::new(socket, Meter { traffic: self.traffic.clone(), lane, region: None });
+            let mut stream = Stream::new(
+                socket,
+                TrafficCounter { traffic: self.traffic.clone(), lane, region: None },
+            );
             stream.send(&codec::encode(&Hello { target, ..self.hello.clone() })).await?;
             let welcome = codec::decode::<Answer>(&stream.recv().await?)??;
             stream.limit = MAX_FRAME_BYTES;
-            stream.meter.region = Some(welcome.from.region);
+            stream.counter.region = Some(welcome.from.region);
             Ok((stream, welcome))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -165,7 +175,12 @@ impl Dialer {
         )
     }
 
-    pub(crate) fn link(&self, route: Route, pool: &IoPool, events: Option<Arc<dyn LinkEvents>>) -> Link {
+    pub(crate) fn link(
+        &self,
+        route: Route,
+        pool: &IoPool,
+        events: Option<Arc<dyn LinkEvents>>,
+    ) -> Link {
         let link = Link::new(pool.pick().clone(), self.queue_bound_bytes(route.lane));
         link.thread().spawn(self.clone().keep_connected(route, link.clone(), events));
         link
@@ -173,22 +188,14 @@ impl Dialer {
 
     async fn keep_connected(self, route: Route, link: Link, events: Option<Arc<dyn LinkEvents>>) {
         let Route { node, address, lane, eager } = route;
-        let mut delay = FIRST_REDIAL;
-        let mut reported = String::new();
-        while !link.is_closed() && (eager || poll_fn(|cx| link.poll_queued(cx, 0)).await) {
+        let mut backoff = Backoff::new();
+        while !link.is_closed() && (eager || poll_fn(|cx| link.poll_queued(cx)).await) {
             let outcome = async {
-                let (stream, welcome) = self.open(&address, Some(node), lane as u8).await?;
-                delay = FIRST_REDIAL;
-                if !std::mem::take(&mut reported).is_empty() {
-                    tracing::debug!(node, address, ?lane, "link is up again");
-                }
+                let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
+                backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));
-                let has_slack = || {
-                    lane == Lane::Client
-                        && self.slack.read().requests_to.iter().any(|slack| slack == welcome.from.region)
-                };
-                pump::run(stream, lane, &link, has_slack, |frame| {
+                connection::run(stream, lane, &link, |frame| {
                     if let Some(events) = &events {
                         events.frame(node, frame);
                     }
@@ -201,18 +208,42 @@ impl Dialer {
             if let (Some(events), Error::Refused(why)) = (&events, &error) {
                 events.refused(node, why);
             }
-            if reported != error.to_string() {
-                reported = error.to_string();
-                match (lane, &error) {
-                    (Lane::Control, _) | (_, Error::Refused(_) | Error::BadChecksum) => {
-                        tracing::warn!(node, address, ?lane, %error, "link is down");
-                    }
-                    _ => tracing::debug!(node, address, ?lane, %error, "link is down"),
-                }
-            }
-            tokio::time::sleep(delay).await;
-            delay = (delay * 2).min(SLOWEST_REDIAL);
+            backoff.pause(node, &address, lane, &error).await;
         }
+    }
+}
+
+/// Spaces out the attempts to make one connection, and reports each new reason for failing once.
+pub(crate) struct Backoff {
+    delay: Duration,
+    reported: String,
+}
+
+impl Backoff {
+    pub fn new() -> Backoff {
+        Backoff { delay: FIRST_BACKOFF, reported: String::new() }
+    }
+
+    pub fn note_connected(&mut self) {
+        *self = Backoff::new();
+    }
+
+    pub async fn pause(&mut self, node: NodeId, address: &str, lane: Lane, error: &Error) {
+        if self.reported != error.to_string() {
+            self.reported = error.to_string();
+            let is_notable = match error {
+                Error::Refused(Refusal::Starting) => false,
+                Error::Refused(_) | Error::BadChecksum => true,
+                _ => lane == Lane::Control,
+            };
+            if is_notable {
+                tracing::warn!(node, address, ?lane, %error, "link is down");
+            } else {
+                tracing::debug!(node, address, ?lane, %error, "link is down");
+            }
+        }
+        tokio::time::sleep(self.delay).await;
+        self.delay = (self.delay * 2).min(LONGEST_BACKOFF);
     }
 }
 

@@ -2,10 +2,11 @@
 
 use onetrip_protocol::codec::Malformed;
 use onetrip_protocol::ids::NodeId;
+use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
-
+/// Why a connection could not be made or kept.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
 pub enum Error {
     #[error(transparent)]
     Io(#[from] std::io::Error),
@@ -25,6 +26,8 @@ pub enum Error {
     Malformed(#[from] Malformed),
     #[error("the client sent {0}")]
     Forbidden(&'static str),
+    #[error("the client's buffers grew past its share of the node's memory")]
+    OverBudget,
     #[error("node {0} is not in the cluster map")]
     UnknownNode(NodeId),
 }
@@ -33,4 +36,30 @@ impl From<tokio::time::error::Elapsed> for Error {
     fn from(_: tokio::time::error::Elapsed) -> Error {
         Error::TimedOut
     }
+}
+
+/// Why a node turned a dialer away. Every version of the protocol must be able to read the first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum Refusal {
+    #[error("the node speaks wire version {speaks}, not {offered}; upgrade the older of the two")]
+    UnknownVersion { offered: u8, speaks: u8 },
+    #[error("the node belongs to cluster {found:016x}, not {expected:016x}; check the address")]
+    OtherCluster { expected: u64, found: u64 },
+    #[error("the address belongs to node {found}, not node {expected}")]
+    OtherNode { expected: NodeId, found: NodeId },
+    #[error("wrong user name or password")]
+    BadPassword,
+    #[error("the cluster requires a user name and password")]
+    PasswordRequired,
+    #[error(
+        "the dialer is not one of this cluster's nodes; check its certificate and cluster secret"
+    )]
+    NotMember,
+    #[error("the dialer may not use this lane")]
+    WrongLane,
+    #[error("the node has as many clients as it allows; try again later")]
+    TooManyClients,
+    #[error("the node has yet to find its cluster")]
+    Starting,
 }

@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! frame = length: u32, crc32 of payload: u32, payload
-//! item  = shard: u16, length: u32, message
+//! item  = 4 * (shard + 1) + addressee: varint, length: varint, message
 //! ```
 //!
-//! On a link a payload is a run of items, and an empty one says "I hear you".
+//! On a link a payload is a run of items, and an empty one says "I hear you". Most messages are
+//! shorter than 20 bytes, which is why an item's header is of varints. [`NODE_CHANNEL`] plus one is
+//! zero.
 
 use bytes::{Buf, Bytes, BytesMut};
-use onetrip_protocol::codec::{self, Malformed};
+use onetrip_protocol::codec::{self, Malformed, put_varint, take_varint};
 use onetrip_protocol::ids::ShardId;
 use serde::Serialize;
 
@@ -18,53 +20,76 @@ use crate::Error;
 pub const NODE_CHANNEL: ShardId = ShardId::MAX;
 
 pub(crate) const HEADER_BYTES: usize = 8;
-const ITEM_HEADER_BYTES: usize = 6;
+pub(crate) const MIN_ITEM_HEADER_BYTES: usize = 2;
 pub(crate) const MAX_FRAME_BYTES: usize = 128 << 20;
+
+/// Which part of the receiver an item is for, and so what kind of message it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Addressee {
+    /// The node itself, or its replica of the shard.
+    Node = 0,
+    /// Its client: an answer from a replica, or the cluster map.
+    Client = 1,
+    /// Its client, from another node's.
+    Forwarding = 2,
+}
 
 /// Items on their way out. Reuse one: it keeps its memory.
 #[derive(Clone, Debug, Default)]
 pub struct Batch(Vec<u8>);
 
 impl Batch {
+    /// A batch of one message, for [`Addressee::Node`].
     pub fn of<T: Serialize + ?Sized>(shard: ShardId, message: &T) -> Batch {
         let mut batch = Batch::default();
         batch.push(shard, message);
         batch
     }
 
+    /// Adds a message for [`Addressee::Node`].
     pub fn push<T: Serialize + ?Sized>(&mut self, shard: ShardId, message: &T) {
-        push_item(&mut self.0, shard, |buffer| codec::encode_into(message, buffer));
+        self.push_for(Addressee::Node, shard, message);
+    }
+
+    /// Adds a message for this part of the receiver.
+    pub fn push_for<T: Serialize + ?Sized>(&mut self, to: Addressee, shard: ShardId, message: &T) {
+        push_item(&mut self.0, to, shard, |buffer| codec::encode_into(message, buffer));
     }
 
     /// Adds a message that is already encoded.
     pub fn push_encoded(&mut self, shard: ShardId, message: &[u8]) {
-        push_item(&mut self.0, shard, |buffer| buffer.extend_from_slice(message));
+        push_item(&mut self.0, Addressee::Node, shard, |buffer| buffer.extend_from_slice(message));
     }
 
+    /// Empties the batch, and keeps its memory.
     pub fn clear(&mut self) {
         self.0.clear();
     }
 
+    /// Whether it holds no message.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// The encoded items, which are a frame's payload.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
     pub(crate) fn first_shard(&self) -> Option<ShardId> {
-        split_item(&self.0).map(|(shard, ..)| shard)
+        split_item(&self.0).map(|(item, _)| item.shard)
     }
 
-    /// Runs of whole items, each cut as soon as it is over `bytes`. An item longer than that comes alone.
+    /// Runs of whole items, each cut as soon as it is over `bytes`. An item longer than that comes
+    /// alone.
     pub(crate) fn pieces(&self, bytes: usize) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
             let mut after = if rest.len() > bytes { rest } else { &[] };
             while !after.is_empty() && rest.len() - after.len() <= bytes {
-                let (_, item, next) = split_item(after)?;
-                if item.len() > bytes && after.len() < rest.len() {
+                let (item, next) = split_item(after)?;
+                if item.message.len() > bytes && after.len() < rest.len() {
                     break;
                 }
                 after = next;
@@ -74,13 +99,33 @@ impl Batch {
     }
 }
 
-pub(crate) fn push_item(buffer: &mut Vec<u8>, shard: ShardId, write: impl FnOnce(&mut Vec<u8>)) {
-    buffer.extend_from_slice(&shard.to_le_bytes());
-    buffer.extend_from_slice(&[0; 4]);
+pub(crate) fn push_item(
+    buffer: &mut Vec<u8>,
+    to: Addressee,
+    shard: ShardId,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
+    put_varint(buffer, u64::from(shard.wrapping_add(1)) << 2 | to as u64);
+    // The length is known only afterwards. With two bytes left for it, only a short or a rare
+    // message must move.
+    buffer.extend([0, 0]);
     let start = buffer.len();
     write(buffer);
-    let length = (buffer.len() - start) as u32;
-    buffer[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    let end = buffer.len();
+    match end - start {
+        length @ ..0x80 => {
+            buffer[start - 2] = length as u8;
+            buffer.remove(start - 1);
+        }
+        length @ ..0x4000 => {
+            buffer[start - 2..start].copy_from_slice(&[length as u8 | 0x80, (length >> 7) as u8])
+        }
+        length => {
+            let mut varint = Vec::new();
+            put_varint(&mut varint, length as u64);
+            buffer.splice(start - 2..start, varint);
+        }
+    }
 }
 
 /// Items as received. Invariant: their lengths add up, so walking them cannot fail.
@@ -88,10 +133,11 @@ pub(crate) fn push_item(buffer: &mut Vec<u8>, shard: ShardId, write: impl FnOnce
 pub struct Frame(Bytes);
 
 impl Frame {
+    /// Checks that `payload` is a run of whole items. The messages themselves are not decoded.
     pub fn parse(payload: Bytes) -> Result<Frame, Malformed> {
         let mut rest = &payload[..];
         while !rest.is_empty() {
-            (_, _, rest) = split_item(rest).ok_or(Malformed { what: "frame" })?;
+            (_, rest) = split_item(rest).ok_or(Malformed { what: "frame" })?;
         }
         Ok(Frame(payload))
     }
@@ -103,11 +149,21 @@ impl Frame {
 
     /// As [`Frame::items`], borrowed, which spares the reference counting.
     pub fn slices(&self) -> impl Iterator<Item = (ShardId, &[u8])> {
+        self.addressed().map(|item| (item.shard, item.message))
+    }
+
+    /// As [`Frame::slices`], but only those for `to`.
+    pub fn slices_for(&self, to: Addressee) -> impl Iterator<Item = (ShardId, &[u8])> {
+        self.addressed().filter(move |item| item.to == to).map(|item| (item.shard, item.message))
+    }
+
+    /// Every item in order, whoever it is for.
+    pub fn addressed(&self) -> impl Iterator<Item = Item<'_>> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
-            let (shard, message, after) = split_item(rest)?;
-            rest = after;
-            Some((shard, message))
+            let item;
+            (item, rest) = split_item(rest)?;
+            Some(item)
         })
     }
 
@@ -119,12 +175,15 @@ impl Frame {
             return self;
         };
         let mut kept = Batch::default();
-        for (shard, message) in self.slices().take(dropped).chain(items.filter(|&(s, m)| keep(s, m))) {
+        for (shard, message) in
+            self.slices().take(dropped).chain(items.filter(|&(s, m)| keep(s, m)))
+        {
             kept.push_encoded(shard, message);
         }
         kept.into()
     }
 
+    /// The length of its payload.
     pub fn size_bytes(&self) -> usize {
         self.0.len()
     }
@@ -136,17 +195,30 @@ impl From<Batch> for Frame {
     }
 }
 
-fn split_item(bytes: &[u8]) -> Option<(ShardId, &[u8], &[u8])> {
-    let (mut header, rest) = bytes.split_at_checked(ITEM_HEADER_BYTES)?;
-    let shard = header.get_u16_le();
-    let (message, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
-    Some((shard, message, rest))
+/// One message of a frame.
+pub struct Item<'a> {
+    /// The part of the receiver that it is for.
+    pub to: Addressee,
+    /// The shard that it is about, or [`NODE_CHANNEL`].
+    pub shard: ShardId,
+    /// The message, still encoded.
+    pub message: &'a [u8],
+}
+
+fn split_item(mut bytes: &[u8]) -> Option<(Item<'_>, &[u8])> {
+    let (address, length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?);
+    let to =
+        *[Addressee::Node, Addressee::Client, Addressee::Forwarding].get(address as usize & 3)?;
+    let shard = ShardId::try_from(address >> 2).ok()?.wrapping_sub(1);
+    let (message, rest) = bytes.split_at_checked(length.try_into().ok()?)?;
+    Some((Item { to, shard, message }, rest))
 }
 
 /// Fills in the header of `frame`, which is room for one followed by the payload.
-pub(crate) fn seal(frame: &mut [u8]) {
+pub(crate) fn write_header(frame: &mut [u8]) {
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
-    header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+    let length = u32::try_from(payload.len()).expect("links and streams bound their frames");
+    header[..4].copy_from_slice(&length.to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
 }
 
@@ -166,4 +238,24 @@ pub(crate) fn take_payload(input: &mut BytesMut, limit: usize) -> Result<Option<
         return Err(Error::BadChecksum);
     }
     Ok(Some(payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_read_back_at_each_size_of_header() {
+        let lengths = [0, 127, 128, 16_383, 16_384, 1 << 21];
+        let items = [0, 30, 31, 5_000, NODE_CHANNEL]
+            .map(|shard| lengths.map(|length| (shard, vec![0x80; length])));
+        let mut batch = Batch::default();
+        items.iter().flatten().for_each(|(shard, message)| batch.push_encoded(*shard, message));
+        let frame = Frame::parse(batch.0.into()).unwrap();
+        assert!(
+            frame
+                .slices()
+                .eq(items.iter().flatten().map(|(shard, message)| (*shard, &message[..])))
+        );
+    }
 }

@@ -1,13 +1,17 @@
-//! What is said before any frame of messages.
+//! The handshake, which comes before any frame of messages.
+//!
+//! The dialer sends a [`Preamble`] in the clear, starts TLS if the cluster uses it, and sends a
+//! [`Hello`] that says who it is and whom it means to reach. The node answers with a [`Welcome`] or
+//! a [`Refusal`].
 
 use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Error, Membership, Secret};
+use crate::{Access, Error, Refusal, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 8;
 pub(crate) const ADMIN_LANE: u8 = 5;
 /// Nobody is trusted with more memory than this before saying who they are.
 pub(crate) const MAX_HELLO_BYTES: usize = 4096;
@@ -15,21 +19,29 @@ pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 /// The first bytes that a dialer sends, outside TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
+    /// The dialer's [`WIRE_VERSION`].
     pub version: u8,
     /// A [`Lane`], or 5 for an admin call.
     pub lane: u8,
+    /// The dialer's region, if it knows it. Nothing vouches for this, so it serves only for
+    /// statistics and for the lab's delays.
     pub region: Option<Region>,
 }
 
 impl Preamble {
+    /// Its length on the wire, in every version.
     pub const BYTES: usize = 8;
 
+    /// Its form on the wire.
     pub fn encode(self) -> [u8; Preamble::BYTES] {
         [b'1', b'T', b'R', b'P', self.version, self.lane, self.region.unwrap_or(u8::MAX), 0]
     }
 
+    /// Fails unless the bytes begin as every version's preamble does.
     pub fn decode(bytes: [u8; Preamble::BYTES]) -> Result<Preamble, Error> {
-        let [b'1', b'T', b'R', b'P', version, lane, region, _] = bytes else { return Err(Error::NotOnetrip) };
+        let [b'1', b'T', b'R', b'P', version, lane, region, _] = bytes else {
+            return Err(Error::NotOnetrip);
+        };
         Ok(Preamble { version, lane, region: (region != u8::MAX).then_some(region) })
     }
 
@@ -41,16 +53,19 @@ impl Preamble {
 
 /// A client's proof that its id is its own.
 ///
-/// The id is a hash of the key. Ids appear in the data (in WATCH versions, for one), and keys only in
-/// hellos, so knowing another client's id is not enough to take over its answers or its sessions.
+/// The id is a hash of the key. Ids appear in the data (in WATCH versions, for one), and keys only
+/// in hellos, so knowing another client's id is not enough to take over its answers or its
+/// sessions.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ClientKey([u8; 16]);
 
 impl ClientKey {
+    /// A new key, and so a new id.
     pub fn random() -> ClientKey {
         ClientKey(rand::random())
     }
 
+    /// The id that this key proves.
     pub fn id(&self) -> ClientId {
         let digest = ring::digest::digest(&ring::digest::SHA256, &self.0);
         ClientId::from_le_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
@@ -85,30 +100,26 @@ pub(crate) enum Credentials {
 
 pub(crate) type Answer = Result<Welcome, Refusal>;
 
+/// A node's answer to a dialer that it lets in.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Welcome {
-    pub from: Membership,
+    /// Who the node is.
+    pub from: NodeIdentity,
     /// What the dialer may do.
     pub access: Access,
+    /// The id of the node's own client.
+    pub client: ClientId,
 }
 
-/// Why a node turned a dialer away. Every version of the protocol must be able to read the first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    #[error("the node speaks wire version {speaks}, not {offered}; upgrade the older of the two")]
-    UnknownVersion { offered: u8, speaks: u8 },
-    #[error("the node belongs to cluster {found:016x}, not {expected:016x}; check the address")]
-    OtherCluster { expected: u64, found: u64 },
-    #[error("the address belongs to node {found}, not node {expected}")]
-    OtherNode { expected: NodeId, found: NodeId },
-    #[error("wrong user name or password")]
-    BadPassword,
-    #[error("the cluster requires a user name and password")]
-    PasswordRequired,
-    #[error("the dialer is not one of this cluster's nodes; check its certificate and cluster secret")]
-    NotMember,
-    #[error("the dialer may not use this lane")]
-    WrongLane,
-    #[error("the node has as many clients as it allows; try again later")]
-    TooManyClients,
+/// Who a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeIdentity {
+    /// `None` until it has created or joined one.
+    pub cluster: Option<u64>,
+    /// Its id in the cluster map.
+    pub node: NodeId,
+    /// The region that it runs in.
+    pub region: Region,
+    /// Differs each time the node starts.
+    pub boot: u64,
 }

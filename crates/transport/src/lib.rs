@@ -9,30 +9,44 @@
 //!
 //! Messages are sent through a [`Link`], which never blocks and may lose them: the protocol above
 //! retries. Snapshots and admin calls need every byte, so each gets a [`Stream`] of its own.
+//!
+//! A *lane* is a kind of traffic: client requests, control messages, log entries, recovery, or
+//! snapshots. Each has connections of its own, so that a heartbeat never waits behind a long log
+//! entry.
+//!
+//! A node uses all of this through an [`Endpoint`], and a program outside the cluster through a
+//! [`Dialer`]. The threads that do the work are an [`IoPool`].
 
+#![warn(missing_docs)]
+
+mod budget;
+mod connection;
 mod dial;
 mod endpoint;
 mod error;
 mod frame;
 mod hello;
 mod io_pool;
+mod joining;
 mod link;
 mod listen;
-mod overhear;
-mod pump;
+mod pair;
 mod security;
 mod socket;
 mod stream;
 mod traffic;
+mod unauthenticated;
+mod validate;
 
+pub use budget::{BufferBudget, BufferShare, SocketLimits};
 pub use dial::{Dialer, LinkEvents};
-pub use endpoint::{BoxFuture, Caller, Endpoint, Handler, Membership, Peer, strand};
-pub use error::Error;
-pub use frame::{Batch, Frame, NODE_CHANNEL};
-pub use hello::{ClientKey, Preamble, Refusal, WIRE_VERSION, Welcome};
+pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
+pub use error::{Error, Refusal};
+pub use frame::{Addressee, Batch, Frame, Item, NODE_CHANNEL};
+pub use hello::{ClientKey, NodeIdentity, Preamble, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
+pub use joining::listen_before_joining;
 pub use link::Link;
-pub use overhear::overhear;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,
@@ -40,3 +54,4 @@ pub use security::{
 pub use socket::{Socket, accept_next, host_warnings, prepare_listener, tune};
 pub use stream::Stream;
 pub use traffic::TrafficReport;
+pub use unauthenticated::{Unauthenticated, UnauthenticatedPermit};

@@ -1,6 +1,12 @@
 //! The queue between any number of senders and the one task that writes to a connection.
+//!
+//! Senders append to one buffer under a short lock, and the writer swaps that for an empty one once
+//! in each round of its thread. So all that was sent during a round leaves in one system call. The
+//! queue outlives its connection, but its contents do not: the protocol sends again whatever
+//! mattered.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
 use onetrip_protocol::codec;
@@ -9,10 +15,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::frame::{self, HEADER_BYTES};
-use crate::{Batch, IoThread};
+use crate::{Addressee, Batch, IoThread};
 
 /// A frame is closed at this size, so that the receiver can start on it while the next arrives.
-const FRAME_TARGET_BYTES: usize = 128 << 10;
+pub(crate) const FRAME_TARGET_BYTES: usize = 128 << 10;
 /// A buffer that grew beyond this in a burst is given back.
 const KEPT_BUFFER_BYTES: usize = 2 << 20;
 
@@ -24,14 +30,13 @@ struct Shared {
     queue: Mutex<Queue>,
     bound_bytes: usize,
     thread: IoThread,
+    is_congested: AtomicBool,
 }
 
 #[derive(Default)]
 struct Queue {
     frames: Frames,
     writer: Option<Waker>,
-    /// The writer sleeps on until more than this is queued.
-    writer_awaits_bytes: usize,
     connected: bool,
     closed: bool,
 }
@@ -50,17 +55,21 @@ impl Frames {
     }
 
     fn ranges(starts: &[usize], end: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
-        starts.iter().zip(starts.iter().skip(1).copied().chain([end])).map(|(&start, end)| start..end)
+        starts
+            .iter()
+            .zip(starts.iter().skip(1).copied().chain([end]))
+            .map(|(&start, end)| start..end)
     }
 
-    pub fn seal(&mut self) {
+    pub fn write_headers(&mut self) {
         for range in Frames::ranges(&self.starts, self.bytes.len()) {
-            frame::seal(&mut self.bytes[range]);
+            frame::write_header(&mut self.bytes[range]);
         }
     }
 
     pub fn payloads(&self) -> impl Iterator<Item = &[u8]> {
-        Frames::ranges(&self.starts, self.bytes.len()).map(|range| &self.bytes[range][HEADER_BYTES..])
+        Frames::ranges(&self.starts, self.bytes.len())
+            .map(|range| &self.bytes[range][HEADER_BYTES..])
     }
 
     pub fn clear(&mut self) {
@@ -72,46 +81,56 @@ impl Frames {
 
 impl Link {
     pub(crate) fn new(thread: IoThread, bound_bytes: usize) -> Link {
-        Link(Arc::new(Shared { queue: Mutex::default(), bound_bytes, thread }))
+        Link(Arc::new(Shared {
+            queue: Mutex::default(),
+            bound_bytes,
+            thread,
+            is_congested: false.into(),
+        }))
     }
 
     /// False if `batch` was dropped, or the end of a long one.
     pub fn send(&self, batch: &Batch) -> bool {
-        let bound_bytes = self.0.bound_bytes;
         batch
             .pieces(FRAME_TARGET_BYTES)
-            .all(|piece| self.append(bound_bytes, |buffer| buffer.extend_from_slice(piece)))
+            .all(|piece| self.append(0, |buffer| buffer.extend_from_slice(piece)))
     }
 
-    /// As `send`, but short messages have room of their own. A gateway's callers share its link, and one
-    /// that reads long values must not cost the others their answers.
+    /// As `send`, but short messages have room of their own. A region's callers share a link, and
+    /// one that reads long values must not cost the others their answers.
     pub(crate) fn send_answers(&self, batch: &Batch) -> bool {
         batch.pieces(FRAME_TARGET_BYTES).fold(true, |all_sent, piece| {
-            let spare_bytes = if piece.len() < FRAME_TARGET_BYTES { self.0.bound_bytes / 2 } else { 0 };
-            self.append(self.0.bound_bytes + spare_bytes, |buffer| buffer.extend_from_slice(piece))
-                && all_sent
+            let spare_bytes =
+                if piece.len() < FRAME_TARGET_BYTES { self.0.bound_bytes / 2 } else { 0 };
+            self.append(spare_bytes, |buffer| buffer.extend_from_slice(piece)) && all_sent
         })
     }
 
-    /// Encodes one message straight into the queue.
-    pub fn send_one<T: Serialize>(&self, shard: ShardId, message: &T) -> bool {
-        self.append(self.0.bound_bytes, |buffer| {
-            frame::push_item(buffer, shard, |buffer| codec::encode_into(message, buffer))
+    /// Encodes one message straight into the queue. A short one has room of its own, as in
+    /// `send_answers`.
+    pub fn send_one<T: Serialize>(&self, to: Addressee, shard: ShardId, message: &T) -> bool {
+        self.append(self.0.bound_bytes / 2, |buffer| {
+            frame::push_item(buffer, to, shard, |buffer| codec::encode_into(message, buffer))
         })
     }
 
-    fn append(&self, bound_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+    /// Only what turns out to be short may use the `spare_bytes` beyond the bound.
+    fn append(&self, spare_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let mut queue = self.0.queue.lock();
         let queued = queue.frames.bytes.len();
-        if queue.closed || queued >= bound_bytes {
+        if queue.closed || queued >= self.0.bound_bytes + spare_bytes {
             return false;
         }
         if queue.frames.starts.last().is_none_or(|start| queued - start >= FRAME_TARGET_BYTES) {
             queue.frames.begin_frame();
         }
+        let start = queue.frames.bytes.len();
         write(&mut queue.frames.bytes);
-        let is_enough = queue.frames.bytes.len() > queue.writer_awaits_bytes;
-        let writer = queue.writer.take_if(|_| is_enough);
+        if queued >= self.0.bound_bytes && queue.frames.bytes.len() - start >= FRAME_TARGET_BYTES {
+            queue.frames.bytes.truncate(start);
+            return false;
+        }
+        let writer = queue.writer.take();
         drop(queue);
         if let Some(writer) = writer {
             self.0.thread.wake(writer);
@@ -119,8 +138,20 @@ impl Link {
         true
     }
 
+    /// Whether a connection is up now. Messages that are sent meanwhile are queued, and dropped if
+    /// the attempt to connect fails.
     pub fn is_connected(&self) -> bool {
         self.0.queue.lock().connected
+    }
+
+    /// Whether TCP is carrying less than it is given. Whatever is sent then lengthens the wait of
+    /// all behind it.
+    pub fn is_congested(&self) -> bool {
+        self.0.is_congested.load(Relaxed)
+    }
+
+    pub(crate) fn set_congested(&self, is_congested: bool) {
+        self.0.is_congested.store(is_congested, Relaxed);
     }
 
     /// Ends the link's connection and its task, and drops what is queued.
@@ -130,6 +161,15 @@ impl Link {
         if let Some(writer) = queue.writer.take() {
             writer.wake();
         }
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.0.queue.lock().frames.bytes.len()
+    }
+
+    /// Gives back the room that a burst left in the queue.
+    pub(crate) fn shrink_to(&self, bytes: usize) {
+        self.0.queue.lock().frames.bytes.shrink_to(bytes);
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -154,23 +194,29 @@ impl Link {
         (queue.connected, queue.frames) = (false, Frames::default());
     }
 
-    /// Waits for more than `bytes` to be queued. False once the link is closed.
-    pub(crate) fn poll_queued(&self, cx: &Context, bytes: usize) -> Poll<bool> {
+    /// Waits for something to be queued. False once the link is closed.
+    pub(crate) fn poll_queued(&self, cx: &Context) -> Poll<bool> {
         let mut queue = self.0.queue.lock();
-        if queue.closed || queue.frames.bytes.len() > bytes {
+        if queue.closed || !queue.frames.bytes.is_empty() {
             return Poll::Ready(!queue.closed);
         }
-        queue.writer_awaits_bytes = bytes;
         queue.writer.get_or_insert_with(|| cx.waker().clone());
         Poll::Pending
     }
 
-    /// Swaps everything queued for `empty`, and asks to be woken for more. False once the link is closed.
+    /// Swaps everything queued for `empty` if it is time to write, and asks to be woken for more.
+    /// False once the link is closed.
     pub(crate) fn take(&self, cx: &Context, empty: &mut Frames) -> bool {
+        assert!(empty.bytes.is_empty(), "frames that are swapped back would be sent out of order");
         let mut queue = self.0.queue.lock();
-        std::mem::swap(&mut queue.frames, empty);
-        queue.writer_awaits_bytes = 0;
-        queue.writer.get_or_insert_with(|| cx.waker().clone());
+        if self.0.thread.is_writing() {
+            std::mem::swap(&mut queue.frames, empty);
+        }
+        if queue.frames.bytes.is_empty() {
+            queue.writer.get_or_insert_with(|| cx.waker().clone());
+        } else {
+            self.0.thread.wake(cx.waker().clone());
+        }
         !queue.closed
     }
 }
@@ -178,7 +224,7 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::IoPool;
+    use crate::{Frame, IoPool};
 
     #[test]
     fn a_short_answer_gets_through_among_long_ones_that_are_dropped() {
@@ -189,7 +235,10 @@ mod tests {
         }
         assert!(!link.send_answers(&batch));
         let queue = link.0.queue.lock();
-        let first_shards: Vec<u8> = queue.frames.payloads().map(|payload| payload[0]).collect();
+        let frames =
+            queue.frames.payloads().map(|payload| Frame::parse(payload.to_vec().into()).unwrap());
+        let first_shards: Vec<ShardId> =
+            frames.map(|frame| frame.slices().next().unwrap().0).collect();
         assert_eq!(first_shards, [0, 1, 2, 3, 10]);
     }
 }

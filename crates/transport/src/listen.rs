@@ -1,5 +1,9 @@
 //! Accepting connections, and deciding what each dialer may do.
+//!
+//! All checks of identity happen here, once for each connection: the wire version, the cluster, the
+//! node that was meant, the credentials, and whether those allow the lane.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,57 +14,72 @@ use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
-use crate::security::Screen;
-use crate::traffic::{Meter, Traffic};
+use crate::traffic::{Traffic, TrafficCounter};
+use crate::validate::Validator;
 use crate::{
-    Access, Caller, Endpoint, Error, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Security, Socket,
-    Stream, WIRE_VERSION, Welcome, accept_next, pump,
+    Access, Endpoint, Error, Handler, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Security,
+    Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome, accept_next, connection,
+    prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Connections that have yet to say who they are. Beyond this, new ones wait in the kernel's backlog.
-pub(crate) const MAX_HANDSHAKES: usize = 1024;
-/// Clients other than the cluster's own gateways.
-const MAX_CLIENTS: usize = 4096;
 const MAX_USER_FRAME_BYTES: usize = 16 << 20;
 
 /// What an accepted dialer came for.
 enum Purpose {
     Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
     Snapshot { node: NodeId, boot: u64 },
+    Pair(NodeId, ClientId),
     Client(ClientId, Access),
-    Call(Caller),
+    Call(Access),
 }
 
 impl Purpose {
     fn access(&self) -> Access {
         match *self {
-            Purpose::Peer { .. } | Purpose::Snapshot { .. } => Access::Member,
-            Purpose::Client(_, access) | Purpose::Call(Caller { access, .. }) => access,
+            Purpose::Peer { .. } | Purpose::Snapshot { .. } | Purpose::Pair(..) => Access::Member,
+            Purpose::Client(_, access) | Purpose::Call(access) => access,
         }
     }
 }
 
-pub(crate) async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
+impl Endpoint {
+    /// Starts accepting connections. Call it once.
+    pub fn serve(
+        &self,
+        listener: std::net::TcpListener,
+        handler: Arc<dyn Handler>,
+    ) -> io::Result<()> {
+        prepare_listener(&listener)?;
+        assert!(self.0.handler.set(handler.clone()).is_ok(), "an endpoint serves once");
+        let early: Vec<ClientId> = self.0.clients.read().by_client.keys().copied().collect();
+        early.into_iter().for_each(|client| handler.client_connected(client));
+        self.0.pool.spawn(accept_all(self.clone(), listener));
+        Ok(())
+    }
+}
+
+async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
     loop {
-        let permit = handshakes.clone().acquire_owned().await;
         let (tcp, address) = accept_next(&listener).await;
+        let mut permit = handshakes.admit(address.ip()).await;
         let (endpoint, thread) = (endpoint.clone(), endpoint.0.pool.pick().clone());
         thread.clone().spawn(async move {
             let outcome = async {
-                let (stream, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake(&endpoint, tcp)).await??;
+                let handshake =
+                    permit.unless_evicted(timeout(HANDSHAKE_TIMEOUT, handshake(&endpoint, tcp)));
+                let (stream, purpose) = handshake.await.ok_or(Error::TimedOut)???;
                 drop(permit);
                 serve(&endpoint, thread, stream, purpose).await
             };
             match outcome.await {
-                Ok(()) | Err(Error::Closed) => {}
+                Ok(()) | Err(Error::Closed | Error::Refused(Refusal::Starting)) => {}
                 Err(error @ (Error::Io(_) | Error::TimedOut)) => {
                     tracing::debug!(%address, %error, "lost a dialer")
                 }
@@ -92,12 +111,18 @@ pub(crate) async fn greet(
         Some(tls) => tls.accept_peer(tcp).await?,
         None => (Socket::Plain(tcp), false),
     };
-    let mut stream = Stream::new(socket, Meter { traffic, lane: preamble.lane, region: preamble.region });
+    let mut stream = Stream::new(
+        socket,
+        TrafficCounter { traffic, lane: preamble.lane, region: preamble.region },
+    );
     let hello = stream.recv().await?;
     Ok((stream, Greeting { preamble, hello, certified }))
 }
 
-async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Stream, Purpose), Error> {
+async fn handshake(
+    endpoint: &Endpoint,
+    tcp: std::net::TcpStream,
+) -> Result<(Stream, Purpose), Error> {
     let (mut stream, Greeting { preamble, hello, certified }) =
         greet(tcp, &endpoint.0.security, endpoint.dialer().traffic).await?;
     let purpose = match preamble.version {
@@ -105,7 +130,11 @@ async fn handshake(endpoint: &Endpoint, tcp: std::net::TcpStream) -> Result<(Str
         offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
     };
     let answer: Answer = match &purpose {
-        Ok(purpose) => Ok(Welcome { from: endpoint.membership(), access: purpose.access() }),
+        Ok(purpose) => Ok(Welcome {
+            from: endpoint.identity(),
+            access: purpose.access(),
+            client: endpoint.client_id(),
+        }),
         Err(refusal) => Err(refusal.clone()),
     };
     stream.send(&codec::encode(&answer)).await?;
@@ -118,7 +147,7 @@ async fn admit(
     hello: Hello,
     certified: bool,
 ) -> Result<Purpose, Refusal> {
-    let (own, security) = (endpoint.membership(), &endpoint.0.security);
+    let (own, security) = (endpoint.identity(), &endpoint.0.security);
     check_cluster(endpoint, hello.cluster)?;
     if let Some(expected) = hello.target.filter(|&node| node != own.node) {
         return Err(Refusal::OtherNode { expected, found: own.node });
@@ -130,31 +159,44 @@ async fn admit(
         Credentials::Member { .. } => return Err(Refusal::NotMember),
         Credentials::User { name, password } => (
             None,
-            security.users.login(name.as_bytes(), password.expose()).await.ok_or(Refusal::BadPassword)?,
+            security
+                .users
+                .login(name.as_bytes(), password.expose())
+                .await
+                .ok_or(Refusal::BadPassword)?,
         ),
-        Credentials::Anonymous => (None, security.users.anonymous().ok_or(Refusal::PasswordRequired)?),
+        Credentials::Anonymous => {
+            (None, security.users.anonymous().ok_or(Refusal::PasswordRequired)?)
+        }
     };
     match (preamble.message_lane(), node, hello.client) {
+        (Some(Lane::Client), Some(_), Some(_)) if endpoint.0.own_client.get().is_none() => {
+            Err(Refusal::Starting)
+        }
+        (Some(Lane::Client), Some((node, _)), Some(key)) => Ok(Purpose::Pair(node, key.id())),
         (Some(Lane::Client), _, Some(_))
-            if access < Access::Member && endpoint.client_count() >= MAX_CLIENTS =>
+            if access < Access::Member
+                && endpoint.client_count() >= SocketLimits::of_this_process().native_clients =>
         {
             Err(Refusal::TooManyClients)
         }
         (Some(Lane::Client), _, Some(key)) => Ok(Purpose::Client(key.id(), access)),
         (Some(Lane::Client), _, None) => Err(Refusal::WrongLane),
         (Some(Lane::Snapshot), Some((node, boot)), _) => Ok(Purpose::Snapshot { node, boot }),
-        (Some(lane), Some((node, boot)), _) => Ok(Purpose::Peer { node, boot, cluster: hello.cluster, lane }),
-        _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => {
-            Ok(Purpose::Call(Caller { node: node.map(|(node, _)| node), access }))
+        (Some(lane), Some((node, boot)), _) => {
+            Ok(Purpose::Peer { node, boot, cluster: hello.cluster, lane })
         }
+        _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => Ok(Purpose::Call(access)),
         _ => Err(Refusal::WrongLane),
     }
 }
 
 /// Passes if either side has yet to learn its cluster.
 fn check_cluster(endpoint: &Endpoint, dialers: Option<u64>) -> Result<(), Refusal> {
-    match (dialers, endpoint.membership().cluster) {
-        (Some(expected), Some(found)) if expected != found => Err(Refusal::OtherCluster { expected, found }),
+    match (dialers, endpoint.identity().cluster) {
+        (Some(expected), Some(found)) if expected != found => {
+            Err(Refusal::OtherCluster { expected, found })
+        }
         _ => Ok(()),
     }
 }
@@ -170,26 +212,20 @@ async fn serve(
     match purpose {
         Purpose::Peer { node, boot, cluster, lane } => {
             let nothing_to_say = Link::new(thread, 0);
-            let outcome = pump::run(
-                stream,
-                lane,
-                &nothing_to_say,
-                || false,
-                |frame| {
-                    // We may have learned our cluster since the hello.
-                    check_cluster(endpoint, cluster)?;
-                    let frame = frame.filtered(|shard, message| {
-                        if shard == NODE_CHANNEL {
-                            handler.node_message(node, Bytes::copy_from_slice(message));
-                        }
-                        shard != NODE_CHANNEL
-                    });
-                    if frame.size_bytes() > 0 && !endpoint.is_refused((node, boot)) {
-                        handler.peer_frame(node, lane, frame);
+            let outcome = connection::run(stream, lane, &nothing_to_say, |frame| {
+                // We may have learned our cluster since the hello.
+                check_cluster(endpoint, cluster)?;
+                let frame = frame.filtered(|shard, message| {
+                    if shard == NODE_CHANNEL {
+                        handler.node_message(node, Bytes::copy_from_slice(message));
                     }
-                    Ok(())
-                },
-            )
+                    shard != NODE_CHANNEL
+                });
+                if frame.size_bytes() > 0 && !endpoint.is_refused((node, boot)) {
+                    handler.peer_frame(node, lane, frame);
+                }
+                Ok(())
+            })
             .await;
             if lane == Lane::Control {
                 handler.peer_hung_up(node);
@@ -202,17 +238,17 @@ async fn serve(
             }
             Ok(())
         }
+        Purpose::Pair(node, client) => endpoint.run_pair(node, client, thread, stream).await,
         Purpose::Client(client, access) => {
             if access < Access::Member {
                 stream.limit = MAX_USER_FRAME_BYTES;
+                stream.share = Some(endpoint.0.client_buffers.share());
             }
             let link = Link::new(thread, endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
-            let (region, slack) = (stream.meter.region, &endpoint.0.dialer.slack);
-            let has_slack = || slack.read().answers_to.iter().any(|slack| Some(slack) == region);
-            let outcome = pump::run(stream, Lane::Client, &link, has_slack, |frame| {
+            let outcome = connection::run(stream, Lane::Client, &link, |frame| {
                 if access < Access::Member {
-                    Screen { client, access, shards: endpoint.0.shards.load(Ordering::Relaxed) }
+                    Validator { client, access, shards: endpoint.0.shards.load(Ordering::Relaxed) }
                         .check(&frame)?;
                 }
                 handler.client_frame(client, frame);
@@ -222,9 +258,9 @@ async fn serve(
             endpoint.remove_client(client, &link);
             outcome
         }
-        Purpose::Call(caller) => {
+        Purpose::Call(_) => loop {
             let request = stream.recv().await?;
-            stream.send(&handler.call(caller, request).await).await
-        }
+            stream.send(&handler.call(request).await).await?;
+        },
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,9 +15,37 @@ use tokio_rustls::TlsStream;
 /// About a gigabit a second over the longest round trip that we plan for.
 const WANTED_BUFFER_BYTES: u64 = 32 << 20;
 
+/// A connected socket.
 pub enum Socket {
+    /// Without TLS.
     Plain(TcpStream),
+    /// With TLS, after the handshake.
     Tls(Box<TlsStream<TcpStream>>),
+}
+
+impl Socket {
+    /// How much has arrived and waits in the kernel. Under TLS, that is a little more than a read
+    /// would give.
+    pub fn unread_bytes(&self) -> usize {
+        self.ask_kernel(libc::FIONREAD)
+    }
+
+    /// How much has been written, and waits in the kernel for TCP's windows to let it go.
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        self.ask_kernel(libc::SIOCOUTQNSD)
+    }
+
+    fn ask_kernel(&self, count: libc::Ioctl) -> usize {
+        let tcp = match self {
+            Socket::Plain(tcp) => tcp,
+            Socket::Tls(tls) => tls.get_ref().0,
+        };
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: each count is written as one integer, which outlives the call. If it fails, that
+        // stays zero.
+        unsafe { libc::ioctl(tcp.as_raw_fd(), count, &mut bytes) };
+        bytes as usize
+    }
 }
 
 macro_rules! on_either {
@@ -30,7 +58,11 @@ macro_rules! on_either {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         on_either!(self, inner => Pin::new(inner).poll_read(cx, buffer))
     }
 }
@@ -55,8 +87,8 @@ pub fn prepare_listener(listener: &std::net::TcpListener) -> io::Result<()> {
     listener.set_nonblocking(true)
 }
 
-/// The next connection, tuned, and free to move to another thread's runtime. Failures such as running
-/// out of file descriptors are logged and waited out.
+/// The next connection, tuned, and free to move to another thread's runtime. Failures such as
+/// running out of file descriptors are logged and waited out.
 pub async fn accept_next(listener: &TcpListener) -> (std::net::TcpStream, SocketAddr) {
     loop {
         let accepted = listener.accept().await.and_then(|(tcp, address)| {
@@ -75,14 +107,17 @@ pub async fn accept_next(listener: &TcpListener) -> (std::net::TcpStream, Socket
 
 /// Sets what can be set per socket. None of it is needed for correctness, so refusals are ignored.
 ///
-/// Buffer sizes are left alone: setting one is capped by `wmem_max`, usually far below what the kernel
-/// would grow it to by itself, and stops that growth.
+/// Buffer sizes are left alone: setting one is capped by `wmem_max`, usually far below what the
+/// kernel would grow it to by itself, and stops that growth.
 pub fn tune(tcp: &impl AsFd) {
     let socket = SockRef::from(tcp);
     let _ = socket.set_tcp_nodelay(true);
-    let probes = TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
+    let probes = TcpKeepalive::new()
+        .with_time(Duration::from_secs(15))
+        .with_interval(Duration::from_secs(5));
     let _ = socket.set_tcp_keepalive(&probes);
-    // BBR paces a burst at the rate it last saw, which adds whole round trips to a light load's tail.
+    // BBR paces a burst at the rate it last saw, which adds whole round trips to a light load's
+    // tail.
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_congestion(b"cubic");
 }
@@ -110,7 +145,9 @@ fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
             ));
         }
     }
-    if read("net.ipv4.tcp_allowed_congestion_control").is_some_and(|allowed| !allowed.contains("cubic")) {
+    if read("net.ipv4.tcp_allowed_congestion_control")
+        .is_some_and(|allowed| !allowed.contains("cubic"))
+    {
         warnings.push(
             "only root may choose cubic congestion control, and others lengthen the latency tail; \
              run: sysctl -w net.ipv4.tcp_congestion_control=cubic"

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
-use crate::traffic::Meter;
-use crate::{Error, Socket};
+use crate::traffic::TrafficCounter;
+use crate::{BufferShare, Error, Socket};
 
 /// A stream that makes no progress for this long has failed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,38 +20,41 @@ pub struct Stream {
     pub(crate) input: BytesMut,
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
-    pub(crate) meter: Meter,
+    pub(crate) counter: TrafficCounter,
+    /// Set for a user's link. The cluster's own are few, and have bounds of their own.
+    pub(crate) share: Option<BufferShare>,
 }
 
 impl Stream {
-    pub(crate) fn new(socket: Socket, meter: Meter) -> Stream {
-        Stream { socket, input: BytesMut::new(), limit: MAX_HELLO_BYTES, meter }
+    pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
+        Stream { socket, input: BytesMut::new(), limit: MAX_HELLO_BYTES, counter, share: None }
     }
 
+    /// Sends one chunk, which the other side receives whole. It may be empty.
     pub async fn send(&mut self, chunk: &[u8]) -> Result<(), Error> {
         if chunk.len() > MAX_FRAME_BYTES {
             return Err(Error::FrameTooLarge { bytes: chunk.len(), limit: MAX_FRAME_BYTES });
         }
         let mut frame = [&[0; HEADER_BYTES], chunk].concat();
-        frame::seal(&mut frame);
+        frame::write_header(&mut frame);
         for piece in frame.chunks(1 << 20) {
             timeout(STALL_TIMEOUT, self.socket.write_all(piece)).await??;
         }
         timeout(STALL_TIMEOUT, self.socket.flush()).await??;
-        self.meter.count_sent(frame.len());
+        self.counter.count_sent(frame.len());
         Ok(())
     }
 
-    /// The next chunk. A closed connection is an error, so mark the end of a transfer in its chunks.
+    /// The next chunk. A closed connection is an error, so mark the end of a transfer in its
+    /// chunks.
     pub async fn recv(&mut self) -> Result<Bytes, Error> {
         loop {
             if let Some(chunk) = frame::take_payload(&mut self.input, self.limit)? {
                 return Ok(chunk);
             }
             self.input.reserve(self.input.len().max(1 << 10));
-            match timeout(STALL_TIMEOUT, self.socket.read_buf(&mut self.input)).await?? {
-                0 => return Err(Error::Closed),
-                read => self.meter.count_received(read),
+            if timeout(STALL_TIMEOUT, self.socket.read_buf(&mut self.input)).await?? == 0 {
+                return Err(Error::Closed);
             }
         }
     }

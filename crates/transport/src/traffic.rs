@@ -1,4 +1,4 @@
-//! Byte counts, framing included and TLS and TCP overhead excluded.
+//! Counts of the bytes sent, framing included and TLS and TCP overhead excluded.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,21 +11,20 @@ const LANES: usize = TrafficReport::LANE_NAMES.len();
 /// Totals since the process started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TrafficReport {
+    /// In the order of [`TrafficReport::LANE_NAMES`].
     pub sent_by_lane: [u64; LANES],
-    pub received_by_lane: [u64; LANES],
-    pub sent_by_region: [u64; MAX_REGIONS],
     /// Sent to regions other than our own.
     pub wan_sent_bytes: u64,
 }
 
 impl TrafficReport {
+    /// The name of each lane, by its number in the [`crate::Preamble`].
     pub const LANE_NAMES: [&str; 6] = ["client", "control", "log", "recovery", "snapshot", "admin"];
 }
 
 #[derive(Default)]
 pub(crate) struct Traffic {
     sent_by_lane: [AtomicU64; LANES],
-    received_by_lane: [AtomicU64; LANES],
     sent_by_region: [AtomicU64; MAX_REGIONS],
 }
 
@@ -34,30 +33,24 @@ impl Traffic {
         let sent_by_region = self.sent_by_region.each_ref().map(|count| count.load(Relaxed));
         TrafficReport {
             sent_by_lane: self.sent_by_lane.each_ref().map(|count| count.load(Relaxed)),
-            received_by_lane: self.received_by_lane.each_ref().map(|count| count.load(Relaxed)),
-            sent_by_region,
             wan_sent_bytes: sent_by_region.iter().sum::<u64>() - sent_by_region[usize::from(own)],
         }
     }
 }
 
 /// Counts one connection's bytes. The lane and region come off the wire, so may be out of range.
-pub(crate) struct Meter {
+pub(crate) struct TrafficCounter {
     pub traffic: Arc<Traffic>,
     pub lane: u8,
     pub region: Option<Region>,
 }
 
-impl Meter {
+impl TrafficCounter {
     pub fn count_sent(&self, bytes: usize) {
         add(&self.traffic.sent_by_lane, self.lane, bytes);
         if let Some(region) = self.region {
             add(&self.traffic.sent_by_region, region, bytes);
         }
-    }
-
-    pub fn count_received(&self, bytes: usize) {
-        add(&self.traffic.received_by_lane, self.lane, bytes);
     }
 }
 

@@ -1,50 +1,54 @@
-//! Drives one protocol state machine for each shard, and keeps a link to every node.
+//! Drives one protocol state machine for each shard, and says which shards are forwarded to whom.
 //!
-//! There is no task between a caller and the network: whoever has input for a shard, be it a caller, a
-//! link's reader or the timer, locks that shard, steps it, and queues what it says on the links.
-//! Locks are taken in the order coordinator, shard, links, one link; outcomes are delivered with none held.
+//! There is no task between a caller and the network: whoever has input for a shard, be it a
+//! caller, a link's reader or the timer, locks that shard, steps it, and queues what it says on the
+//! links. Locks are taken in the order map, coordinator, shard, links, one link; outcomes are
+//! delivered with none held.
 
+mod network;
 mod transactions;
+mod waiter;
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use onetrip_commands::Command;
+use onetrip_commands::{Command, Key};
 use onetrip_protocol::client::{Failure, Outbox};
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
-use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_protocol::ids::{NodeId, Now, ShardId};
+use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
-use onetrip_protocol::transaction::{Sessions, Token};
-use onetrip_transport::{Access, ClientKey, Dialer, Endpoint, Frame, IoPool, Link, LinkEvents, NODE_CHANNEL};
-use parking_lot::{Mutex, RwLock};
+use onetrip_protocol::transaction::{Coordinator, Host, Sessions, Token};
+use onetrip_transport::{Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
+use parking_lot::Mutex;
 
+use self::network::Links;
+pub(crate) use self::network::Network;
 use self::transactions::Transactions;
+use self::waiter::{Done, Waiter};
 use crate::stats::LiveStats;
 use crate::{Completion, Error, Recipient, Stats};
 
-/// How to reach the cluster.
-#[derive(Clone)]
-pub(crate) struct Network {
-    pub dialer: Dialer,
-    pub pool: IoPool,
-    pub region: Region,
-    pub access: Access,
-    /// The node that this client lives in, if any.
-    pub host: Option<Endpoint>,
-}
+/// A node pings the others this often.
+const TICKS_PER_PING: u64 = 20;
+/// A node patrols the shards that it leads. This often it also looks at the others that it holds,
+/// in case it has missed the news that it leads one.
+const TICKS_PER_FULL_SCAN: u64 = 100;
 
 pub(crate) struct Shards {
     shards: Vec<Mutex<Shard>>,
     transactions: Transactions,
-    map: Mutex<Arc<ClusterMap>>,
-    /// By node id, each with the address that it dials.
-    links: RwLock<Vec<Option<(String, Link)>>>,
-    network: Network,
-    id: ClientId,
-    events: Arc<Events>,
+    routing: Mutex<Routing>,
+    links: Links,
     born: Instant,
     stats: LiveStats,
+}
+
+/// What decides where each shard's commands go.
+struct Routing {
+    map: Arc<ClusterMap>,
+    avoided: Vec<NodeId>,
 }
 
 struct Shard {
@@ -54,39 +58,25 @@ struct Shard {
     latest_us: u64,
 }
 
-struct Waiter {
-    recipient: Arc<dyn Recipient>,
-    ticket: u64,
-    began_us: u64,
-    read_only: bool,
-}
-
-type Done = Vec<(Token<Waiter>, Result<Completion, Failure>)>;
-
 impl Shards {
-    /// Starts a client with an identity, and so sessions, of its own.
-    pub fn start(mut network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Arc<Shards> {
-        let key = ClientKey::random();
-        network.dialer = network.dialer.settled(map.cluster, network.region).with_client_key(key);
+    pub fn start(network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Arc<Shards> {
+        let (id, region) = (network.client_id(), network.region());
         let shard = |shard| {
             let machine =
-                Sessions::new(key.id(), network.region, map.owners(shard).to_vec(), settings.clone());
+                Sessions::new(id, region, shard, map.owners(shard).to_vec(), settings.clone());
             Mutex::new(Shard { machine, out: Outbox::default(), latest_us: 0 })
         };
         let shards = (0..map.shards()).map(shard).collect();
         let shards = Arc::new_cyclic(|weak| Shards {
             shards,
-            transactions: Transactions::new(key.id(), map.shards(), settings),
-            map: Mutex::new(map.clone()),
-            links: RwLock::default(),
-            network,
-            id: key.id(),
-            events: Arc::new(Events(weak.clone())),
+            transactions: Transactions::new(id, map.shards(), settings),
+            routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
+            links: Links::new(network, Arc::new(Events(weak.clone()))),
             born: Instant::now(),
             stats: LiveStats::default(),
         });
-        shards.link_to(&shards.map.lock());
-        shards.network.pool.spawn(keep_ticking(Arc::downgrade(&shards)));
+        shards.links.start(&map);
+        shards.links.network.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
         shards
     }
 
@@ -95,44 +85,60 @@ impl Shards {
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.map.lock().clone()
+        self.routing.lock().map.clone()
     }
 
-    /// Ignores a map that is no newer. A host's own is taken as it is, since its addresses may differ.
+    /// Ignores a map that is no newer. A host's own is taken as it is, since its addresses may
+    /// differ.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
-        let mut current = self.map.lock();
-        let is_news = map.version > current.version || self.network.host.is_some() && map != *current;
+        let mut routing = self.routing.lock();
+        let current = &mut routing.map;
+        let is_news =
+            map.version > current.version || self.links.network.host().is_some() && map != *current;
         if !is_news || (map.cluster, map.shards()) != (current.cluster, current.shards()) {
             return;
         }
-        self.link_to(&map);
+        self.links.follow(&map);
         for shard in (0..map.shards()).filter(|&shard| map.owners(shard) != current.owners(shard)) {
             self.shards[usize::from(shard)].lock().machine.set_owners(map.owners(shard).to_vec());
         }
         *current = map;
+        drop(routing);
+        self.choose_owners(None);
     }
 
-    fn link_to(&self, map: &ClusterMap) {
-        let mut links = self.links.write();
-        let count = links.len().max(map.nodes.len());
-        links.resize(count, None);
-        for (node, slot) in links.iter_mut().enumerate() {
-            let member = map.present().find(|member| usize::from(member.id) == node);
-            if slot.as_ref().map(|(address, _)| address) != member.map(|member| &member.address) {
-                slot.iter().for_each(|(_, link)| link.close());
-                *slot = member.map(|member| (member.address.clone(), self.dial(member)));
-            }
+    pub fn avoid(&self, nodes: Vec<NodeId>) {
+        if std::mem::replace(&mut self.routing.lock().avoided, nodes.clone()) != nodes {
+            self.choose_owners(None);
         }
     }
 
-    fn dial(&self, member: &Member) -> Link {
-        let Network { dialer, pool, host, .. } = &self.network;
-        match host {
-            Some(host) if host.membership().node == member.id => {
-                host.local_link(self.id, self.events.clone())
-            }
-            _ => dialer.client_link(member.id, &member.address, pool, self.events.clone()),
+    /// Forwards each shard to the node that holds this region's replica, if that node can be relied
+    /// on.
+    ///
+    /// `lost` is a node whose connection has ended. It may have a new one already, but what was
+    /// sent on the old one must be taken back.
+    fn choose_owners(&self, lost: Option<NodeId>) {
+        let Some(host) = self.links.network.host() else { return };
+        let NodeIdentity { node: own, region, .. } = host.identity();
+        let (now, mut done) = (self.now(), Done::new());
+        // Held throughout, or two threads could each apply half of an older choice.
+        let routing = self.routing.lock();
+        let gateways = routing.map.present().filter(|node| node.region == region).count();
+        for shard in 0..self.count() {
+            let owner = routing.map.owners(shard)[usize::from(region)];
+            let is_usable =
+                owner != own && host.is_paired_with(owner) && !routing.avoided.contains(&owner);
+            self.step(shard, now, &mut done, |machine, now, out| {
+                if lost == Some(owner) {
+                    machine.forward_to(now, None, out);
+                }
+                machine.forward_to(now, is_usable.then_some(owner), out);
+                machine.set_gateways(if owner == own { gateways } else { 1 });
+            });
         }
+        drop(routing);
+        self.deliver(now, done);
     }
 
     /// `shard` is `None` for a command that spans several.
@@ -145,15 +151,21 @@ impl Shards {
         ticket: u64,
     ) {
         // The nodes would hang up on us, and we would send it again for ever.
-        if let Err(what) = self.network.access.allows(&command) {
-            return recipient.complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
+        if let Err(what) = self.links.network.access().allows(&command) {
+            return recipient
+                .complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
         }
-        if shard.is_none() && self.network.access < Access::ReadWrite {
-            let why = "NOPERM reading several shards at once takes locks, so a read-only user must go through a gateway";
+        if shard.is_none() && self.links.network.access() < Access::ReadWrite {
+            let why = "NOPERM reading several shards at once takes locks, so a read-only \
+                       user must go through a gateway";
             return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
         }
         let (now, mut done) = (self.now(), Done::new());
-        let waiter = Waiter { recipient, ticket, began_us: now.mono_us, read_only: command.read_only };
+        let waiter =
+            Waiter { recipient, ticket, began_us: now.mono_us, read_only: command.read_only };
+        if shard.is_none() {
+            self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
+        }
         match shard.filter(|_| !self.transactions.is_ahead_of(stream, &command)) {
             Some(shard) => self.step(shard, now, &mut done, |machine, now, out| {
                 machine.submit(now, stream, command, Token::Caller(waiter), out);
@@ -163,6 +175,10 @@ impl Shards {
             }),
         }
         self.deliver(now, done);
+    }
+
+    pub fn note_refused(&self) {
+        self.stats.record(false, 0, &Err(Error::TryAgain("refused by the caller")));
     }
 
     pub fn stats(&self) -> Stats {
@@ -187,16 +203,9 @@ impl Shards {
         *latest_us = now.mono_us.max(*latest_us);
         step(machine, Now { mono_us: *latest_us, ..now }, out);
         done.append(&mut out.done);
-        if out.to_nodes.is_empty() {
-            return;
-        }
-        // Still under the shard's lock, so that a session's writes leave in the order of their numbers.
-        let links = self.links.read();
-        for (node, message) in out.to_nodes.drain(..) {
-            if let Some(Some((_, link))) = links.get(usize::from(node)) {
-                link.send_one(number, &message);
-            }
-        }
+        // Still under the shard's lock, so that a session's writes leave in the order of their
+        // numbers.
+        self.links.send(number, out);
     }
 
     fn step_all(&self, step: impl Fn(&mut Sessions<Waiter>, Now, &mut Outbox<Token<Waiter>>)) {
@@ -209,12 +218,16 @@ impl Shards {
         while !done.is_empty() {
             for (token, result) in std::mem::take(&mut done) {
                 match token {
-                    Token::Step(ticket) => self.coordinate(now, &mut done, |coordinator, now, host| {
-                        coordinator.handle(now, ticket, result, host);
-                    }),
+                    Token::Step(ticket) => {
+                        self.coordinate(now, &mut done, |coordinator, now, host| {
+                            coordinator.handle(now, ticket, result, host);
+                        })
+                    }
                     Token::Caller(waiter) => {
-                        let (outcome, took_us) =
-                            (result.map_err(Into::into), now.mono_us.saturating_sub(waiter.began_us));
+                        let (outcome, took_us) = (
+                            result.map_err(Into::into),
+                            now.mono_us.saturating_sub(waiter.began_us),
+                        );
                         self.stats.record(waiter.read_only, took_us, &outcome);
                         waiter.recipient.complete(waiter.ticket, outcome);
                     }
@@ -225,12 +238,20 @@ impl Shards {
 
     fn handle_frame(&self, node: NodeId, frame: &Frame) {
         let (now, mut done) = (self.now(), Done::new());
-        for (shard, message) in frame.slices() {
-            let handled = match shard {
-                NODE_CHANNEL if self.network.host.is_some() => Ok(()),
-                NODE_CHANNEL => codec::decode(message).map(|map| self.set_map(map)),
-                _ => codec::decode(message).map(|message| {
-                    self.step(shard, now, &mut done, |machine, now, out| machine.handle(now, message, out));
+        for Item { to, shard, message } in frame.addressed() {
+            let handled = match (to, shard) {
+                (Addressee::Node, _) => Ok(()),
+                (_, NODE_CHANNEL) if self.links.network.host().is_some() => Ok(()),
+                (_, NODE_CHANNEL) => codec::decode(message).map(|map| self.set_map(map)),
+                (Addressee::Client, _) => codec::decode(message).map(|message| {
+                    self.step(shard, now, &mut done, |machine, now, out| {
+                        machine.handle(now, message, out)
+                    });
+                }),
+                (Addressee::Forwarding, _) => codec::decode(message).map(|message| {
+                    self.step(shard, now, &mut done, |machine, now, out| {
+                        machine.handle_forwarding(now, node, message, out);
+                    });
                 }),
             };
             if let Err(error) = handled {
@@ -241,12 +262,6 @@ impl Shards {
     }
 }
 
-impl Drop for Shards {
-    fn drop(&mut self) {
-        self.links.get_mut().iter().flatten().for_each(|(_, link)| link.close());
-    }
-}
-
 /// Holds the client weakly, so that its links do not keep it alive.
 struct Events(Weak<Shards>);
 
@@ -254,6 +269,13 @@ impl LinkEvents for Events {
     fn connected(&self, node: NodeId) {
         if let Some(shards) = self.0.upgrade() {
             shards.step_all(|machine, now, out| machine.handle_reconnect(now, node, out));
+            shards.choose_owners(None);
+        }
+    }
+
+    fn disconnected(&self, node: NodeId) {
+        if let Some(shards) = self.0.upgrade() {
+            shards.choose_owners(Some(node));
         }
     }
 
@@ -265,10 +287,67 @@ impl LinkEvents for Events {
 }
 
 async fn keep_ticking(shards: Weak<Shards>) {
-    for ticks in 1.. {
+    for ticks in 1_u64.. {
         tokio::time::sleep(Duration::from_micros(TICK_US)).await;
         let Some(shards) = shards.upgrade() else { return };
         shards.step_all(|machine, now, out| machine.tick(now, out));
         shards.tick_transactions(ticks);
+        if ticks.is_multiple_of(TICKS_PER_PING) {
+            shards.links.network.host().inspect(|host| host.ping_pairs());
+        }
+    }
+}
+
+/// Lets the coordinator submit the steps of a transaction to the shards.
+struct Driver<'a> {
+    shards: &'a Shards,
+    now: Now,
+    done: &'a mut Done,
+}
+
+impl Host<Waiter> for Driver<'_> {
+    fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool {
+        self.shards.shards[usize::from(shard)].lock().machine.is_busy(stream, key)
+    }
+
+    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Waiter>) {
+        self.shards.step(shard, self.now, self.done, |machine, now, out| {
+            machine.submit(now, stream, command, token, out)
+        });
+    }
+
+    fn finish(&mut self, waiter: Waiter, result: Result<Completion, Failure>) {
+        self.done.push((Token::Caller(waiter), result));
+    }
+}
+
+impl Shards {
+    fn coordinate(
+        &self,
+        now: Now,
+        done: &mut Done,
+        step: impl FnOnce(&mut Coordinator<Waiter>, Now, &mut dyn Host<Waiter>),
+    ) {
+        let (coordinator, latest_us) = &mut *self.transactions.coordinator.lock();
+        *latest_us = now.mono_us.max(*latest_us);
+        let now = Now { mono_us: *latest_us, ..now };
+        step(coordinator, now, &mut Driver { shards: self, now, done });
+        self.transactions.has_requests.store(coordinator.requests() > 0, Ordering::Release);
+    }
+
+    fn tick_transactions(&self, ticks: u64) {
+        let (now, mut done) = (self.now(), Done::new());
+        let node = self.links.network.host().map(|host| host.identity().node);
+        let map = ticks.is_multiple_of(TICKS_PER_FULL_SCAN).then(|| self.map());
+        let resolves = |shard: ShardId| {
+            node.is_some_and(|node| {
+                self.shards[usize::from(shard)].lock().machine.leader() == Some(node)
+                    || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
+            })
+        };
+        self.coordinate(now, &mut done, |coordinator, now, host| {
+            coordinator.tick(now, &resolves, host)
+        });
+        self.deliver(now, done);
     }
 }

@@ -1,69 +1,145 @@
 //! Removing overdue keys.
 //!
-//! Invariant: a key with a time to expire has a cell in the index at or before that time. So extending
-//! a session's life writes nothing to the index; the sweep files the key again when it comes upon it.
+//! Invariant: a key with a time to expire has a cell in the index at or before that time. So
+//! extending a session's life writes nothing to the index; the sweep files the key again when it
+//! comes upon it.
 
 use bytes::Bytes;
 
-use super::{Header, Value, layout};
-use crate::{Cells, Effects, Key, Sweep, limits, transaction};
+use super::{Header, Slot, garbage, layout, timer};
+use crate::meter::Meter;
+use crate::{Cells, Deadlines, Effects, Key, Sweep, limits, panics, transaction};
 
 /// A lock holds off expiry, so a locked key is looked at again after this.
 const LOCKED_RETRY_MS: u64 = 1_000;
+/// A step ends once it has read or written about this much.
+const STEP_BYTES: usize = 1 << 20;
 
 pub fn expire(key: &Key, cells: &dyn Cells) -> Effects {
     let mut effects = Effects::new();
-    remove(key, &Header::of_cell(cells.get(&layout::header_cell(key)).as_ref()), cells, &mut effects);
+    remove(Slot::load(key, cells), &Meter::default(), &mut effects);
     effects
 }
 
-fn remove(key: &Key, header: &Header, cells: &dyn Cells, effects: &mut Effects) {
-    transaction::horizon::note_expiry(key, cells, effects);
-    let cell = layout::header_cell(key);
-    if matches!(header.value, Value::Hash(_)) {
-        layout::scan_fields(cells, &cell, &mut |field, _| {
-            effects.push((layout::field_cell(&cell, field), None));
-            true
-        });
+/// Runs a part of a sweep. If that panics, the sweep is left as it was, so one bad key holds up no
+/// other.
+fn or_skip(sweep: &mut Sweep, part: impl FnOnce(&mut Sweep)) {
+    let (effects, expired) = (sweep.effects.len(), sweep.expired.len());
+    if panics::contain(|| part(sweep)).is_err() {
+        sweep.effects.truncate(effects);
+        sweep.expired.truncate(expired);
+        sweep.more = false;
     }
-    effects.extend(header.expire_at_ms.map(|at_ms| (layout::expiry_cell(at_ms, key.as_bytes()), None)));
-    effects.push((cell, None));
 }
 
-pub fn sweep(now_ms: u64, from: &[u8], limit: usize, cells: &dyn Cells) -> Sweep {
-    let until = layout::expiry_cell(now_ms, b"");
-    let from = from.max(&[layout::EXPIRY_INDEX]);
-    let mut due = Vec::new();
-    if from < &until[..] {
-        cells.scan(from, &until, &mut |cell, _| {
-            due.push(cell.to_vec());
-            due.len() <= limit
+fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
+    #[cfg(test)]
+    panics::tests::planted_bug(
+        slot.key.user_name().and_then(|name| name.strip_prefix(b"expiry:")).unwrap_or_default(),
+    );
+    transaction::horizon::note_expiry(slot.key, slot.cells, effects);
+    slot.delete_all_fields(meter).expect("a step stops long before the limits");
+    slot.header = Header { generation: slot.header.generation, ..Header::default() };
+    slot.flush_expired(effects);
+}
+
+/// Removes those of `keys` that are overdue, as far as one request may read.
+pub fn expire_among(keys: &[Key], now_ms: u64, cells: &dyn Cells) -> Sweep {
+    let (mut sweep, meter, loading) = (Sweep::default(), Meter::default(), Meter::default());
+    // From the same end as a request loads them, so that it gets at least as far.
+    for key in keys.iter().rev() {
+        or_skip(&mut sweep, |sweep| {
+            let slot = Slot::load(key, cells);
+            _ = loading.charge_store(slot.load_steps());
+            if slot.header.is_overdue(now_ms) {
+                remove(slot, &meter, &mut sweep.effects);
+                sweep.expired.push(key.clone());
+            }
         });
-    }
-    let mut sweep = Sweep { resume_from: until, ..Sweep::default() };
-    let mut effect_bytes = 0;
-    for (seen, cell) in due.into_iter().enumerate() {
-        if seen == limit || effect_bytes > limits::EFFECT_BYTES / 8 {
-            return Sweep { resume_from: cell, more: true, ..sweep };
+        if loading.running().is_err()
+            || sweep.effects.len() > limits::REQUEST_KEYS / 4
+            || meter.written_bytes() > STEP_BYTES
+        {
+            break;
         }
-        let first_effect = sweep.effects.len();
-        let key = layout::key_of_expiry_cell(&cell);
-        let header = Header::of_cell(cells.get(&layout::header_cell(&key)).as_ref());
-        if !header.is_overdue(now_ms) {
-            let later = header
-                .expire_at_ms
-                .map(|at_ms| if at_ms < now_ms { now_ms + LOCKED_RETRY_MS } else { at_ms });
-            sweep
-                .effects
-                .extend(later.map(|at_ms| (layout::expiry_cell(at_ms, key.as_bytes()), Some(Bytes::new()))));
-        } else if !sweep.expired.contains(&key) {
-            remove(&key, &header, cells, &mut sweep.effects);
-            sweep.expired.push(key);
-        }
-        if sweep.effects[first_effect..].iter().rev().take(2).all(|(removed, _)| *removed != cell) {
-            sweep.effects.push((cell, None));
-        }
-        effect_bytes += sweep.effects[first_effect..].iter().map(|(cell, _)| cell.len()).sum::<usize>();
     }
     sweep
+}
+
+pub fn sweep(
+    deadlines: Deadlines,
+    now_ms: u64,
+    from: &[u8],
+    limit: usize,
+    cells: &dyn Cells,
+) -> Sweep {
+    let index = match deadlines {
+        Deadlines::Expiries => layout::EXPIRY_INDEX,
+        Deadlines::Timers => layout::TIMER_INDEX,
+    };
+    let (start, until) = ([index], layout::index_cell(index, now_ms, b""));
+    let from = from.max(&start);
+    let (mut due, mut paused_at) = (Vec::new(), None);
+    if from < &until[..] {
+        // A sweep that starts over meets every entry that it has deleted since the store last
+        // compacted.
+        cells.scan_resumably(from, &until, &mut |cell, value| {
+            match value {
+                Some(value) => due.push((cell.to_vec(), Bytes::copy_from_slice(value))),
+                None => paused_at = (cell > from).then(|| cell.to_vec()),
+            }
+            due.len() <= limit && paused_at.is_none()
+        });
+    }
+    let mut sweep = Sweep::default();
+    if deadlines == Deadlines::Expiries {
+        or_skip(&mut sweep, |sweep| garbage::collect(now_ms, cells, sweep));
+    }
+    let (mut bytes, meter) = (0, Meter::default());
+    for (seen, (cell, value)) in due.into_iter().enumerate() {
+        if seen == limit || bytes > STEP_BYTES {
+            return Sweep { resume_from: cell, more: true, ..sweep };
+        }
+        or_skip(&mut sweep, |sweep| {
+            let first_effect = sweep.effects.len();
+            let key = layout::key_of_expiry_cell(&cell);
+            let slot = Slot::load(&key, cells);
+            let header = &slot.header;
+            bytes += header.value.string_bytes();
+            let ends_ms = match deadlines {
+                Deadlines::Expiries => header.expire_at_ms,
+                Deadlines::Timers => timer::is_current(header, &value).then_some(0),
+            };
+            match ends_ms {
+                Some(at_ms) if at_ms >= now_ms || header.holder.is_some() => {
+                    let later_ms = if at_ms < now_ms { now_ms + LOCKED_RETRY_MS } else { at_ms };
+                    sweep
+                        .effects
+                        .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
+                }
+                Some(_) if !sweep.expired.contains(&key) => {
+                    remove(slot, &meter, &mut sweep.effects);
+                    sweep.expired.push(key);
+                }
+                _ => {}
+            }
+            // Removing the key may have removed this cell too, just before its header and the end
+            // of its note.
+            if sweep.effects[first_effect..]
+                .iter()
+                .rev()
+                .take(3)
+                .all(|(removed, _)| *removed != cell)
+            {
+                sweep.effects.push((cell, None));
+            }
+            bytes +=
+                sweep.effects[first_effect..].iter().map(|(cell, _)| cell.len()).sum::<usize>();
+        });
+    }
+    Sweep {
+        more: sweep.more || paused_at.is_some(),
+        resume_from: paused_at.unwrap_or(until),
+        ..sweep
+    }
 }

@@ -2,17 +2,22 @@
 
 use bytes::Bytes;
 
+use super::collection::{Kind, Summary};
+use super::timer::Timer;
 use crate::Key;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
 
-/// A key with no cell has the default header. A key that does not exist still has a cell while it is
-/// watched or locked.
+/// A key with no cell has the default header. A key that does not exist still has a cell while it
+/// is watched or locked, or has garbage.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Header {
     pub value: Value,
-    /// For an absent key, when its watch mark lapses.
+    /// By the wall clock. A token or an absent key has this only if it came from a backup of
+    /// format 1.
     pub expire_at_ms: Option<u64>,
+    /// How long a token, or the watch mark of an absent key, is to be kept.
+    pub timer: Option<Timer>,
     /// Left by the first WATCH since the key last changed, and unique to that request.
     pub mark: Option<Bytes>,
     /// The transaction that has locked the key.
@@ -20,10 +25,13 @@ pub struct Header {
     /// The oldest transaction that is waiting for it. No younger one may lock it.
     pub claimant: Option<AttemptId>,
     pub traffic: Traffic,
+    /// Which of the key's field cells are its hash's. Those of earlier generations are
+    /// [garbage](super::garbage).
+    pub generation: u64,
 }
 
-/// How many transactions have lately been decided on a key. It warns a gateway that has seen none of them
-/// not to lock a guild's bank. The clocks are the commands' own, so replay agrees.
+/// How many transactions have lately been decided on a key. It warns a gateway that has seen none
+/// of them not to lock a guild's bank. The clocks are the commands' own, so replay agrees.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Traffic {
     second: u64,
@@ -42,10 +50,12 @@ impl Traffic {
         self.count_at(now_ms) >= Traffic::BUSY
     }
 
-    pub fn note(&mut self, now_ms: u64) {
+    pub fn note(&mut self, now_ms: u64) -> u8 {
         // Gateways' clocks straddle the turn of a second, and that must halve the count only once.
-        let now_ms = if now_ms / 1000 + 1 == self.second { now_ms.saturating_add(1000) } else { now_ms };
+        let now_ms =
+            if now_ms / 1000 + 1 == self.second { now_ms.saturating_add(1000) } else { now_ms };
         *self = Traffic { second: now_ms / 1000, count: self.count_at(now_ms).saturating_add(1) };
+        self.count
     }
 }
 
@@ -54,15 +64,22 @@ pub enum Value {
     #[default]
     Absent,
     String(Bytes),
-    /// Invariant: a key has field cells if and only if its value is a hash.
+    /// Invariant: a key has field cells of its generation if and only if its value [has
+    /// cells](Value::has_cells).
     Hash(Census),
+    /// A [string](super::string) whose bytes are in a cell of their own.
+    LongString {
+        length: usize,
+    },
+    /// A [set or sorted set](super::collection).
+    Collection(Summary),
 }
 
 /// What a header knows of its hash's size.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Census {
-    /// A small hash is not counted, so that adding a field need not rewrite the header. A sample of the
-    /// additions is, to notice when it is no longer small.
+    /// A small hash is not counted, so that adding a field need not rewrite the header. A sample of
+    /// the additions is, to notice when it is no longer small.
     Sampled {
         additions: u8,
     },
@@ -78,6 +95,15 @@ const MARKED: u8 = 1 << 3;
 const HELD: u8 = 1 << 4;
 const CLAIMED: u8 = 1 << 5;
 const TRAFFIC: u8 = 1 << 6;
+const TIMED: u8 = 1 << 7;
+/// These follow the type of a sampled hash, in place of its count of additions, which is never so
+/// high.
+const LONG_STRING: u8 = u8::MAX;
+const SET: u8 = u8::MAX - 1;
+const SORTED_SET: u8 = u8::MAX - 2;
+/// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
+/// timed hash.
+const GENERATION: u8 = u8::MAX;
 
 impl Header {
     pub fn is_overdue(&self, now_ms: u64) -> bool {
@@ -110,11 +136,27 @@ impl Header {
             out.put_number(self.traffic.second);
             out.push(self.traffic.count);
         }
+        if let Some(timer) = self.timer {
+            out[0] |= TIMED;
+            out.put_number(timer.life_ms);
+            out.put_number(timer.id);
+        }
         match &self.value {
             Value::Absent => {}
             Value::String(bytes) => {
                 out[0] |= 1;
                 out.extend_from_slice(bytes);
+            }
+            Value::LongString { length } => {
+                out[0] |= 2;
+                out.push(LONG_STRING);
+                out.put_number(*length as u64);
+            }
+            Value::Collection(Summary { kind, members, last_number }) => {
+                out[0] |= 2;
+                out.push(if *kind == Kind::Set { SET } else { SORTED_SET });
+                out.put_number(*members as u64);
+                out.put_number(*last_number);
             }
             Value::Hash(Census::Sampled { additions }) => {
                 out[0] |= 2;
@@ -126,12 +168,20 @@ impl Header {
                 out.put_number(*name_bytes as u64);
             }
         }
+        if self.generation > 0 || out[0] == GENERATION {
+            let mut prefix = vec![GENERATION];
+            prefix.put_number(self.generation);
+            out.splice(..0, prefix);
+        }
         Some(out.into())
     }
 
     pub fn decode(cell: &Bytes) -> Option<Header> {
         let mut reader = Reader(cell);
-        let flags = reader.byte()?;
+        let (generation, flags) = match reader.byte()? {
+            GENERATION => (reader.number()?, reader.byte()?),
+            flags => (0, flags),
+        };
         let expire_at_ms = if flags & EXPIRES == 0 { None } else { Some(reader.number()?) };
         let mut part = |flag| if flags & flag == 0 { Some(None) } else { reader.bytes().map(Some) };
         let mark = part(MARKED)?.map(|mark| cell.slice_ref(mark));
@@ -141,19 +191,35 @@ impl Header {
             0 => Traffic::default(),
             _ => Traffic { second: reader.number()?, count: reader.byte()? },
         };
-        let mut size = || Some(u32::try_from(reader.number()?).ok()? as usize);
+        let timer = match flags & TIMED {
+            0 => None,
+            _ => Some(Timer { life_ms: reader.number()?, id: reader.number()? }),
+        };
+        let size = |reader: &mut Reader| Some(u32::try_from(reader.number()?).ok()? as usize);
         let value = match flags & TYPE {
             0 => Value::Absent,
             1 => Value::String(cell.slice_ref(reader.0)),
-            2 => Value::Hash(Census::Sampled { additions: reader.byte()? }),
-            _ => Value::Hash(Census::Exact { fields: size()?, name_bytes: size()? }),
+            2 => match reader.byte()? {
+                LONG_STRING => Value::LongString { length: size(&mut reader)? },
+                marker @ (SET | SORTED_SET) => Value::Collection(Summary {
+                    kind: if marker == SET { Kind::Set } else { Kind::Sorted },
+                    members: size(&mut reader)?,
+                    last_number: reader.number()?,
+                }),
+                additions => Value::Hash(Census::Sampled { additions }),
+            },
+            _ => Value::Hash(Census::Exact {
+                fields: size(&mut reader)?,
+                name_bytes: size(&mut reader)?,
+            }),
         };
-        Some(Header { value, expire_at_ms, mark, holder, claimant, traffic })
+        Some(Header { value, expire_at_ms, timer, mark, holder, claimant, traffic, generation })
     }
 
     /// The store checksums its cells, so one that does not decode is our own bug.
     pub fn of_cell(cell: Option<&Bytes>) -> Header {
-        cell.map(|cell| Header::decode(cell).expect("a stored header is well formed")).unwrap_or_default()
+        cell.map(|cell| Header::decode(cell).expect("a stored header is well formed"))
+            .unwrap_or_default()
     }
 }
 
@@ -161,11 +227,31 @@ impl Value {
     pub fn type_name(&self) -> &'static str {
         match self {
             Value::Absent => "none",
-            Value::String(_) => "string",
+            Value::String(_) | Value::LongString { .. } => "string",
             Value::Hash(_) => "hash",
+            Value::Collection(Summary { kind: Kind::Set, .. }) => "set",
+            Value::Collection(Summary { kind: Kind::Sorted, .. }) => "zset",
         }
     }
 
+    pub fn is_hash(&self) -> bool {
+        matches!(self, Value::Hash(_))
+    }
+
+    pub fn is_collection(&self) -> bool {
+        matches!(self, Value::Collection(_))
+    }
+
+    pub fn is_long_string(&self) -> bool {
+        matches!(self, Value::LongString { .. })
+    }
+
+    /// Whether it is kept in field cells, whose names depend on the header's generation.
+    pub fn has_cells(&self) -> bool {
+        self.is_hash() || self.is_long_string() || self.is_collection()
+    }
+
+    /// Those that are in the header itself.
     pub fn string_bytes(&self) -> usize {
         if let Value::String(bytes) = self { bytes.len() } else { 0 }
     }

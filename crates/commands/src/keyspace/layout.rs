@@ -7,11 +7,23 @@ pub const TAGS: u8 = 0x10;
 pub const EXPIRY_INDEX: u8 = 0x20;
 pub const LEDGER: u8 = 0x21;
 pub const HORIZON: u8 = 0x22;
+pub const TIMER_INDEX: u8 = 0x23;
+pub const TOKEN_PACKS: u8 = 0x24;
+pub const RESTORED_TOKEN: u8 = 0x25;
+pub const FLUSH: u8 = 0x26;
+pub const FLUSH_MARKS: u8 = 0x27;
+pub const GARBAGE_INDEX: u8 = 0x28;
+pub const NOTES: u8 = 0x2f;
 
 pub fn push_tag(cell: &mut Cell, tag: &[u8]) {
-    cell.push(TAGS);
-    cell.extend_from_slice(&(tag.len() as u16).to_be_bytes());
+    cell.extend_from_slice(&before_tag(tag));
     cell.extend_from_slice(tag);
+}
+
+/// What comes before the tag in the name of each of its cells.
+pub fn before_tag(tag: &[u8]) -> [u8; 3] {
+    let [high, low] = (tag.len() as u16).to_be_bytes();
+    [TAGS, high, low]
 }
 
 /// The tag, then the key's bytes before and after it. No header's name starts with another's.
@@ -24,18 +36,50 @@ pub fn header_cell(key: &Key) -> Cell {
     cell
 }
 
-pub fn field_cell(header: &[u8], field: &[u8]) -> Cell {
-    [header, &[1], field].concat()
+/// The generation is written as its length and then its digits, so that earlier ones sort first.
+pub fn field_cell(header: &[u8], generation: u64, field: &[u8]) -> Cell {
+    let digits = &generation.to_be_bytes()[generation.leading_zeros() as usize / 8..];
+    [header, &[1 + digits.len() as u8], digits, field].concat()
 }
 
+/// After those of every generation.
 pub fn after_fields(header: &[u8]) -> Cell {
-    [header, &[2]].concat()
+    [header, &[u8::MAX]].concat()
+}
+
+/// What a walk over a hash reads of each field.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reading {
+    /// The values that it is given mean nothing.
+    Names,
+    NamesAndValues,
 }
 
 /// Calls `visit` with the name and value of each stored field, in order, while it returns true.
-pub fn scan_fields(cells: &dyn crate::Cells, header: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-    let first = field_cell(header, b"");
-    cells.scan(&first, &after_fields(header), &mut |cell, value| visit(&cell[first.len()..], value));
+pub fn scan_fields(
+    cells: &dyn crate::Cells,
+    header: &[u8],
+    generation: u64,
+    reading: Reading,
+    visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+) {
+    // No generation later than the header's has any fields.
+    let (first, until) = (field_cell(header, generation, b""), after_fields(header));
+    let mut visit = |cell: &[u8], value: &[u8]| {
+        cell.strip_prefix(&first[..]).is_some_and(|field| visit(field, value))
+    };
+    match reading {
+        Reading::Names => cells.scan_names(&first, &until, &mut |cell| visit(cell, &[])),
+        Reading::NamesAndValues => cells.scan(&first, &until, &mut visit),
+    }
+}
+
+pub fn garbage_cell(key: &Key) -> Cell {
+    [&[GARBAGE_INDEX], key.as_bytes()].concat()
+}
+
+pub fn key_of_garbage_cell(cell: &[u8]) -> Key {
+    Key::from_bytes(&cell[1..])
 }
 
 /// The key that a header or field cell belongs to, and the length of its header's name.
@@ -48,7 +92,12 @@ pub fn owner_of(cell: &[u8]) -> Option<(Key, usize)> {
 }
 
 pub fn expiry_cell(at_ms: u64, key: &[u8]) -> Cell {
-    [&[EXPIRY_INDEX][..], &at_ms.to_be_bytes(), key].concat()
+    index_cell(EXPIRY_INDEX, at_ms, key)
+}
+
+/// A cell of the expiry index, or of the index of timers.
+pub fn index_cell(index: u8, at_ms: u64, key: &[u8]) -> Cell {
+    [&[index][..], &at_ms.to_be_bytes(), key].concat()
 }
 
 pub fn key_of_expiry_cell(cell: &[u8]) -> Key {

@@ -2,20 +2,33 @@
 //!
 //! ```text
 //! 0x10 tag                    the protocol's: where the tag is at home
-//! 0x10 tag key                the key's header: type, expiry, watch mark, lock, and a string's value
-//! 0x10 tag key 0x01 field     one field of a hash
+//! 0x10 tag key                the key's header: type, expiry, watch mark, lock,
+//!                             and a string's value
+//! 0x10 tag key gen field      one field of a hash; `gen` is 0x01 unless a large hash was
+//!                             deleted there;
+//!                             sets and sorted sets are [kept in fields](collection) too
 //! 0x20 time key               the expiry index
 //! 0x21 bucket                 the ledger of unfinished transactions
+//! 0x23 age key                the timers of what must be kept for a while
+//! 0x24 number                 a pack of ONCE tokens
+//! 0x26                        the flush that is under way
+//! 0x27 header                 a key that was used since that flush
+//! 0x28 key                    the garbage index
+//! 0x2f note                   never stored: tells the change feed what the effects after it mean
 //! ```
 //!
 //! Every cell written is written on five replicas, so the layout is chosen to write few: one for a
 //! string, and mostly one for a hash field.
 
+pub mod collection;
 pub mod expiry;
+mod garbage;
 mod hash;
 mod header;
 pub mod layout;
 mod slot;
+pub mod string;
+pub mod timer;
 
 pub use hash::Fields;
 pub use header::{Header, Value};

@@ -3,9 +3,12 @@
 use bytes::Bytes;
 
 use super::hash::Fields;
-use super::{Header, Value, layout};
-use crate::meter::Meter;
-use crate::{Cell, Cells, Effects, Key, Reply, limits};
+use super::string::STRING_FIELD;
+use super::{Header, Value, garbage, layout};
+use crate::changes::Note;
+use crate::meter::{Meter, cost};
+use crate::transaction::Calls;
+use crate::{Cell, Cells, Effects, Key, Reply, token};
 
 #[derive(Clone)]
 pub struct Slot<'a> {
@@ -15,6 +18,11 @@ pub struct Slot<'a> {
     pub edits: Fields,
     /// Whether a user's command has changed the key.
     pub changed: bool,
+    /// Its cells stand in for another shard's, and some of its fields were left behind.
+    pub is_partial: bool,
+    /// Where to note the calls on a collection that is partial, so that they can be rehearsed on
+    /// its own shard.
+    pub calls: Option<&'a Calls>,
     pub(super) cell: Cell,
     /// The header as it was read.
     pub(super) stored: Header,
@@ -29,7 +37,22 @@ impl<'a> Slot<'a> {
     pub fn load(key: &'a Key, cells: &'a dyn Cells) -> Slot<'a> {
         let cell = layout::header_cell(key);
         let stored = Header::of_cell(cells.get(&cell).as_ref());
-        Slot { key, header: stored.clone(), edits: Fields::new(), changed: false, cell, stored, cells }
+        Slot {
+            key,
+            header: stored.clone(),
+            edits: Fields::new(),
+            changed: false,
+            is_partial: false,
+            calls: None,
+            cell,
+            stored,
+            cells,
+        }
+    }
+
+    /// What reading it took.
+    pub fn load_steps(&self) -> usize {
+        cost::LOOKUP + cost::reading(self.cell.len() + self.stored.value.string_bytes())
     }
 
     pub fn exists(&self) -> bool {
@@ -38,26 +61,6 @@ impl<'a> Slot<'a> {
 
     pub fn expire_at_ms(&self) -> Option<u64> {
         self.header.expire_at_ms.filter(|_| self.exists())
-    }
-
-    pub fn string(&self) -> Result<Option<Bytes>, Reply> {
-        match &self.header.value {
-            Value::Absent => Ok(None),
-            Value::String(bytes) => Ok(Some(bytes.clone())),
-            Value::Hash(_) => Err(wrong_type()),
-        }
-    }
-
-    /// Replaces a value of any type, and keeps its expiry.
-    pub fn set_string(&mut self, value: Bytes, meter: &Meter) -> Result<(), Reply> {
-        meter.check("the value's size in bytes", value.len(), limits::VALUE_BYTES)?;
-        // Only the last of several values is written.
-        let replaced = if self.changed { self.header.value.string_bytes() } else { 0 };
-        meter.charge_write((self.cell.len() + value.len()).saturating_sub(replaced))?;
-        self.delete_all_fields(meter)?;
-        self.touch();
-        self.header.value = Value::String(value);
-        Ok(())
     }
 
     /// The key must exist.
@@ -90,8 +93,29 @@ impl<'a> Slot<'a> {
     /// Comes before every change, and tells watchers of it.
     pub(super) fn touch(&mut self) {
         self.header.expire_at_ms = self.expire_at_ms();
-        self.header.mark = None;
+        (self.header.mark, self.header.timer) = (None, None);
         self.changed = true;
+    }
+
+    /// Takes on the header and the edits that a transaction made of this key on another shard.
+    pub fn adopt(&mut self, header: Header, edits: Fields) {
+        let value = match header.value {
+            // Any string that stayed behind travelled as a long one.
+            Value::LongString { .. } if !edits.contains_key(STRING_FIELD) => {
+                self.stored.value.clone()
+            }
+            value => value.uncounted_if_small(),
+        };
+        self.header = Header {
+            value,
+            holder: None,
+            claimant: self.header.claimant.take(),
+            // A client wrote it, and a generation that went back would bring garbage to life.
+            generation: self.stored.generation
+                + u64::from(header.generation > self.stored.generation),
+            ..header
+        };
+        self.edits = edits;
     }
 
     /// Forgets all changes.
@@ -103,11 +127,41 @@ impl<'a> Slot<'a> {
 
     /// Turns the changes into effects.
     pub fn flush(self, effects: &mut Effects) {
+        let note = self.note();
+        self.flush_with(note, effects);
+    }
+
+    /// As [`Slot::flush`], for a key that was removed because its time was over.
+    pub(super) fn flush_expired(self, effects: &mut Effects) {
+        let note = self.note().map(|_| Note::Expired);
+        self.flush_with(note, effects);
+    }
+
+    /// What the change feed must be told of the effects.
+    fn note(&self) -> Option<Note> {
+        self.key.user_name().and_then(|_| Note::describing(&self.stored, &self.header, &self.edits))
+    }
+
+    fn flush_with(self, note: Option<Note>, effects: &mut Effects) {
+        effects.extend(note.map(Note::effect));
+        // A long string can change without its header, but the feed gives it out with its time to
+        // live.
+        self.push_cells(note == Some(Note::String), effects);
+        effects.extend(note.map(|_| Note::End.effect()));
+    }
+
+    fn push_cells(self, needs_header: bool, effects: &mut Effects) {
         for (field, value) in self.edits {
-            effects.push((layout::field_cell(&self.cell, &field), value));
+            effects.push((layout::field_cell(&self.cell, self.header.generation, &field), value));
         }
-        if self.header == self.stored {
+        if self.header == self.stored && !needs_header {
             return;
+        }
+        let has_lost_cells = self.stored.value.has_cells() && !self.header.value.has_cells();
+        if self.header.generation != self.stored.generation
+            || self.header.generation > 0 && has_lost_cells
+        {
+            effects.push(garbage::file(self.key, &self.stored, self.cells));
         }
         // The index needs a cell at or before the key's time, so a later time needs no new one.
         let (before, after) = (self.stored.expire_at_ms, self.header.expire_at_ms);
@@ -115,6 +169,16 @@ impl<'a> Slot<'a> {
             let index_cell = |at_ms| layout::expiry_cell(at_ms, self.key.as_bytes());
             effects.extend(before.map(|at_ms| (index_cell(at_ms), None)));
             effects.extend(after.map(|at_ms| (index_cell(at_ms), Some(Bytes::new()))));
+        }
+        // A token that a transaction has held may have come out of a pack, and so have no timer
+        // running.
+        let starts_timer = if self.key.is_token() {
+            token::is_at_rest(&self.header)
+        } else {
+            self.header.timer != self.stored.timer
+        };
+        if starts_timer {
+            effects.extend(self.header.timer.map(|timer| timer.effect(self.key)));
         }
         effects.push((self.cell, self.header.encode()));
     }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 
 use super::{Answer, Call, count, sum};
+use crate::keyspace::layout::Reading;
 use crate::table::Verb;
-use crate::{Reply, text};
+use crate::{Reply, limits, text};
 
 impl Call<'_, '_> {
     fn field(&self, field: &[u8]) -> Result<Option<Bytes>, Reply> {
@@ -15,13 +16,26 @@ impl Call<'_, '_> {
         self.slot.set_field(field, Bytes::copy_from_slice(value), is_new, self.now_ms, self.meter)
     }
 
-    fn collect<T>(&self, item: impl Fn(&[u8], &[u8]) -> T) -> Result<Vec<T>, Reply> {
-        let mut items = Vec::new();
-        self.slot.visit_fields(self.meter, |field, value| {
-            items.push(item(field, value));
-            true
+    /// The names, the values, or both in turn. They share one allocation, since allocating is most
+    /// of the work.
+    fn collect(
+        &self,
+        names: bool,
+        values: bool,
+    ) -> Result<impl Iterator<Item = Reply> + use<>, Reply> {
+        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
+        let reading = if values { Reading::NamesAndValues } else { Reading::Names };
+        self.slot.visit_fields(reading, self.meter, |field, value| {
+            for item in [names.then_some(field), values.then_some(value)].into_iter().flatten() {
+                bytes.extend_from_slice(item);
+                ends.push(bytes.len());
+            }
+            self.meter.check("the reply's size in bytes", bytes.len(), limits::REPLY_BYTES).is_ok()
         })?;
-        Ok(items)
+        let (bytes, mut start) = (Bytes::from(bytes), 0);
+        Ok(ends
+            .into_iter()
+            .map(move |end| Reply::Bulk(bytes.slice(std::mem::replace(&mut start, end)..end))))
     }
 }
 
@@ -69,12 +83,15 @@ pub fn hmget(call: Call) -> Answer {
 }
 
 pub fn hgetall(call: Call) -> Answer {
-    Ok(Reply::Map(call.collect(|field, value| (Reply::bulk(field), Reply::bulk(value)))?))
+    let mut items = call.collect(true, true)?;
+    let mut pairs = Vec::with_capacity(items.size_hint().0 / 2);
+    pairs.extend(std::iter::from_fn(|| items.next().zip(items.next())));
+    Ok(Reply::Map(pairs))
 }
 
 pub fn list(call: Call) -> Answer {
     let names = call.spec.verb == Verb::HKeys;
-    Ok(Reply::Array(call.collect(|field, value| Reply::bulk(if names { field } else { value }))?))
+    Ok(Reply::Array(call.collect(names, !names)?.collect()))
 }
 
 pub fn hdel(call: Call) -> Answer {

@@ -33,14 +33,18 @@ fn clock_of(verb: Verb) -> Clock {
 pub fn expire(mut call: Call) -> Answer {
     let mut flags = [false; 4];
     for word in &call.args[1..] {
-        let known =
-            ["NX", "XX", "GT", "LT"].iter().position(|flag| word.eq_ignore_ascii_case(flag.as_bytes()));
-        let unknown = || Reply::error(format!("ERR Unsupported option {}", String::from_utf8_lossy(word)));
+        let known = ["NX", "XX", "GT", "LT"]
+            .iter()
+            .position(|flag| word.eq_ignore_ascii_case(flag.as_bytes()));
+        let unknown =
+            || Reply::error(format!("ERR Unsupported option {}", String::from_utf8_lossy(word)));
         flags[known.ok_or_else(unknown)?] = true;
     }
     let [nx, xx, gt, lt] = flags;
     if nx && (xx || gt || lt) {
-        return Err(Reply::error("ERR NX and XX, GT or LT options at the same time are not compatible"));
+        return Err(Reply::error(
+            "ERR NX and XX, GT or LT options at the same time are not compatible",
+        ));
     }
     if gt && lt {
         return Err(Reply::error("ERR GT and LT options at the same time are not compatible"));

@@ -1,9 +1,21 @@
 //! The data commands, with Redis 7's behaviour and wording.
 
+mod bitfield;
+mod bits;
+mod browsing;
+mod collections;
+mod copying;
+mod floats;
 mod hashes;
 mod keys;
+mod lcs;
+mod picking;
+mod ranges;
+mod scanning;
 mod strings;
 
+pub use self::collections::algebra::destinations;
+use self::collections::{algebra, sets, sorted};
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
@@ -28,6 +40,8 @@ struct Call<'s, 'a> {
     args: &'s [&'s [u8]],
     meter: &'s Meter,
     now_ms: u64,
+    /// For a command that [draws](Spec::draws). Each of a request's has another.
+    seed: u64,
 }
 
 impl<'a> Scope<'_, 'a> {
@@ -48,7 +62,11 @@ impl<'a> Scope<'_, 'a> {
     /// Runs any command but a script. It must accept this many arguments.
     pub fn run(&mut self, spec: &'static Spec, args: &[&[u8]]) -> Answer {
         use Verb::*;
-        self.meter.charge(cost::CALL + args.iter().map(|arg| 1 + cost::copying(arg.len())).sum::<usize>())?;
+        #[cfg(test)]
+        args.iter().for_each(|arg| crate::panics::tests::planted_bug(arg));
+        self.meter.charge(
+            cost::CALL + args.iter().map(|arg| 1 + cost::copying(arg.len())).sum::<usize>(),
+        )?;
         let run = match spec.verb {
             Ping if args.is_empty() => return Ok(Reply::Status("PONG".into())),
             Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),
@@ -63,7 +81,18 @@ impl<'a> Scope<'_, 'a> {
             MGet => return strings::mget(self, args),
             MSet | MSetNx => return strings::mset(self, spec, args),
             Del | Unlink => return keys::count(self, args, Slot::delete),
-            Exists => return keys::count(self, args, |slot, _| Ok(slot.exists())),
+            Exists | Touch => return keys::count(self, args, |slot, _| Ok(slot.exists())),
+            Rename | RenameNx => return copying::rename(self, spec, args),
+            Copy => return copying::copy(self, args),
+            BitOp => return bits::bitop(self, args),
+            Lcs => return lcs::lcs(self, args),
+            SMove => return sets::move_member(self, args),
+            ZMPop => return sorted::pop_first_of(self, args),
+            ZRangeStore => return collections::ranges::store(self, args),
+            SUnion | SInter | SDiff | SUnionStore | SInterStore | SDiffStore | SInterCard
+            | ZUnion | ZInter | ZDiff | ZUnionStore | ZInterStore | ZDiffStore | ZInterCard => {
+                return algebra::run(self, spec, args);
+            }
 
             Get => strings::get,
             Set => strings::set,
@@ -75,6 +104,14 @@ impl<'a> Scope<'_, 'a> {
             Append => strings::append,
             StrLen => strings::strlen,
             Incr | IncrBy | Decr | DecrBy => strings::add,
+            IncrByFloat => floats::incrbyfloat,
+            GetRange | SubStr => ranges::getrange,
+            SetRange => ranges::setrange,
+            GetBit => bits::getbit,
+            SetBit => bits::setbit,
+            BitCount => bits::bitcount,
+            BitPos => bits::bitpos,
+            BitField | BitFieldRo => bitfield::bitfield,
             HSet | HMSet => hashes::hset,
             HSetNx => hashes::hsetnx,
             HGet | HExists | HStrLen => hashes::hget,
@@ -84,13 +121,35 @@ impl<'a> Scope<'_, 'a> {
             HDel => hashes::hdel,
             HLen => hashes::hlen,
             HIncrBy => hashes::hincrby,
+            HIncrByFloat => floats::hincrbyfloat,
+            HScan => browsing::hscan,
+            HRandField => browsing::hrandfield,
             Type => keys::type_name,
             Expire | PExpire | ExpireAt | PExpireAt => keys::expire,
             Ttl | PTtl | ExpireTime | PExpireTime => keys::ttl,
             Persist => keys::persist,
+            SAdd => sets::add,
+            SIsMember | SMIsMember => sets::contains,
+            SMembers => sets::members,
+            SPop => sets::pop,
+            SRem | ZRem => collections::remove,
+            SCard | ZCard => collections::cardinality,
+            SRandMember | ZRandMember => collections::random_members,
+            SScan | ZScan => collections::scan,
+            ZAdd | ZIncrBy => sorted::add,
+            ZScore | ZMScore => sorted::scores,
+            ZRank | ZRevRank => sorted::rank,
+            ZPopMin | ZPopMax => sorted::pop,
+            ZCount | ZLexCount => collections::ranges::size,
+            ZRange | ZRevRange | ZRangeByScore | ZRevRangeByScore | ZRangeByLex
+            | ZRevRangeByLex => collections::ranges::list,
+            ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => collections::ranges::remove,
         };
-        let (meter, now_ms) = (self.meter, self.moment.now_ms);
-        run(Call { spec, slot: self.slot(args[0])?, args: &args[1..], meter, now_ms })
+        let (meter, Moment { now_ms, seed }) = (self.meter, self.moment);
+        if spec.draws() {
+            self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
+        }
+        run(Call { spec, slot: self.slot(args[0])?, args: &args[1..], meter, now_ms, seed })
     }
 }
 
@@ -121,8 +180,9 @@ impl Clock {
 
 impl Call<'_, '_> {
     fn resolve(&self, time: i64, clock: Clock) -> Result<i64, Reply> {
-        let at_ms =
-            time.checked_mul(clock.unit_ms).and_then(|ms| ms.checked_add(clock.origin_ms(self.now_ms)));
+        let at_ms = time
+            .checked_mul(clock.unit_ms)
+            .and_then(|ms| ms.checked_add(clock.origin_ms(self.now_ms)));
         at_ms.ok_or_else(|| self.invalid_time())
     }
 

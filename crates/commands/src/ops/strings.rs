@@ -19,7 +19,8 @@ struct Options<'a> {
 
 impl<'a> Options<'a> {
     fn parse(words: &[&'a [u8]], for_set: bool) -> Result<Options<'a>, Reply> {
-        let clocks = [("EX", Clock::EX), ("PX", Clock::PX), ("EXAT", Clock::EXAT), ("PXAT", Clock::PXAT)];
+        let clocks =
+            [("EX", Clock::EX), ("PX", Clock::PX), ("EXAT", Clock::EXAT), ("PXAT", Clock::PXAT)];
         let mut options = Options::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
@@ -54,7 +55,7 @@ impl<'a> Options<'a> {
 
 fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
     let expire_at_ms = options.expire_at_ms(&call)?;
-    let previous = if options.get { Some(call.slot.string()?.into()) } else { None };
+    let previous = if options.get { Some(call.slot.string(call.meter)?.into()) } else { None };
     if options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
     }
@@ -90,18 +91,18 @@ pub fn getset(call: Call) -> Answer {
 }
 
 pub fn get(call: Call) -> Answer {
-    Ok(call.slot.string()?.into())
+    Ok(call.slot.string(call.meter)?.into())
 }
 
 pub fn getdel(call: Call) -> Answer {
-    let value = call.slot.string()?;
+    let value = call.slot.string(call.meter)?;
     call.slot.delete(call.meter)?;
     Ok(value.into())
 }
 
 pub fn getex(mut call: Call) -> Answer {
     let options = Options::parse(call.args, false)?;
-    let Some(value) = call.slot.string()? else { return Ok(Reply::Nil) };
+    let Some(value) = call.slot.string(call.meter)? else { return Ok(Reply::Nil) };
     if let Some(at_ms) = options.expire_at_ms(&call)? {
         call.expire_at(at_ms)?;
     } else if options.contrary && call.slot.expire_at_ms().is_some() {
@@ -111,7 +112,7 @@ pub fn getex(mut call: Call) -> Answer {
 }
 
 pub fn append(call: Call) -> Answer {
-    let value = [&call.slot.string()?.unwrap_or_default(), call.args[0]].concat();
+    let value = [&call.slot.string(call.meter)?.unwrap_or_default(), call.args[0]].concat();
     let length = value.len();
     call.meter.charge(cost::copying(length))?;
     call.slot.set_string(value.into(), call.meter)?;
@@ -119,21 +120,27 @@ pub fn append(call: Call) -> Answer {
 }
 
 pub fn strlen(call: Call) -> Answer {
-    count(call.slot.string()?.map_or(0, |value| value.len()))
+    count(call.slot.string_length()?)
 }
 
 pub fn add(call: Call) -> Answer {
     let mut increment = call.args.first().map_or(Ok(1), |amount| text::integer(amount))?;
     if matches!(call.spec.verb, Verb::Decr | Verb::DecrBy) {
-        increment = increment.checked_neg().ok_or_else(|| Reply::error("ERR decrement would overflow"))?;
+        increment =
+            increment.checked_neg().ok_or_else(|| Reply::error("ERR decrement would overflow"))?;
     }
-    let (total, digits) = sum(call.slot.string()?.map_or(Ok(0), |value| text::integer(&value))?, increment)?;
+    let (total, digits) = sum(
+        call.slot.string(call.meter)?.map_or(Ok(0), |value| text::integer(&value))?,
+        increment,
+    )?;
     call.slot.set_string(digits, call.meter)?;
     Ok(Reply::Int(total))
 }
 
 pub fn mget(scope: &mut Scope, names: &[&[u8]]) -> Answer {
-    let values = names.iter().map(|name| Ok(scope.slot(name)?.string().unwrap_or_default().into()));
+    let meter = scope.meter;
+    let values =
+        names.iter().map(|name| Ok(scope.slot(name)?.string(meter).unwrap_or_default().into()));
     Ok(Reply::Array(values.collect::<Result<_, Reply>>()?))
 }
 

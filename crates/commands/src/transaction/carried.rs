@@ -1,62 +1,134 @@
 //! A locked key on its way to the deciding shard, and its changes on their way back.
 //!
-//! Nobody knows which fields a script will read, and an inventory can be too large to send whole. So a
-//! large hash travels with only the fields that the request's arguments name. If that turns out to be too
-//! few, the request does not run, and is tried again with what it lacked.
+//! Nobody knows which fields a script will read, and an inventory can be too large to send whole.
+//! So a large hash travels with only the fields that the request's arguments name. If that turns
+//! out to be too few, the request does not run, and is tried again with what it lacked. For a
+//! request such as DEL, which looks at no value, nothing travels but the headers. Sets and sorted
+//! sets have a [way of their own](super::rehearsal).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use super::rehearsal::{Calls, Rehearsal, Rehearser};
+use crate::keyspace::string::STRING_FIELD;
 use crate::keyspace::{Fields, Header, Slot, Value, layout};
 use crate::meter::Meter;
 use crate::program::{Call, Program};
+use crate::table::Verb;
 use crate::{Cells, Command, Key, Reply, limits};
 
 /// A hash this small travels whole even if nobody asked, until a step has read the second amount.
-const SMALL_HASH_BYTES: usize = 8 << 10;
+const SMALL_HASH_BYTES: usize = 12 << 10;
 const UNASKED_BYTES: usize = 64 << 10;
 /// Arguments are guessed to be field names only if there are few and they are short.
 const GUESSES: usize = 64;
 const GUESS_BYTES: usize = 128;
+/// A field is charged this many bytes more, for the work of decoding it.
+pub const FIELD_OVERHEAD: usize = 32;
 
-/// What to read of hashes that are not small.
+/// What to read of the keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
+    #[serde(deserialize_with = "crate::bounded::list")]
     fields: BTreeSet<Bytes>,
+    #[serde(deserialize_with = "crate::bounded::list")]
     whole: BTreeSet<Key>,
+    /// No call is expected to look at a value, so only the keys' types and times travel.
+    leaves_values: bool,
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub(super) rehearsals: Vec<Rehearsal>,
 }
 
 impl Wanted {
     pub fn guess(request: &Command) -> Wanted {
-        let mut wanted = Wanted::default();
-        for call in Program::decode(&request.program).iter().flat_map(|program| &program.calls) {
+        let mut wanted = Wanted { leaves_values: true, ..Wanted::default() };
+        let Some(program) = Program::decode(&request.program) else { return wanted };
+        wanted.rehearsals = Rehearsal::guess(&program, &request.program);
+        for call in &program.calls {
             let Call::Run(spec, args) = call else { continue };
-            let after_keys =
-                spec.key_indexes(args).ok().and_then(Iterator::last).map_or(args.len(), |last| last + 1);
+            if ignores_values(spec.verb) {
+                continue;
+            }
+            wanted.leaves_values = false;
+            if spec.is_for_one_collection() {
+                continue;
+            }
+            let after_keys = spec
+                .key_indexes(args)
+                .ok()
+                .and_then(Iterator::last)
+                .map_or(args.len(), |last| last + 1);
             let names = args[after_keys..].iter().filter(|arg| arg.len() <= GUESS_BYTES);
-            wanted
-                .fields
-                .extend(names.take(GUESSES - wanted.fields.len()).map(|name| Bytes::copy_from_slice(name)));
+            wanted.fields.extend(
+                names.take(GUESSES - wanted.fields.len()).map(|name| Bytes::copy_from_slice(name)),
+            );
         }
         wanted
     }
 
-    /// Says whether that added anything.
+    /// Also guesses the names that are spelled out in a script's calls. It is for reads without
+    /// locks, which fall back on locks if they ask for too much.
+    pub fn guess_freely(request: &Command) -> Wanted {
+        let mut wanted = Wanted::guess(request);
+        for call in Program::decode(&request.program).iter().flat_map(|program| &program.calls) {
+            if let Call::Run(spec, args) = call
+                && spec.verb == Verb::EvalRo
+            {
+                let names = quoted_arguments(args[0]).take(GUESSES);
+                wanted.fields.extend(names.map(Bytes::copy_from_slice));
+            }
+        }
+        wanted
+    }
+
+    /// Says whether that added anything. Rehearsals do not count: one that was lacking comes with
+    /// missed fields.
     pub fn add(&mut self, more: &Wanted) -> bool {
-        let before = self.fields.len() + self.whole.len();
+        let before = (self.fields.len() + self.whole.len(), self.leaves_values);
+        self.leaves_values &= more.leaves_values;
         self.fields.extend(more.fields.iter().cloned());
         self.whole.extend(more.whole.iter().cloned());
-        self.fields.len() + self.whole.len() > before
+        Rehearsal::merge(&mut self.rehearsals, &more.rehearsals);
+        (self.fields.len() + self.whole.len(), self.leaves_values) != before
     }
+}
+
+/// The short quoted strings that follow a comma, which leaves out the commands' own names.
+fn quoted_arguments(script: &[u8]) -> impl Iterator<Item = &[u8]> {
+    script.split(|&byte| byte == b',').skip(1).filter_map(|argument| {
+        let (quote, rest) = argument.trim_ascii_start().split_first()?;
+        let length = rest.iter().take(GUESS_BYTES).position(|byte| byte == quote)?;
+        b"'\"".contains(quote).then_some(&rest[..length])
+    })
+}
+
+/// Only a guess: a call that does look at a value finds it missing, and is tried again.
+fn ignores_values(verb: Verb) -> bool {
+    use Verb::*;
+    matches!(
+        verb,
+        Del | Unlink
+            | Exists
+            | Touch
+            | Type
+            | MSet
+            | MSetNx
+            | Ttl
+            | PTtl
+            | Expire
+            | PExpire
+            | Persist
+    )
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Carried {
     pub(super) key: Key,
     header: Option<Bytes>,
+    #[serde(deserialize_with = "crate::bounded::fields")]
     fields: Fields,
     /// There are no other fields.
     whole: bool,
@@ -66,12 +138,29 @@ pub struct Carried {
 pub struct Change {
     pub key: Key,
     /// The new header, and the fields to set or delete. `None` if the key was only read.
+    #[serde(deserialize_with = "bounded_update")]
     pub(super) update: Option<(Option<Bytes>, Fields)>,
+}
+
+fn bounded_update<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<(Option<Bytes>, Fields)>, D::Error> {
+    #[derive(Deserialize)]
+    struct Update(Option<Bytes>, #[serde(deserialize_with = "crate::bounded::fields")] Fields);
+    Ok(Option::deserialize(from)?.map(|Update(header, edits)| (header, edits)))
 }
 
 impl Change {
     pub(super) fn of(slot: Slot) -> Change {
-        Change { key: slot.key.clone(), update: slot.changed.then(|| (slot.header.encode(), slot.edits)) }
+        Change {
+            key: slot.key.clone(),
+            update: slot.changed.then(|| (slot.header.encode(), slot.edits)),
+        }
+    }
+
+    pub(super) fn size(&self) -> usize {
+        let Some((header, edits)) = &self.update else { return self.key.as_bytes().len() };
+        self.key.as_bytes().len() + header.as_ref().map_or(0, Bytes::len) + fields_size(edits)
     }
 
     /// The same key, with nothing to write.
@@ -85,18 +174,39 @@ impl Carried {
     pub(super) fn read(
         slot: &Slot,
         wanted: &Wanted,
+        rehearser: &mut Rehearser,
         read_bytes: usize,
         meter: &Meter,
     ) -> Result<Carried, Reply> {
         let mut header = Header { holder: None, claimant: None, ..slot.header.clone() };
         let (mut fields, mut whole) = (Fields::new(), true);
-        if matches!(header.value, Value::Hash(_)) {
+        if wanted.leaves_values && slot.exists() && slot.key.user_name().is_some() {
+            if let Ok(length) = slot.string_length() {
+                header.value = Value::LongString { length };
+            }
+            return Ok(Carried {
+                key: slot.key.clone(),
+                header: header.encode(),
+                fields,
+                whole: false,
+            });
+        }
+        if header.value.is_long_string() {
+            fields.insert(Bytes::from_static(STRING_FIELD), slot.string(meter)?);
+        }
+        let unasked_bytes = UNASKED_BYTES.saturating_sub(read_bytes).min(SMALL_HASH_BYTES);
+        if let Value::Collection(summary) = header.value {
+            let (fields, whole) =
+                rehearser.read(slot, summary, &wanted.fields, unasked_bytes, meter)?;
+            return Ok(Carried { key: slot.key.clone(), header: header.encode(), fields, whole });
+        }
+        if header.value.is_hash() {
             let mut room = if wanted.whole.contains(slot.key) {
                 limits::TRANSACTION_BYTES.saturating_sub(read_bytes)
             } else {
-                UNASKED_BYTES.saturating_sub(read_bytes).min(SMALL_HASH_BYTES)
+                unasked_bytes
             };
-            slot.visit_fields(meter, |field, value| {
+            slot.visit_fields(layout::Reading::NamesAndValues, meter, |field, value| {
                 let left = room.checked_sub(field_size(field, value));
                 (room, whole) = (left.unwrap_or(0), left.is_some());
                 fields.insert(Bytes::copy_from_slice(field), Some(Bytes::copy_from_slice(value)));
@@ -104,7 +214,8 @@ impl Carried {
             })?;
         }
         if !whole {
-            let named = wanted.fields.iter().map(|field| Ok((field.clone(), slot.field(field, meter)?)));
+            let named =
+                wanted.fields.iter().map(|field| Ok((field.clone(), slot.field(field, meter)?)));
             fields = named.collect::<Result<_, Reply>>()?;
             // With a count, HLEN and HDEL need not see the other fields.
             header.value = slot.counted(meter)?;
@@ -112,40 +223,76 @@ impl Carried {
         Ok(Carried { key: slot.key.clone(), header: header.encode(), fields, whole })
     }
 
+    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
+        self.header
+            .as_ref()
+            .and_then(Header::decode)
+            .is_some_and(|header| header.is_overdue(now_ms))
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+
     /// What counts against [`limits::TRANSACTION_BYTES`].
     pub fn size(&self) -> usize {
-        let fields =
-            self.fields.iter().map(|(field, value)| field_size(field, value.as_deref().unwrap_or_default()));
-        self.header.as_ref().map_or(0, Bytes::len) + fields.sum::<usize>()
+        self.header.as_ref().map_or(0, Bytes::len) + fields_size(&self.fields)
     }
 }
 
-fn field_size(field: &[u8], value: &[u8]) -> usize {
-    4 + field.len() + value.len()
+fn fields_size(fields: &Fields) -> usize {
+    fields
+        .iter()
+        .map(|(field, value)| field_size(field, value.as_deref().unwrap_or_default()))
+        .sum()
+}
+
+pub(super) fn field_size(field: &[u8], value: &[u8]) -> usize {
+    FIELD_OVERHEAD + field.len() + value.len()
 }
 
 /// A carried key posing as a store. What it lacks reads as absent, and is noted.
 pub struct StandIn<'a> {
     pub carried: &'a Carried,
-    /// The length of the header's name, after which a field's cell has one byte and then the field.
-    header_length: usize,
+    /// The length of what comes before a field's name in its cell's. The header's name is shorter.
+    prefix_length: usize,
     missed_fields: RefCell<BTreeSet<Bytes>>,
     missed_whole: Cell<bool>,
+    /// The current request's calls, if the key is a collection of which some was left behind.
+    calls: Option<Calls>,
 }
 
 impl<'a> StandIn<'a> {
     pub fn new(carried: &'a Carried) -> Option<StandIn<'a>> {
-        carried.header.iter().all(|header| Header::decode(header).is_some()).then(|| StandIn {
+        let header = carried.header.as_ref().map_or(Some(Header::default()), Header::decode)?;
+        Some(StandIn {
             carried,
-            header_length: layout::header_cell(&carried.key).len(),
+            prefix_length: layout::field_cell(
+                &layout::header_cell(&carried.key),
+                header.generation,
+                b"",
+            )
+            .len(),
             missed_fields: RefCell::default(),
             missed_whole: Cell::new(false),
+            calls: (header.value.is_collection() && !carried.whole).then(Calls::default),
         })
     }
 
-    /// Adds what was missed to `missing`.
+    pub fn slot(&'a self) -> Slot<'a> {
+        let mut slot = Slot::load(&self.carried.key, self);
+        (slot.is_partial, slot.calls) = (!self.carried.whole, self.calls.as_ref());
+        slot
+    }
+
+    /// Adds what the last request missed to `missing`.
     pub fn report(&self, missing: &mut Option<Wanted>) {
         let mut fields = self.missed_fields.take();
+        // A collection's calls say what it needs. One name is enough to show that the next attempt
+        // asks for more.
+        if self.calls.is_some() {
+            fields = fields.pop_first().into_iter().collect();
+        }
         // The names go to every shard, so many of them cost more than the hash would.
         if self.missed_whole.take() || fields.len() > GUESSES {
             missing.get_or_insert_default().whole.insert(self.carried.key.clone());
@@ -153,13 +300,31 @@ impl<'a> StandIn<'a> {
             missing.get_or_insert_default().fields.append(&mut fields);
         }
     }
+
+    /// Adds the last request's calls, whichever key it was that lacked something. `request` is its
+    /// hash.
+    pub fn report_calls(&self, request: u64, missing: &mut Wanted) {
+        missing
+            .rehearsals
+            .extend(self.calls.as_ref().and_then(|calls| calls.take(&self.carried.key, request)));
+    }
+
+    /// Comes before each request.
+    pub fn forget_calls(&self) {
+        self.calls.iter().for_each(Calls::clear);
+    }
 }
 
 impl Cells for StandIn<'_> {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        let Some(field) = cell.get(self.header_length + 1..) else { return self.carried.header.clone() };
+        let Some(field) = cell.get(self.prefix_length..) else {
+            return self.carried.header.clone();
+        };
         let known = self.carried.fields.get(field);
-        if known.is_none() && !self.carried.whole && field.len() <= limits::FIELD_BYTES {
+        if known.is_none()
+            && !self.carried.whole
+            && field.len() <= limits::FIELD_BYTES.max(1 + limits::MEMBER_BYTES)
+        {
             self.missed_fields.borrow_mut().insert(Bytes::copy_from_slice(field));
         }
         known?.clone()
@@ -169,6 +334,8 @@ impl Cells for StandIn<'_> {
     fn scan(&self, from: &[u8], _: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.missed_whole.set(!self.carried.whole);
         let mut fields = self.carried.fields.iter();
-        fields.all(|(field, value)| value.as_ref().is_none_or(|value| visit(&[from, field].concat(), value)));
+        fields.all(|(field, value)| {
+            value.as_ref().is_none_or(|value| visit(&[from, field].concat(), value))
+        });
     }
 }

@@ -1,18 +1,23 @@
 //! The decision, and the record that it leaves.
 //!
-//! Invariant: an attempt commits only if it has no record, and nobody but its coordinator releases its
-//! locks before it has one. So at the commit, all that was carried is still locked and still current.
+//! Invariant: an attempt commits only if it has no record, and nobody but its coordinator releases
+//! its locks before it has one. So at the commit, all that was carried is still locked and still
+//! current.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::carried::StandIn;
 use super::{
-    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, encode, horizon, is_record, lock, require,
+    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted, encode,
+    horizon, is_record, is_too_long, lock, rehearsal, require,
 };
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
-use crate::meter::Meter;
+use crate::meter::{Meter, cost};
 use crate::ops::Scope;
 use crate::program::Program;
 use crate::{Command, Key, executor, limits, request};
@@ -20,23 +25,41 @@ use crate::{Command, Key, executor, limits, request};
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// A commit never expires, since a shard that has its locks can be down for any length of time. An abort
-/// does, by way of the [`horizon`].
+/// A commit never expires, since a shard that has its locks can be down for any length of time. An
+/// abort does, by way of the [`horizon`].
 #[derive(Serialize, Deserialize)]
-enum Record {
+pub(super) enum Record {
     Aborted,
     Committed {
         /// Every request of the batch ran.
         in_full: bool,
         write_back: Vec<Change>,
     },
+    /// See [`super::staging`], for this and the next. Its changes include those of its own shard.
+    Staged {
+        receipts: Vec<Receipt>,
+        write_back: Vec<Change>,
+    },
+    ReceiptsUpTo(u64),
+}
+
+/// The beginning of a [`Record`], for those who need not decode its changes.
+#[derive(Deserialize)]
+enum Verdict {
+    Aborted,
+    Committed { in_full: bool },
+    Staged,
 }
 
 impl<'a> Run<'a> {
-    fn record(&self, id: &Key) -> Result<(Slot<'a>, Option<Record>), Stop> {
-        let index = self.keys.binary_search(id).ok().filter(|_| is_record(id)).ok_or(Stop::Malformed)?;
+    pub(super) fn record<R: DeserializeOwned>(
+        &self,
+        id: &Key,
+    ) -> Result<(Slot<'a>, Option<R>), Stop> {
+        let index =
+            self.keys.binary_search(id).ok().filter(|_| is_record(id)).ok_or(Stop::Malformed)?;
         let slot = Slot::load(&self.keys[index], self.cells);
-        let record = slot.string().ok().flatten().map(|bytes| postcard::from_bytes(&bytes));
+        let record = slot.hidden_string().ok().flatten().map(|bytes| postcard::from_bytes(&bytes));
         Ok((slot, record.transpose().map_err(|_| Stop::Malformed)?))
     }
 
@@ -48,28 +71,32 @@ impl<'a> Run<'a> {
         slot.flush(&mut self.effects);
     }
 
+    /// With any `receipts`, the decision is only staged.
     pub(super) fn decide(
         &mut self,
         id: &AttemptId,
         after: &[AttemptId],
-        requests: &[Command],
-        carried: &[Carried],
+        receipts: Vec<Receipt>,
+        (requests, carried): (&[Command], &[Carried]),
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
-        let (record_slot, None) = self.record(&id.0)? else { return Ok(StepReply::Aborted) };
+        let (record_slot, None) = self.record::<Verdict>(&id.0)? else {
+            return Ok(StepReply::Aborted);
+        };
         if let Some(horizon_ms) = horizon::forbidding(id, self.cells) {
             // The horizon is none of our keys, so a replay might not find it there.
             lua.allowance.insist_on_the_log();
             return Ok(StepReply::TooOld { horizon_ms });
         }
-        for earlier in after {
-            if !matches!(self.record(&earlier.0)?.1, Some(Record::Committed { in_full: true, .. })) {
-                return Ok(StepReply::OutOfTurn);
+        for earlier in BTreeSet::from_iter(after) {
+            if !matches!(self.record(&earlier.0)?.1, Some(Verdict::Committed { in_full: true })) {
+                return Ok(StepReply::OutOfOrder);
             }
         }
 
         // Records sort last.
         let own_keys = &self.keys[..self.keys.iter().take_while(|key| !is_record(key)).count()];
+        require(id.0.as_bytes().len() <= 2 * limits::KEY_BYTES)?;
         let meter = Meter::default();
         let mut slots = executor::load(own_keys, self.cells, &meter);
         if meter.running().is_err() {
@@ -78,9 +105,13 @@ impl<'a> Run<'a> {
         if let Some(slot) = slots.iter().find(|slot| slot.header.is_overdue(self.leader_now_ms)) {
             return Err(Stop::Overdue(slot.key.clone()));
         }
-        let mut blocker = None;
+        let (mut blocker, mut claimed_bytes) = (None, 0);
         for slot in &mut slots {
-            if let Some(holder) = slot.header.holder.clone() {
+            // A claim rewrites its key's header, and only keeps a place in a queue, so the rest can
+            // do without.
+            if let Some(holder) = slot.header.holder.clone().filter(|_| claimed_bytes < BATCH_BYTES)
+            {
+                claimed_bytes += id.0.as_bytes().len() + slot.header.value.string_bytes();
                 lock::wait_for(&mut slot.header, id, holder, &mut blocker);
             }
         }
@@ -92,69 +123,112 @@ impl<'a> Run<'a> {
 
         let stand_ins: Vec<_> =
             carried.iter().map(StandIn::new).collect::<Option<_>>().ok_or(Stop::Malformed)?;
-        slots.extend(stand_ins.iter().map(|stand_in| Slot::load(&stand_in.carried.key, stand_in)));
+        slots.extend(stand_ins.iter().map(StandIn::slot));
         slots.sort_by_key(|slot| slot.key);
         require(slots.is_sorted_by(|left, right| left.key < right.key))?;
-        let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, lua)?;
+        let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, false, lua)?;
 
-        self.enter(id, Some(Vec::new()));
+        let is_staged = !receipts.is_empty();
+        require(!is_staged || !is_too_long(id, own_keys))?;
+        self.enter(
+            id,
+            Some(if is_staged {
+                [own_keys, std::slice::from_ref(&id.0)].concat()
+            } else {
+                Vec::new()
+            }),
+        );
         let mut write_back = Vec::with_capacity(carried.len());
+        let mut traffic = Vec::new();
         for mut slot in slots {
+            if slot.changed && slot.exists() && slot.key.user_name().is_some() {
+                let count = slot.header.traffic.note(self.now_ms);
+                traffic.extend((count > 2).then(|| (slot.key.clone(), count)));
+            }
             if own_keys.binary_search(slot.key).is_err() {
                 write_back.push(Change::of(slot));
                 continue;
             }
-            slot.header.claimant.take_if(|claimant| claimant == id);
-            if slot.changed && slot.exists() && slot.key.user_name().is_some() {
-                slot.header.traffic.note(self.now_ms);
+            if is_staged {
+                write_back.push(Change::of(slot.clone()));
+                slot.reset();
+                slot.header.holder = Some(id.clone());
             }
+            slot.header.claimant.take_if(|claimant| claimant == id);
             slot.flush(&mut self.effects);
         }
-        let record =
-            Record::Committed { in_full: replies.len() == requests.len(), write_back: write_back.clone() };
+        let in_full = replies.len() == requests.len();
+        let commit = Commit { replies, missing, write_back: write_back.clone(), traffic };
+        let (record, reply) = match is_staged {
+            true => (
+                Record::Staged { receipts: receipts.clone(), write_back },
+                StepReply::Staged(receipts, commit),
+            ),
+            false => (Record::Committed { in_full, write_back }, StepReply::Committed(commit)),
+        };
         self.write_record(record_slot, Some(&record));
-        Ok(StepReply::Committed { replies, missing, write_back })
+        Ok(reply)
     }
 
-    /// Stops before the first request that lacks something, or when the batch has done enough for one step.
-    fn run_requests(
+    /// Stops before the first request that lacks something, or when the batch has done enough for
+    /// one step.
+    ///
+    /// With `looks_ahead`, which is for reads, what the later ones lack is added too. Otherwise a
+    /// pipeline would learn it at one request a round trip.
+    pub(super) fn run_requests(
         &self,
         requests: &[Command],
         slots: &mut [Slot],
         stand_ins: &[StandIn],
+        looks_ahead: bool,
         lua: &mut Interpreter,
     ) -> Result<(Vec<Bytes>, Option<Wanted>), Stop> {
         let (mut replies, mut missing, mut steps, mut bytes) = (Vec::new(), None, 0, 0);
-        for request in requests {
-            if steps > limits::STEPS / 2 || bytes > BATCH_BYTES {
+        for request in requests.iter().take(STEP_BATCH) {
+            if steps > limits::STEPS / 8 || bytes > BATCH_BYTES {
                 break;
             }
             let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
-            let index_of =
-                |key| slots.binary_search_by_key(&key, |slot| slot.key).map_err(|_| Stop::Malformed);
+            let index_of = |key| {
+                slots.binary_search_by_key(&key, |slot| slot.key).map_err(|_| Stop::Malformed)
+            };
             let indexes: Vec<_> = request.keys.iter().map(index_of).collect::<Result<_, _>>()?;
             require(indexes.is_sorted_by(|left, right| left < right))?;
-            // An earlier request, which had queued for long, may have left a value that is already past its
-            // time. Only the leader can expire it, so the rest must wait for another attempt.
-            if !replies.is_empty() && indexes.iter().any(|&index| slots[index].header.is_overdue(self.now_ms))
+            // An earlier request, which had queued for long, may have left a value that is already
+            // past its time. Only the leader can expire it, so the rest must wait for another
+            // attempt.
+            if !replies.is_empty()
+                && indexes.iter().any(|&index| slots[index].header.is_overdue(self.now_ms))
             {
                 break;
             }
 
             // It works on copies, which are kept only if it had all that it needed.
-            let originals = || indexes.iter().map(|&index| slots[index].clone()).collect::<Vec<_>>();
+            let originals =
+                || indexes.iter().map(|&index| slots[index].clone()).collect::<Vec<_>>();
             let (mut copies, meter) = (originals(), Meter::default());
+            // Its keys count against it as they would on one shard. If they are too much, it is
+            // halted.
+            _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
             let mut scope = Scope { slots: &mut copies, meter: &meter, moment: program.moment };
             let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
-            let reply = request::run(&program, &mut scope, lua, self.leader_now_ms, undo);
+            stand_ins.iter().for_each(StandIn::forget_calls);
+            let reply = request::run(&program, &mut scope, lua, undo);
             stand_ins.iter().for_each(|stand_in| stand_in.report(&mut missing));
-            if missing.is_some() {
-                break;
+            if let Some(missing) = &mut missing {
+                let request = rehearsal::hash(&request.program);
+                stand_ins.iter().for_each(|stand_in| stand_in.report_calls(request, missing));
+                if !looks_ahead {
+                    break;
+                }
             }
+            // Decoding it and copying its keys' edits were work too.
+            let copied: usize = copies.iter().map(|copy| copy.edits.len()).sum();
+            steps += request.program.len() / 2 + copied * cost::CELL_VISITED;
             indexes.into_iter().zip(copies).for_each(|(index, copy)| slots[index] = copy);
-            steps += meter.steps().min(limits::STEPS);
+            steps += meter.steps().min(limits::STEPS) + meter.store_steps();
             bytes += meter.written_bytes() + reply.len();
-            replies.push(reply);
+            replies.extend(missing.is_none().then_some(reply));
         }
         Ok((replies, missing))
     }
@@ -162,8 +236,12 @@ impl<'a> Run<'a> {
     pub(super) fn resolve(&mut self) -> Result<StepReply, Stop> {
         match self.record(self.keys.first().ok_or(Stop::Malformed)?)? {
             (_, Some(Record::Committed { write_back, .. })) => {
-                Ok(StepReply::Committed { replies: Vec::new(), missing: None, write_back })
+                Ok(StepReply::Committed(Commit { write_back, ..Commit::default() }))
             }
+            (_, Some(Record::Staged { receipts, write_back })) => {
+                Ok(StepReply::Staged(receipts, Commit { write_back, ..Commit::default() }))
+            }
+            (_, Some(Record::ReceiptsUpTo(_))) => Err(Stop::Malformed),
             (slot, _) => {
                 self.write_record(slot, Some(&Record::Aborted));
                 Ok(StepReply::Aborted)
@@ -172,10 +250,17 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn forget(&mut self) -> Result<StepReply, Stop> {
+        require(self.keys.len() <= STEP_BATCH)?;
+        let mut bytes = 0;
         for key in self.keys {
+            // The rest stay in the ledger, where a scan finds them, or else they expire.
+            if bytes > limits::EFFECT_BYTES {
+                break;
+            }
             let (slot, record) = self.record(key)?;
+            bytes += slot.header.value.string_bytes();
             // An aborted attempt's entry stands for its claims here, and goes when they do.
-            if matches!(record, Some(Record::Committed { .. })) {
+            if matches!(record, Some(Verdict::Committed { .. } | Verdict::Staged)) {
                 self.enter(&AttemptId(key.clone()), None);
             }
             self.write_record(slot, None);

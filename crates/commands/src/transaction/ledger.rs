@@ -1,21 +1,23 @@
 //! The list of attempts that have left something on this shard: locks, claims or a commit record.
 //!
-//! It is spread over a fixed set of cells, so that reading it never walks over the tombstones of past
-//! transactions. Unrelated steps share those cells, which is sound because no write's reply depends on them.
+//! It is spread over a fixed set of cells, so that reading it never walks over the tombstones of
+//! past transactions. Unrelated steps share those cells, which is sound because no write's reply
+//! depends on them.
 
 use serde::{Deserialize, Serialize};
 
 use super::{AttemptId, Run, encode};
 use crate::keyspace::layout::LEDGER;
-use crate::{Cells, Key};
+use crate::{Cell, Cells, Key};
 
-/// A survey ends after about this much. The next one gets further, once these are dealt with.
-const SURVEY_BYTES: usize = 1 << 20;
+/// A scan ends after about this much. The next one gets further, once these are dealt with.
+const SCAN_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unfinished {
     pub id: AttemptId,
-    /// Those that it may have locked or claimed here.
+    /// Those that it may have locked or claimed here. Until a staged decision's are released, its
+    /// record is among them.
     pub keys: Vec<Key>,
 }
 
@@ -33,21 +35,51 @@ pub fn list(cells: &dyn Cells) -> Vec<Unfinished> {
     cells.scan(&[LEDGER], &[LEDGER + 1], &mut |_, bucket| {
         all.extend(decode(bucket));
         bytes += bucket.len();
-        bytes < SURVEY_BYTES
+        bytes < SCAN_BYTES
     });
     all
+}
+
+fn bucket_cell(id: &AttemptId) -> Cell {
+    vec![LEDGER, id.name().iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte))]
+}
+
+/// Those that the attempt may have locked or claimed here, in order.
+pub fn keys_of(id: &AttemptId, cells: &dyn Cells) -> Vec<Key> {
+    let bucket = cells.get(&bucket_cell(id)).as_deref().map(decode).unwrap_or_default();
+    bucket.into_iter().find(|entry| entry.id == *id).map(|entry| entry.keys).unwrap_or_default()
 }
 
 impl Run<'_> {
     /// Sets an attempt's entry, or with `None` removes it.
     pub(super) fn enter(&mut self, id: &AttemptId, keys: Option<Vec<Key>>) {
-        let cell = vec![LEDGER, id.name().iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte))];
-        let pending =
-            self.effects.iter().rfind(|(written, _)| *written == cell).map(|(_, bucket)| bucket.clone());
+        self.update_entry(id, |_| keys);
+    }
+
+    /// Notes that the attempt has no locks or claims here any more. If it has a record here, its
+    /// entry stays.
+    pub(super) fn enter_release(&mut self, id: &AttemptId) {
+        let has_record = |keys: &Vec<Key>| keys.last().is_none_or(|last| *last == id.0);
+        self.update_entry(id, |keys| keys.filter(has_record).map(|_| Vec::new()));
+    }
+
+    fn update_entry(
+        &mut self,
+        id: &AttemptId,
+        update: impl FnOnce(Option<Vec<Key>>) -> Option<Vec<Key>>,
+    ) {
+        let cell = bucket_cell(id);
+        let pending = self
+            .effects
+            .iter()
+            .rfind(|(written, _)| *written == cell)
+            .map(|(_, bucket)| bucket.clone());
         let before = pending.unwrap_or_else(|| self.cells.get(&cell));
         let mut bucket = before.as_deref().map(decode).unwrap_or_default();
-        bucket.retain(|entry| entry.id != *id);
-        bucket.extend(keys.map(|keys| Unfinished { id: id.clone(), keys }));
+        let at = bucket.iter().position(|entry| entry.id == *id);
+        let keys = update(at.map(|at| bucket.remove(at).keys));
+        let at = at.unwrap_or(bucket.len());
+        bucket.splice(at..at, keys.map(|keys| Unfinished { id: id.clone(), keys }));
         let after = (!bucket.is_empty()).then(|| encode(&bucket));
         if after != before {
             self.effects.retain(|(written, _)| *written != cell);

@@ -1,17 +1,29 @@
 //! Taking and giving up locks.
 //!
-//! A lock blocks every command on its key, and expiry. A claim blocks only younger attempts' locks: it
-//! keeps the key for the oldest waiter, which would otherwise lose every race to a nearer gateway.
+//! A lock blocks every command on its key, and expiry. A claim blocks only younger attempts' locks:
+//! it keeps the key for the oldest waiter, which would otherwise lose every race to a nearer
+//! gateway.
 
 use std::collections::BTreeMap;
 
-use super::{AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_record, require};
+use super::rehearsal::Rehearser;
+use super::{
+    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_record, is_too_long, ledger,
+    require,
+};
 use crate::keyspace::{Header, Slot};
 use crate::limits;
+use crate::lua::Interpreter;
 use crate::meter::Meter;
 
-/// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the way.
-pub fn wait_for(header: &mut Header, id: &AttemptId, rival: AttemptId, oldest: &mut Option<AttemptId>) {
+/// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
+/// way.
+pub fn wait_for(
+    header: &mut Header,
+    id: &AttemptId,
+    rival: AttemptId,
+    oldest: &mut Option<AttemptId>,
+) {
     if header.claimant.as_ref().is_none_or(|claimant| id.is_older_than(claimant)) {
         header.claimant = Some(id.clone());
     }
@@ -26,9 +38,14 @@ impl Run<'_> {
         id: &AttemptId,
         wanted: &Wanted,
         spare_busy: bool,
+        lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
         require(is_record(&id.0) && !self.keys.iter().any(is_record))?;
-        let meter = Meter::default();
+        if is_too_long(id, self.keys) {
+            return Ok(StepReply::TooLarge);
+        }
+        let (meter, mut rehearser) =
+            (Meter::default(), Rehearser::new(&wanted.rehearsals, self.cells, lua));
         let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
         for key in self.keys {
             let mut slot = Slot::load(key, self.cells);
@@ -44,17 +61,21 @@ impl Run<'_> {
             };
             if let Some(rival) = rival.cloned() {
                 wait_for(&mut slot.header, id, rival, &mut blocker);
-                bytes += slot.header.value.string_bytes();
             } else {
                 slot.header.holder = Some(id.clone());
                 slot.header.claimant.take_if(|claimant| claimant == id);
-                let Ok(value) = Carried::read(&slot, wanted, bytes, &meter) else {
+                let Ok(value) = Carried::read(&slot, wanted, &mut rehearser, bytes, &meter) else {
                     return Ok(StepReply::TooLarge);
                 };
                 bytes += value.size();
                 carried.push(value);
             }
-            if bytes > limits::TRANSACTION_BYTES {
+            // The header is written again, with any short string that is in it.
+            let is_written = meter.charge_write(slot.header.value.string_bytes()).is_ok();
+            if bytes > limits::TRANSACTION_BYTES
+                || !is_written
+                || meter.charge_store(slot.load_steps()).is_err()
+            {
                 return Ok(StepReply::TooLarge);
             }
             slots.push(slot);
@@ -64,25 +85,45 @@ impl Run<'_> {
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
     }
 
-    pub(super) fn release(&mut self, id: &AttemptId, changes: Vec<Change>) -> Result<StepReply, Stop> {
+    pub(super) fn release(
+        &mut self,
+        id: &AttemptId,
+        changes: Vec<Change>,
+    ) -> Result<StepReply, Stop> {
         let mut updates: BTreeMap<_, _> =
             changes.into_iter().filter_map(|change| Some((change.key, change.update?))).collect();
-        self.enter(id, None);
+        // No decision makes more. Its last request names up to the limit, and a long string is one
+        // more for each key. The batch's earlier requests and the deletions of small hashes are
+        // bounded in steps, to less.
+        let edits: usize = updates.values().map(|(_, edits)| edits.len()).sum();
+        require(edits <= 2 * limits::REQUEST_FIELDS + self.keys.len())?;
+        self.enter_release(id);
+        let (mut others_bytes, mut listed) = (0, None);
         for key in self.keys {
+            // An attempt that was too large names keys that it never took, and reading them all has
+            // no bound.
+            if others_bytes > limits::TRANSACTION_BYTES
+                && listed
+                    .get_or_insert_with(|| ledger::keys_of(id, self.cells))
+                    .binary_search(key)
+                    .is_err()
+            {
+                continue;
+            }
             let mut slot = Slot::load(key, self.cells);
+            if ![&slot.header.holder, &slot.header.claimant]
+                .iter()
+                .any(|attempt| attempt.as_ref() == Some(id))
+            {
+                others_bytes += slot.header.value.string_bytes();
+            }
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some()
                 && let Some((header, edits)) = updates.remove(key)
             {
-                let header = header.map_or(Some(Header::default()), |header| Header::decode(&header));
-                let header = header.ok_or(Stop::Malformed)?;
-                slot.header = Header {
-                    value: header.value.uncounted_if_small(),
-                    holder: None,
-                    claimant: slot.header.claimant.take(),
-                    ..header
-                };
-                slot.edits = edits;
+                let header =
+                    header.map_or(Some(Header::default()), |header| Header::decode(&header));
+                slot.adopt(header.ok_or(Stop::Malformed)?, edits);
             }
             slot.flush(&mut self.effects);
         }

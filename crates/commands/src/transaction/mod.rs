@@ -1,41 +1,70 @@
 //! The steps of a transaction across shards. Each is an ordinary command on one shard.
 //!
 //! 1. [`Step::Lock`] locks and reads the keys on every shard but one.
-//! 2. [`Step::Decide`] runs the user's request on that last shard, carrying what was read. Its log entry
-//!    is the commit: it writes that shard's keys, and a *record* of what the other shards must write.
+//! 2. [`Step::Decide`] runs the user's request on that last shard, carrying what was read. Its log
+//!    entry is the commit: it writes that shard's keys, and a *record* of what the other shards
+//!    must write.
 //! 3. [`Step::Release`] writes that back and unlocks, and [`Step::Forget`] deletes the record.
 //!
-//! Anyone may finish an abandoned transaction: [`Step::Survey`] lists a shard's unfinished ones, and
-//! [`Step::Resolve`] reads the record, or writes one that forbids the commit.
+//! Anyone may finish an abandoned transaction: [`Step::ScanLedger`] lists a shard's unfinished
+//! ones, and [`Step::Resolve`] reads the record, or writes one that forbids the commit.
 //!
-//! No step ever waits for a lock. It answers who is in the way, and the coordinator decides what to do.
+//! Among idle keys, [`Step::Stage`] takes the place of the decision, and does not wait for the
+//! locks to commit.
+//!
+//! No step ever waits for a lock here. It answers who is in the way, and its leader or its
+//! coordinator decides what to do.
+//!
+//! [`Step::DecideEarly`] and [`Step::Read`] ask a leader to work with the other shards' leaders,
+//! which puts another step in their place. Run as they are, on replay for instance, they only
+//! answer that this did not happen.
 
+mod beneath;
 mod carried;
 mod decide;
+mod heading;
 pub(crate) mod horizon;
-mod ledger;
+pub(crate) mod ledger;
 mod lock;
+mod rehearsal;
+mod snapshot;
+mod staging;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::beneath::{Beneath, without_locks};
+pub(crate) use self::carried::FIELD_OVERHEAD;
 pub use self::carried::{Carried, Change, Wanted};
+pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
+pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED};
+pub use self::snapshot::{LastPeek, Seen};
+pub use self::staging::Receipt;
 use crate::key::Space;
 use crate::lua::Interpreter;
 use crate::program::kind;
 use crate::wire::{Put, Reader};
 use crate::{Cells, Command, Effects, Key, Outcome, Reply, limits, shard_of_tag};
 
-/// One attempt at a transaction, and the hidden key of its record. It is never used for another attempt.
+/// The most requests that one step runs, and the most records that one forgets.
+pub const STEP_BATCH: usize = 256;
+
+/// One attempt at a transaction, and the hidden key of its record. It is never used for another
+/// attempt.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub(crate) Key);
+
+/// Orders attempts from the oldest to the youngest.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Age(Box<[u8]>);
 
 impl AttemptId {
     /// The record lives under `tag`. A retry keeps `born_ms`, and so its place in every queue.
     pub fn new(tag: &[u8], born_ms: u64, client: u64, serial: u64) -> AttemptId {
-        let name = [&born_ms.to_be_bytes()[2..], &client.to_be_bytes(), &serial.to_be_bytes()[2..]].concat();
+        let name = [&born_ms.to_be_bytes()[2..], &client.to_be_bytes(), &serial.to_be_bytes()[2..]]
+            .concat();
         AttemptId(Key::hidden(Space::Decision, tag, &name))
     }
 
@@ -45,6 +74,14 @@ impl AttemptId {
 
     pub fn is_older_than(&self, other: &AttemptId) -> bool {
         self.name() < other.name()
+    }
+
+    pub fn age(&self) -> Age {
+        Age(self.name().into())
+    }
+
+    fn is_well_formed(&self) -> bool {
+        is_record(&self.0) && self.0.as_bytes().len() <= 2 * limits::KEY_BYTES
     }
 
     fn born_ms(&self) -> u64 {
@@ -61,6 +98,12 @@ pub enum Step {
     /// Takes those of the keys that it can, and claims the rest. It may be repeated.
     Lock {
         id: AttemptId,
+        /// The decision has been sent already. The leader may then queue this, and tells the home
+        /// shard of it.
+        is_early: bool,
+        /// It is early, and the home shard may be told before it is committed, to
+        /// [stage](Step::Stage) the decision.
+        may_offer: bool,
         wanted: Wanted,
         /// Lock nothing if many transactions are being decided on one of the keys.
         spare_busy: bool,
@@ -69,22 +112,72 @@ pub enum Step {
     Decide {
         id: AttemptId,
         /// Attempts that must have committed in full, because they came earlier in a pipeline.
+        #[serde(deserialize_with = "crate::bounded::list")]
         after: Vec<AttemptId>,
         /// Run in this order, each atomically.
+        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
+        #[serde(deserialize_with = "crate::bounded::list")]
         carried: Vec<Carried>,
     },
     /// Aborts the attempt whose record is the one key, unless it has committed.
     Resolve,
-    /// Gives up the attempt's locks and claims on the keys. A change is made only if its key is still locked.
+    /// Gives up the attempt's locks and claims on the keys. A change is made only if its key is
+    /// still locked.
     Release {
         id: AttemptId,
+        #[serde(deserialize_with = "crate::bounded::list")]
         changes: Vec<Change>,
     },
-    /// Deletes the records that are its keys. Of a commit, only once every lock is released. Of an abort,
-    /// only once no `Decide` can arrive, which the attempt's own coordinator alone knows.
+    /// Deletes the records that are its keys. Of a commit, only once every lock is released. Of an
+    /// abort, only once no `Decide` can arrive, which the attempt's own coordinator alone knows.
     Forget,
-    Survey,
+    ScanLedger,
+    /// A [`Step::Decide`] that is sent before its locks are granted. Its keys are only the records,
+    /// so that its session's other steps on a busy key need not wait behind it.
+    DecideEarly {
+        id: AttemptId,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        after: Vec<AttemptId>,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        requests: Vec<Command>,
+    },
+    /// Runs requests that only read, with no locks. Its one key is any that nobody writes.
+    Read {
+        #[serde(deserialize_with = "crate::bounded::list")]
+        requests: Vec<Command>,
+        wanted: Wanted,
+        /// The shard whose keys are the likeliest to change.
+        busiest: u16,
+    },
+    /// Shows its keys, locked or not. Those that are records show what they have committed.
+    Peek {
+        wanted: Wanted,
+    },
+    /// Runs requests that only read, on what was seen in all their shards at one instant.
+    Evaluate {
+        #[serde(deserialize_with = "crate::bounded::list")]
+        requests: Vec<Command>,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        seen: Vec<Seen>,
+        at: LastPeek,
+    },
+    /// Answers [`StepReply::Unassisted`].
+    Unassisted,
+    /// A [`Step::Decide`] that holds only if the locks with these receipts are committed. It
+    /// follows no other.
+    Stage {
+        id: AttemptId,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        receipts: Vec<Receipt>,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        requests: Vec<Command>,
+        #[serde(deserialize_with = "crate::bounded::list")]
+        carried: Vec<Carried>,
+    },
+    /// Says whether that lock is in the log. Its one key is the receipt's. It is no read, so that
+    /// it is logged.
+    Verify(Receipt),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,15 +189,8 @@ pub enum StepReply {
     Busy(Key),
     TooLarge,
     /// One that it must come after has not committed.
-    OutOfTurn,
-    Committed {
-        /// Encoded. They may be of only the first few requests; the others have not run.
-        replies: Vec<Bytes>,
-        /// What the next request lacked, if that is why it did not run.
-        missing: Option<Wanted>,
-        /// One for each locked key.
-        write_back: Vec<Change>,
-    },
+    OutOfOrder,
+    Committed(Commit),
     Aborted,
     /// The shard decides only attempts that were born later than this.
     TooOld {
@@ -112,6 +198,39 @@ pub enum StepReply {
     },
     Done,
     Unfinished(Vec<Unfinished>),
+    /// The leaders could not do it among themselves. Nothing was changed.
+    Unassisted,
+    /// An early decision did not get its locks, or gave them up to end a deadlock. Or else a lock
+    /// or a decision met a write that a new leader has yet to replay, or a lock met a flush.
+    /// Nothing was changed.
+    GaveWay,
+    Seen(Seen),
+    /// As in a [`Commit`], but `missing` is what any of the remaining requests lacked.
+    Evaluated {
+        replies: Vec<Bytes>,
+        missing: Option<Wanted>,
+        at: LastPeek,
+    },
+    /// An early lock has all its keys, and its values went to the home shard before it was
+    /// committed.
+    Offered(Receipt),
+    /// It is a commit if all these locks are committed, and an abort if any was lost.
+    Staged(Vec<Receipt>, Commit),
+    Verified(bool),
+}
+
+/// What a decision has done.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Encoded. They may be of only the first few requests; the others have not run.
+    pub replies: Vec<Bytes>,
+    /// What the next request lacked, if that is why it did not run.
+    pub missing: Option<Wanted>,
+    /// One for each locked key.
+    pub write_back: Vec<Change>,
+    /// The keys that other transactions have changed too in the last few seconds, each with about
+    /// how many.
+    pub traffic: Vec<(Key, u8)>,
 }
 
 impl Step {
@@ -121,18 +240,26 @@ impl Step {
         let mut program = vec![kind::STEP];
         program.put_number(now_ms);
         let program = postcard::to_extend(self, program).expect("writing to memory cannot fail");
-        Command { keys, read_only: matches!(self, Step::Survey), program: program.into() }
+        let command = Command { keys, read_only: false, program: program.into() };
+        Command { read_only: Step::only_reads(&command), ..command }
     }
 
-    /// It names a key that nobody writes, which spares it the log entry that a read with no keys costs.
-    pub fn survey(shard: u16, shards: u16) -> Command {
+    /// It names a key that nobody writes, which spares it the log entry that a read with no keys
+    /// costs.
+    pub fn scan_ledger(shard: u16, shards: u16) -> Command {
         let mut tags = (0..=u16::MAX).map(u16::to_be_bytes);
-        let tag = tags.find(|tag| shard_of_tag(tag, shards) == shard).expect("two bytes reach every slot");
-        Step::Survey.on(vec![Key::hidden(Space::Decision, &tag, b"")], 0)
+        let tag = tags
+            .find(|tag| shard_of_tag(tag, shards) == shard)
+            .expect("two bytes reach every slot");
+        Step::ScanLedger.on(vec![Key::hidden(Space::Decision, &tag, b"")], 0)
     }
 }
 
 impl StepReply {
+    pub fn encode(&self) -> Bytes {
+        Reply::Bulk(encode(self)).encode()
+    }
+
     /// `None` if the shard did not understand the step.
     pub fn decode(reply: &Bytes) -> Option<StepReply> {
         let Reply::Bulk(bytes) = Reply::decode(reply) else { return None };
@@ -151,6 +278,12 @@ pub fn too_large() -> Reply {
 /// Whether [`Step::Decide`] can run it.
 pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
+}
+
+/// Whether putting `id` in the header of each of `keys` would write too much.
+fn is_too_long(id: &AttemptId, keys: &[Key]) -> bool {
+    let id_bytes = id.0.as_bytes().len();
+    id_bytes > 2 * limits::KEY_BYTES || id_bytes * keys.len() > limits::TRANSACTION_BYTES
 }
 
 /// A step as it runs.
@@ -178,19 +311,29 @@ pub(crate) fn execute(
     lua: &mut Interpreter,
 ) -> Option<Outcome> {
     let mut step = Reader(step);
-    let mut run = Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
-    let reply = match postcard::from_bytes(step.0).ok()? {
-        Step::Lock { id, wanted, spare_busy } => run.lock(&id, &wanted, spare_busy),
-        Step::Decide { id, after, requests, carried } => run.decide(&id, &after, &requests, &carried, lua),
+    let mut run =
+        Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
+    let reply = match crate::bounded::decode(step.0)? {
+        Step::Lock { id, wanted, spare_busy, .. } => run.lock(&id, &wanted, spare_busy, lua),
+        Step::Decide { id, after, requests, carried } => {
+            run.decide(&id, &after, Vec::new(), (&requests, &carried), lua)
+        }
+        Step::Stage { id, receipts, requests, carried } => {
+            run.decide(&id, &[], receipts, (&requests, &carried), lua)
+        }
+        Step::Verify(receipt) => run.verify(&receipt),
         Step::Resolve => run.resolve(),
         Step::Release { id, changes } => run.release(&id, changes),
         Step::Forget => run.forget(),
-        Step::Survey => Ok(StepReply::Unfinished(ledger::list(cells))),
+        Step::ScanLedger => Ok(StepReply::Unfinished(ledger::list(cells))),
+        Step::DecideEarly { .. } | Step::Read { .. } | Step::Unassisted => {
+            Ok(StepReply::Unassisted)
+        }
+        Step::Peek { wanted } => run.peek(&wanted, lua),
+        Step::Evaluate { requests, seen, at } => run.evaluate(&requests, &seen, at, lua),
     };
     match reply {
-        Ok(reply) => {
-            Some(Outcome::Done { reply: Reply::Bulk(encode(&reply)).encode(), effects: run.effects })
-        }
+        Ok(reply) => Some(Outcome::Done { reply: reply.encode(), effects: run.effects }),
         Err(Stop::Overdue(key)) => Some(Outcome::Overdue(key)),
         Err(Stop::Malformed) => None,
     }

@@ -1,10 +1,16 @@
 //! One shard in memory, driven as a leader would drive it.
 #![allow(dead_code, reason = "each test file uses a part")]
 
+mod across;
+pub mod redis;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::{Cell, Command, Effects, Executor, Moment, Op, Outcome, Reply, Version};
+use onetrip_commands::{
+    Cell, Command, Deadlines, Effects, Executor, Moment, Op, Outcome, Reply, Version, changes,
+    start_timers,
+};
 
 #[derive(Default)]
 pub struct Shard {
@@ -14,6 +20,8 @@ pub struct Shard {
     pub seq: u64,
     /// How many cells the last command wrote.
     pub written: usize,
+    /// What the feed would give out, as text.
+    pub changes: Vec<String>,
 }
 
 pub fn op(words: &[&str]) -> Op {
@@ -24,9 +32,40 @@ pub fn ops(lines: &[&str]) -> Vec<Op> {
     lines.iter().map(|line| op(&line.split(' ').collect::<Vec<_>>())).collect()
 }
 
+/// Lua 5.1's hash of a string of under 32 bytes.
+pub fn lua_hash(text: &[u8]) -> u32 {
+    let mix = |hash: u32, &byte: &u8| {
+        hash ^ (hash << 5).wrapping_add(hash >> 2).wrapping_add(byte.into())
+    };
+    text.iter().rev().fold(text.len() as u32, mix)
+}
+
 #[track_caller]
 pub fn assert_error(reply: Reply, part: &str) {
-    assert!(matches!(&reply, Reply::Error(text) if text.contains(part)), "wanted {part:?}, got {reply:?}");
+    assert!(
+        matches!(&reply, Reply::Error(text) if text.contains(part)),
+        "wanted {part:?}, got {reply:?}"
+    );
+}
+
+fn describe(key: &[u8], change: changes::Change) -> String {
+    use changes::Change::*;
+    let text = |bytes: &[u8]| bytes.escape_ascii().to_string();
+    let change = match change {
+        Set { value, expires_ms: None } => format!("set {}", text(value)),
+        Set { value, expires_ms: Some(at_ms) } => format!("set {} until {at_ms}", text(value)),
+        Delete => "del".into(),
+        Expired => "expired".into(),
+        Expire { expires_ms } => format!("expire {expires_ms}"),
+        Persist => "persist".into(),
+        SetField { field, value } => format!("hset {} {}", text(field), text(value)),
+        DeleteField { field } => format!("hdel {}", text(field)),
+        AddMember { member } => format!("sadd {}", text(member)),
+        RemoveMember { member } => format!("srem {}", text(member)),
+        SetScore { member, score } => format!("zadd {} {score}", text(member)),
+        RemoveScored { member } => format!("zrem {}", text(member)),
+    };
+    format!("{} {change}", text(key))
 }
 
 impl Shard {
@@ -35,7 +74,9 @@ impl Shard {
     }
 
     pub fn apply(&mut self, effects: Effects) {
-        self.written = effects.len();
+        self.written = effects.iter().filter(|(cell, _)| !changes::is_note(cell)).count();
+        let logged = effects.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
+        _ = changes::read(logged, &mut |key, change| self.changes.push(describe(key, change)));
         for (cell, value) in effects {
             match value {
                 Some(value) => self.cells.insert(cell, value),
@@ -49,18 +90,22 @@ impl Shard {
         let writer = Version { client: 1, born_ms: 0, seq: self.seq };
         loop {
             match self.executor.execute(command, writer, self.now_ms, &self.cells) {
-                Outcome::Done { reply, effects } => {
+                Outcome::Done { reply, mut effects } => {
+                    start_timers(&mut effects, self.now_ms);
                     self.apply(effects);
                     return Reply::decode(&reply);
                 }
-                Outcome::Overdue(key) => self.apply(self.executor.expire(&key, &self.cells)),
+                Outcome::Overdue(key) => {
+                    self.apply(self.executor.expire(&key, &self.cells).unwrap())
+                }
                 Outcome::Locked(key) => panic!("{key:?} is locked"),
             }
         }
     }
 
     pub fn call(&mut self, words: &[&str]) -> Reply {
-        Command::parse(words, self.moment()).map_or_else(|error| error, |command| self.submit(&command))
+        Command::parse(words, self.moment())
+            .map_or_else(|error| error, |command| self.submit(&command))
     }
 
     pub fn run(&mut self, line: &str) -> Reply {
@@ -72,10 +117,15 @@ impl Shard {
         self.call(&["EVAL", script, "1", "k"])
     }
 
+    /// This shard's age and its wall clock are one.
     pub fn sweep(&mut self) -> usize {
+        self.sweep_index(Deadlines::Expiries) + self.sweep_index(Deadlines::Timers)
+    }
+
+    fn sweep_index(&mut self, deadlines: Deadlines) -> usize {
         let (mut from, mut expired) = (Vec::new(), 0);
         loop {
-            let step = self.executor.sweep(self.now_ms, &from, 3, &self.cells);
+            let step = self.executor.sweep(deadlines, self.now_ms, &from, 3, &self.cells);
             expired += step.expired.len();
             from = step.resume_from;
             self.apply(step.effects);

@@ -22,13 +22,28 @@ pub fn encode(reply: &Reply, version: Version, out: &mut Vec<u8>) {
         Reply::Nil => out.extend_from_slice(b"$-1\r\n"),
         Reply::NilArray => out.extend_from_slice(b"*-1\r\n"),
         Reply::Array(items) | Reply::Set(items) => {
-            number(if resp3 && matches!(reply, Reply::Set(_)) { b'~' } else { b'*' }, items.len(), out);
+            number(
+                if resp3 && matches!(reply, Reply::Set(_)) { b'~' } else { b'*' },
+                items.len(),
+                out,
+            );
             items.iter().for_each(|item| encode(item, version, out));
         }
-        Reply::Map(pairs) => {
+        Reply::Pairs(pairs) if resp3 => {
+            number(b'*', pairs.len(), out);
+            for (first, second) in pairs {
+                number(b'*', 2, out);
+                encode(first, version, out);
+                encode(second, version, out);
+            }
+        }
+        Reply::Map(pairs) | Reply::Pairs(pairs) => {
             let (kind, count) = if resp3 { (b'%', pairs.len()) } else { (b'*', pairs.len() * 2) };
             number(kind, count, out);
-            pairs.iter().flat_map(|(key, value)| [key, value]).for_each(|item| encode(item, version, out));
+            pairs
+                .iter()
+                .flat_map(|(key, value)| [key, value])
+                .for_each(|item| encode(item, version, out));
         }
     }
 }

@@ -11,8 +11,10 @@ pub fn split(mut line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
         if line.is_empty() {
             return Ok(words);
         }
-        let plain =
-            line.iter().take_while(|byte| !byte.is_ascii_whitespace() && !b"\"'".contains(byte)).count();
+        let plain = line
+            .iter()
+            .take_while(|byte| !byte.is_ascii_whitespace() && !b"\"'".contains(byte))
+            .count();
         let mut word = line[..plain].to_vec();
         line = match &line[plain..] {
             [quote @ (b'"' | b'\''), rest @ ..] => unquote(*quote, rest, &mut word)?,
@@ -23,7 +25,11 @@ pub fn split(mut line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
 }
 
 /// Appends the text up to the closing `quote` to `word`, and returns what follows it.
-fn unquote<'a>(quote: u8, mut text: &'a [u8], word: &mut Vec<u8>) -> Result<&'a [u8], ProtocolError> {
+fn unquote<'a>(
+    quote: u8,
+    mut text: &'a [u8],
+    word: &mut Vec<u8>,
+) -> Result<&'a [u8], ProtocolError> {
     let hex = |digit: &u8| char::from(*digit).to_digit(16).map(|value| value as u8);
     loop {
         let (byte, rest) = match (quote, text) {
@@ -35,7 +41,9 @@ fn unquote<'a>(quote: u8, mut text: &'a [u8], word: &mut Vec<u8>) -> Result<&'a 
             (b'"', [b'\\', escaped, rest @ ..]) => (unescape(*escaped), rest),
             (b'\'', [b'\\', b'\'', rest @ ..]) => (b'\'', rest),
             (_, [byte, rest @ ..]) if *byte != quote => (*byte, rest),
-            (_, [_, rest @ ..]) if rest.first().is_none_or(u8::is_ascii_whitespace) => return Ok(rest),
+            (_, [_, rest @ ..]) if rest.first().is_none_or(u8::is_ascii_whitespace) => {
+                return Ok(rest);
+            }
             _ => return Err(ProtocolError::UnbalancedQuotes),
         };
         word.push(byte);

@@ -1,10 +1,12 @@
 //! RESP2 and RESP3. Requests look the same in both.
 
 mod encode;
+mod error;
 mod inline;
 mod parse;
 #[cfg(test)]
 mod tests;
 
 pub use encode::{Version, encode};
-pub use parse::{Parsed, Parser, ProtocolError};
+pub use error::ProtocolError;
+pub use parse::{Parsed, Parser};

@@ -1,17 +1,18 @@
 //! Bytes to commands.
 //!
-//! A request is a flat array of strings, so nothing here recurses. The parser keeps its place between
-//! calls, and allocates for what has arrived rather than for what a header announces.
+//! A request is a flat array of strings, so nothing here recurses. The parser keeps its place
+//! between calls, and allocates for what has arrived rather than for what a header announces.
 
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_commands::parse_integer;
 
-use super::inline;
+use super::{ProtocolError, inline};
 
 const MAX_INLINE_BYTES: usize = 64 << 10;
 /// A kind, a 64-bit number and a line break fit in this.
 const MAX_HEADER_BYTES: usize = 24;
-/// Redis's own limits. Beyond them a header is taken for garbage, rather than for a request to skip.
+/// Redis's own limits. Beyond them a header is taken for garbage, rather than for a request to
+/// skip.
 const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
 const MAX_ANNOUNCED_WORDS: i64 = i32::MAX as i64;
 /// What a word counts for on top of its bytes, so that empty ones are bounded too.
@@ -23,23 +24,6 @@ pub enum Parsed {
     Command(Vec<Bytes>),
     /// A request is over the limit. The rest of it will be skipped, and the next one read as usual.
     TooLarge,
-}
-
-/// After one of these, there is no telling where the next request begins.
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub enum ProtocolError {
-    #[error("invalid multibulk length")]
-    BadCount,
-    #[error("invalid bulk length")]
-    BadLength,
-    #[error("expected '$', got '{}'", .0.escape_ascii())]
-    NotBulk(u8),
-    #[error("a bulk string is longer than its length says")]
-    Unterminated,
-    #[error("too big inline request")]
-    InlineTooLarge,
-    #[error("unbalanced quotes in request")]
-    UnbalancedQuotes,
 }
 
 #[derive(Default)]
@@ -76,7 +60,9 @@ impl Parser {
                 if first != b'$' {
                     return Err(ProtocolError::NotBulk(first));
                 }
-                let Some(length) = header(input, 0..=MAX_ANNOUNCED_BYTES, ProtocolError::BadLength)? else {
+                let Some(length) =
+                    header(input, 0..=MAX_ANNOUNCED_BYTES, ProtocolError::BadLength)?
+                else {
                     break;
                 };
                 self.bytes_left = length + 2;
@@ -84,7 +70,8 @@ impl Parser {
                     return Ok(Some(Parsed::TooLarge));
                 }
             } else if first == b'*' {
-                let Some(count) = header(input, i64::MIN..=MAX_ANNOUNCED_WORDS, ProtocolError::BadCount)?
+                let Some(count) =
+                    header(input, i64::MIN..=MAX_ANNOUNCED_WORDS, ProtocolError::BadCount)?
                 else {
                     break;
                 };
@@ -106,8 +93,9 @@ impl Parser {
 
     /// About how much memory the unfinished request holds.
     pub fn held_bytes(&self) -> usize {
-        let arrived =
-            self.request_bytes.saturating_sub(self.bytes_left + self.words_left * WORD_OVERHEAD_BYTES);
+        let arrived = self
+            .request_bytes
+            .saturating_sub(self.bytes_left + self.words_left * WORD_OVERHEAD_BYTES);
         arrived + self.words.capacity() * size_of::<Bytes>()
     }
 

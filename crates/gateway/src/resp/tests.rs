@@ -9,7 +9,10 @@ use super::*;
 const LIMIT_BYTES: usize = 256;
 
 /// Feeds `bytes` to a parser in pieces, and returns all that it says.
-fn parse(mut bytes: &[u8], mut piece_bytes: impl FnMut() -> usize) -> Vec<Result<Parsed, ProtocolError>> {
+fn parse(
+    mut bytes: &[u8],
+    mut piece_bytes: impl FnMut() -> usize,
+) -> Vec<Result<Parsed, ProtocolError>> {
     let (mut parser, mut input, mut said) = (Parser::default(), BytesMut::new(), Vec::new());
     while !bytes.is_empty() {
         input.extend_from_slice(bytes.split_off(..piece_bytes().min(bytes.len())).unwrap());
@@ -34,8 +37,13 @@ fn command(words: &[&[u8]]) -> Result<Parsed, ProtocolError> {
 
 #[test]
 fn arrays_and_inline_commands_mix() {
-    let said = whole(b"*2\r\n$3\r\nGET\r\n$0\r\n\r\n\r\n*0\r\n*-1\r\nSET k\"a \\x41\\n\" 'it\\'s'\nPING\r\n");
-    assert_eq!(said, [command(&[b"GET", b""]), command(&[b"SET", b"ka A\n", b"it's"]), command(&[b"PING"])]);
+    let said = whole(
+        b"*2\r\n$3\r\nGET\r\n$0\r\n\r\n\r\n*0\r\n*-1\r\nSET k\"a \\x41\\n\" 'it\\'s'\nPING\r\n",
+    );
+    assert_eq!(
+        said,
+        [command(&[b"GET", b""]), command(&[b"SET", b"ka A\n", b"it's"]), command(&[b"PING"])]
+    );
 }
 
 #[test]
@@ -64,8 +72,20 @@ fn malformed_requests_are_errors() {
 
 #[test]
 fn fuzzed_requests_parse_the_same_however_they_are_cut() {
-    let scraps: [&[u8]; 12] =
-        [b"*", b"$", b"\r\n", b"\n", b"-1", b"2", b"300", b"9223372036854775807", b"\"", b"'", b"\\x", b" "];
+    let scraps: [&[u8]; 12] = [
+        b"*",
+        b"$",
+        b"\r\n",
+        b"\n",
+        b"-1",
+        b"2",
+        b"300",
+        b"9223372036854775807",
+        b"\"",
+        b"'",
+        b"\\x",
+        b" ",
+    ];
     for seed in 0..50_000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let (mut bytes, mut expected) = (Vec::new(), Vec::new());

@@ -1,69 +1,19 @@
-//! INFO and COMMAND.
+//! COMMAND.
 
 use bytes::Bytes;
-use onetrip_commands::{COMMANDS, Reply, Spec};
+use onetrip_commands::{COMMANDS, Op, Reply, Spec};
 
 use super::verbs::{VERBS, Verb, unknown_subcommand};
-use crate::gateway::Shared;
 
 /// The Redis whose replies ours are tested against.
 pub const REDIS_VERSION: &str = "7.0.15";
 /// Bounds the reply to one COMMAND INFO.
 const MAX_NAMES: usize = 1024;
 
-pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
-    let (gateway, client, map) = (shared.stats(), shared.client.stats(), shared.client.map());
-    let text = |value: &dyn ToString| value.to_string();
-    let sections = [
-        (
-            "Server",
-            vec![
-                ("redis_version", text(&REDIS_VERSION)),
-                ("redis_mode", text(&"standalone")),
-                ("onetrip_version", text(&env!("CARGO_PKG_VERSION"))),
-                ("process_id", text(&std::process::id())),
-                ("uptime_in_seconds", text(&shared.started.elapsed().as_secs())),
-            ],
-        ),
-        (
-            "Clients",
-            vec![
-                ("connected_clients", text(&gateway.connections)),
-                ("maxclients", text(&shared.limits.max_connections)),
-            ],
-        ),
-        ("Persistence", vec![("loading", text(&0))]),
-        (
-            "Stats",
-            vec![
-                ("total_connections_received", text(&gateway.accepted_connections)),
-                ("rejected_connections", text(&gateway.refused_connections)),
-            ],
-        ),
-        ("Replication", vec![("role", text(&"master")), ("connected_slaves", text(&0))]),
-        ("Cluster", vec![("cluster_enabled", text(&0))]),
-        (
-            "Onetrip",
-            vec![
-                ("regions", map.regions.join(",")),
-                ("shards", text(&map.shards())),
-                ("fast_writes", text(&client.fast_writes.count())),
-                ("ordered_writes", text(&client.ordered_writes.count())),
-                ("pending_commands", text(&client.pending)),
-            ],
-        ),
-    ];
-    let asked = |name: &str| wanted.iter().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));
-    let all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
-    let sections = sections.into_iter().filter(|(name, _)| all || asked(name)).map(|(name, fields)| {
-        let lines: String = fields.into_iter().map(|(field, value)| format!("{field}:{value}\r\n")).collect();
-        format!("# {name}\r\n{lines}")
-    });
-    Reply::bulk(sections.collect::<Vec<_>>().join("\r\n"))
-}
-
 pub fn command(args: &[Bytes]) -> Reply {
-    let Some((subcommand, names)) = args.split_first() else { return Reply::Array(rows().collect()) };
+    let Some((subcommand, names)) = args.split_first() else {
+        return Reply::Array(rows().collect());
+    };
     match (&subcommand.to_ascii_uppercase()[..], names.len()) {
         (b"COUNT", 0) => Reply::Int(all_names().count() as i64),
         (b"LIST", 0) => Reply::Array(all_names().map(Reply::bulk).collect()),
@@ -71,14 +21,39 @@ pub fn command(args: &[Bytes]) -> Reply {
         (b"INFO", ..=MAX_NAMES) => {
             Reply::Array(names.iter().map(|name| row(name).unwrap_or(Reply::Nil)).collect())
         }
+        (b"GETKEYS", 1..) => keys_of(names),
         (b"DOCS", _) => Reply::Map(Vec::new()),
-        _ => unknown_subcommand("COMMAND", subcommand, "COUNT, LIST, INFO and DOCS"),
+        _ => unknown_subcommand("COMMAND", subcommand, "COUNT, LIST, INFO, GETKEYS and DOCS"),
+    }
+}
+
+/// Of a command under ONCE, only the first: cluster clients route by these keys, and would refuse
+/// to send a trade between players in different slots, which any node can run.
+fn keys_of(words: &[Bytes]) -> Reply {
+    let (words, most) = match Verb::named(&words[0]) {
+        Some(Verb::Once) if words.len() > 2 => (&words[2..], 1),
+        _ => (words, usize::MAX),
+    };
+    let keys: Vec<Reply> = match (Verb::named(&words[0]), Spec::named(&words[0])) {
+        (Some(Verb::Watch), _) => words[1..].iter().map(Reply::bulk).collect(),
+        (Some(_), _) => Vec::new(),
+        (None, None) => return Reply::error("ERR Invalid command specified"),
+        (None, Some(_)) => match Op::parse(words.to_vec()) {
+            Ok(op) => op.keys().take(most).map(Reply::bulk).collect(),
+            Err(_) => return Reply::error("ERR Invalid number of arguments specified for command"),
+        },
+    };
+    if keys.is_empty() {
+        Reply::error("ERR The command has no key arguments")
+    } else {
+        Reply::Array(keys)
     }
 }
 
 fn all_names() -> impl Iterator<Item = &'static str> {
     let own = VERBS.iter().filter(|(verb, _)| !matches!(verb, Verb::Post | Verb::Host));
-    let own = own.map(|(_, about)| about.name).filter(|name| Spec::named(name.as_bytes()).is_none());
+    let own =
+        own.map(|(_, about)| about.name).filter(|name| Spec::named(name.as_bytes()).is_none());
     COMMANDS.iter().map(|spec| spec.name).chain(own)
 }
 
@@ -89,14 +64,54 @@ fn rows() -> impl Iterator<Item = Reply> {
 fn row(name: &[u8]) -> Option<Reply> {
     let (name, arity, flags, (first, last, step)) = match Spec::named(name) {
         Some(spec) => (spec.name, spec.arity, spec.flags(), spec.key_positions()),
-        None => Verb::named(name)
-            .map(Verb::about)
-            .map(|about| (about.name, about.arity, &["noscript"][..], (0, 0, 0)))?,
+        None => {
+            let verb = Verb::named(name)?;
+            let (flags, keys): (&[&str], _) = match verb {
+                // The position is right for all but scripts. `movablekeys` says that GETKEYS knows
+                // better.
+                Verb::Once => (&["write", "noscript", "movablekeys"], (3, 3, 1)),
+                Verb::Watch => (&["noscript"], (1, -1, 1)),
+                _ => (&["noscript"], (0, 0, 0)),
+            };
+            (verb.about().name, verb.about().arity, flags, keys)
+        }
     };
+    // Clients fall back on the positions where there is no specification, so only counted keys need
+    // one.
+    let counted_at = Spec::named(name.as_bytes()).and_then(Spec::key_count_position);
+    let specifications =
+        counted_at.map_or(Vec::new(), |position| key_specifications(first, position));
     let flags = flags.iter().map(|&flag| Reply::Status(flag.into())).collect();
     let mut row = vec![Reply::bulk(name), Reply::Int(arity.into()), Reply::Set(flags)];
     row.extend([first, last, step].map(Reply::Int));
     // ACL categories, tips, key specifications and subcommands.
-    row.resize(10, Reply::Set(Vec::new()));
+    let none = || Reply::Set(Vec::new());
+    row.extend([none(), none(), Reply::Set(specifications), none()]);
     Some(Reply::Array(row))
+}
+
+/// Says that the word at `counted_at` counts the keys that follow it. Unless `first` is zero, a key
+/// is there too.
+fn key_specifications(first: i64, counted_at: i64) -> Vec<Reply> {
+    let map = |fields: Vec<(&str, Reply)>| {
+        Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
+    };
+    let step = |kind, spec| map(vec![("type", Reply::bulk(kind)), ("spec", map(spec))]);
+    let specification = |index, kind, how: [(&'static str, i64); 3]| {
+        map(vec![
+            (
+                "flags",
+                Reply::Set(
+                    ["RW", "access", "update"].map(|flag| Reply::Status(flag.into())).into(),
+                ),
+            ),
+            ("begin_search", step("index", vec![("index", Reply::Int(index))])),
+            ("find_keys", step(kind, how.map(|(name, number)| (name, Reply::Int(number))).into())),
+        ])
+    };
+    let single = (first > 0)
+        .then(|| specification(first, "range", [("lastkey", 0), ("keystep", 1), ("limit", 0)]));
+    let counted =
+        specification(counted_at, "keynum", [("keynumidx", 0), ("firstkey", 1), ("keystep", 1)]);
+    single.into_iter().chain([counted]).collect()
 }

@@ -1,113 +1,35 @@
 //! What each command means, and a connection's state between commands.
 //!
-//! Commands are started in order, and most never wait: they take a place among the replies and go to
-//! the client. The few that need an answer before the next command can start (a login, a script that
-//! this gateway has not seen, an EXEC right behind its WATCH) suspend the session with `Session::after`.
+//! Commands are started in order, and most never wait: they take a place among the replies and go
+//! to the client. The few that need an answer before the next command can start (a login, a script
+//! that this gateway has not seen, an EXEC right behind its WATCH) suspend the session with
+//! `Session::after`.
 
+mod block;
+mod cluster;
 mod describe;
-mod greeting;
+mod handshake;
+mod info;
 mod scripting;
+mod state;
 mod transaction;
 mod verbs;
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use onetrip_client::{StreamId, moment};
-use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_transport::{Access, BoxFuture, IoThread};
+use onetrip_commands::{Once, Op, Reply};
+use onetrip_transport::Access;
 
-use self::transaction::{Block, Watches};
+use self::block::Block;
+pub use self::state::Session;
+use self::state::{Handled, login_required, too_large};
 use self::verbs::{InBlock, Verb, wrong_arity};
-use crate::gateway::Shared;
-use crate::replies::{Purpose, Replies};
-use crate::resp::{self, Parsed, ProtocolError, Version};
-use crate::scan;
-
-/// About what the client charges for a command beyond its program.
-const COMMAND_OVERHEAD_BYTES: usize = 448;
-const REQUEST_BYTES_BEFORE_LOGIN: usize = 4 << 10;
-
-/// An error ends the command, and is its reply.
-type Handled = Result<(), Reply>;
-type Continuation = Box<dyn FnOnce(&mut Session) -> Handled + Send>;
-
-struct Suspended {
-    /// If set, `work` does not start until all earlier commands have been answered.
-    behind_earlier: bool,
-    work: BoxFuture<Continuation>,
-}
-
-pub struct Session {
-    shared: Arc<Shared>,
-    stream: StreamId,
-    replies: Replies,
-    version: Version,
-    /// `None` until it has logged in.
-    access: Option<Access>,
-    name: Option<Bytes>,
-    /// Set between MULTI and EXEC.
-    block: Option<Block>,
-    watches: Watches,
-    suspended: Option<Suspended>,
-    closing: bool,
-}
+use crate::replies::Purpose;
+use crate::resp::{self, Parsed, ProtocolError};
+use crate::{flush, scan};
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, thread: IoThread) -> Session {
-        Session {
-            access: shared.security.users.anonymous(),
-            shared,
-            stream: StreamId::fresh(),
-            replies: Replies::new(thread),
-            version: Version::Resp2,
-            name: None,
-            block: None,
-            watches: Watches::default(),
-            suspended: None,
-            closing: false,
-        }
-    }
-
-    pub fn wants_commands(&self) -> bool {
-        // Half of what the client takes for one shard, so that a deep pipeline is slowed down before it, or
-        // anybody else, is refused.
-        let bounds = self.shared.client.settings();
-        let has_room = self.replies.len() < bounds.max_pending / 2
-            && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
-        has_room && !self.closing && self.suspended.is_none()
-    }
-
-    pub fn is_closing(&self) -> bool {
-        self.closing
-    }
-
-    /// Whether it is waiting for the cluster, rather than for its client.
-    pub fn is_waiting(&self) -> bool {
-        !self.replies.is_empty() || self.suspended.is_some()
-    }
-
-    pub fn is_logged_in(&self) -> bool {
-        self.access.is_some()
-    }
-
-    pub fn request_limit_bytes(&self) -> usize {
-        if self.is_logged_in() { limits::REQUEST_BYTES } else { REQUEST_BYTES_BEFORE_LOGIN }
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.replies.held_bytes()
-            + self.watches.held_bytes()
-            + self.block.as_ref().map_or(0, Block::held_bytes)
-    }
-
-    /// Whether a suspended command was only waiting for its turn, which has come.
-    pub fn can_resume(&self) -> bool {
-        self.suspended.as_ref().is_some_and(|suspended| suspended.behind_earlier) && self.replies.is_empty()
-    }
-
     /// Carries on with a suspended command, as far as it can.
     pub fn resume(&mut self, cx: &mut Context) {
         while let Some(suspended) = &mut self.suspended {
@@ -128,9 +50,23 @@ impl Session {
         while let Some((reply, purpose, version)) = self.replies.pop() {
             let answer = match purpose {
                 Purpose::Answer => Some(reply),
-                Purpose::Mark { key, round, last } => self.watches.handle_mark(key, round, last, reply),
-                Purpose::Stored { sha, answers } => answers.then_some(self.handle_stored(sha, reply)),
+                Purpose::Encoded => {
+                    let Reply::Bulk(part) = reply else {
+                        unreachable!("it was pushed as a bulk string")
+                    };
+                    output.extend_from_slice(&part);
+                    None
+                }
+                Purpose::Mark { key, round, last } => {
+                    self.watches.handle_mark(key, round, last, reply)
+                }
+                Purpose::Stored { sha, answers } => {
+                    answers.then_some(self.handle_stored(sha, reply))
+                }
             };
+            if let Some(Reply::Error(error)) = &answer {
+                self.shared.errors.note(error);
+            }
             answer.inspect(|answer| resp::encode(answer, version, output));
         }
     }
@@ -159,7 +95,8 @@ impl Session {
 
     fn dispatch(&mut self, mut words: Vec<Bytes>) -> Handled {
         if self.block.is_some() {
-            // Words share the input buffer's memory, and a block would keep all of that alive uncounted.
+            // Words share the input buffer's memory, and a block would keep all of that alive
+            // uncounted.
             words.iter_mut().for_each(|word| *word = Bytes::copy_from_slice(word));
         }
         let Some(verb) = Verb::named(&words[0]) else {
@@ -172,7 +109,10 @@ impl Session {
         }
         about.needs.map_or(Ok(()), |needs| self.require(needs, about.name))?;
         if self.block.is_some() && about.in_block == InBlock::Refused {
-            return Err(Reply::error(format!("ERR '{}' is not allowed inside a transaction", about.name)));
+            return Err(Reply::error(format!(
+                "ERR '{}' is not allowed inside a transaction",
+                about.name
+            )));
         }
         let args = words.split_off(1);
         let reply = match verb {
@@ -183,14 +123,26 @@ impl Session {
             Verb::Watch => return self.watch(args),
             Verb::Script => return self.script(args),
             Verb::Onetrip => return self.admin(args),
+            Verb::Feed => return self.feed(args),
             Verb::Scan => return self.answer_in_turn(scan::scan(self.shared.clone(), args)),
             Verb::DbSize => return self.answer_in_turn(scan::dbsize(self.shared.clone())),
-            Verb::Ping => greeting::ping(args),
+            Verb::RandomKey => return self.answer_in_turn(scan::random_key(self.shared.clone())),
+            Verb::Keys => {
+                return self.answer_in_turn(scan::keys(self.shared.clone(), args[0].clone()));
+            }
+            Verb::FlushDb | Verb::FlushAll => {
+                return self.answer_in_turn(flush::flush(self.shared.clone(), args));
+            }
+            Verb::Info if self.block.is_none() => return self.info(args),
+            Verb::Ping => handshake::ping(args),
             Verb::Echo => Reply::bulk(&args[0]),
-            Verb::Select => greeting::select(&args[0]),
+            Verb::Select => handshake::select(&args[0]),
             Verb::Client => self.client(&args),
             Verb::Command => describe::command(&args),
-            Verb::Info => describe::info(&self.shared, &args),
+            Verb::Info => info::info(&self.shared, &args),
+            Verb::Cluster => cluster::cluster(&self.shared, &args),
+            // These ask a node to serve keys that are not its own, which every node does anyway.
+            Verb::ReadOnlyMode | Verb::ReadWriteMode | Verb::Asking => Reply::OK,
             Verb::Multi => self.multi(),
             Verb::Discard => self.discard(),
             Verb::Unwatch => self.unwatch(),
@@ -218,7 +170,9 @@ impl Session {
             _ if self.block.is_some() => Err(Reply::error(
                 "ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC",
             )),
-            Some(verb) => Err(Reply::error(format!("ERR ONCE cannot be used with '{}'", verb.about().name))),
+            Some(verb) => {
+                Err(Reply::error(format!("ERR ONCE cannot be used with '{}'", verb.about().name)))
+            }
             None => self.start(Op::parse(args)?, Some(once)),
         }
     }
@@ -231,10 +185,23 @@ impl Session {
         self.answer_in_turn(async move { Ok(admin.call(args).await) })
     }
 
+    fn feed(&mut self, args: Vec<Bytes>) -> Handled {
+        self.after_earlier(self.shared.admin.feed(args), |session, parts| {
+            parts?.into_iter().for_each(|part| session.replies.push_encoded(part, session.version));
+            Ok(())
+        })
+    }
+
     /// Starts a command on data, as soon as its script is at hand if it has one.
     fn start(&mut self, op: Op, once: Option<Once>) -> Handled {
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
+        }
+        // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
+        // repeat.
+        if self.is_shedding && self.block.is_none() {
+            self.shared.client.note_refused();
+            return Err(Reply::error("TRYAGAIN this node's gateway is overloaded"));
         }
         if op.script_sha().is_some() {
             return self.find_script(op, once);
@@ -244,78 +211,4 @@ impl Session {
         }
         self.run(op, once)
     }
-
-    fn run(&mut self, op: Op, once: Option<Once>) -> Handled {
-        if self.block.is_some() {
-            return self.queue(op);
-        }
-        self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
-        Ok(())
-    }
-
-    fn submit(&mut self, command: Command, purpose: Purpose) {
-        let (recipient, ticket) =
-            self.replies.expect(purpose, self.version, command.program.len() + COMMAND_OVERHEAD_BYTES);
-        if self.shared.draining.load(Relaxed) {
-            let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
-            return recipient.complete(ticket, Err(why));
-        }
-        self.shared.client.submit_to(self.stream, command, recipient, ticket);
-    }
-
-    fn answer(&mut self, reply: Reply) -> Handled {
-        self.replies.push(reply, self.version);
-        Ok(())
-    }
-
-    fn require(&self, needed: Access, what: &str) -> Handled {
-        match self.access {
-            None => Err(login_required()),
-            Some(access) if access >= needed => Ok(()),
-            Some(_) => {
-                Err(Reply::error(format!("NOPERM this user has no permissions to run '{what}' commands")))
-            }
-        }
-    }
-
-    /// Starts no further command until `work` is done and `then` has run.
-    fn after<T: Send + 'static>(
-        &mut self,
-        work: impl Future<Output = T> + Send + 'static,
-        then: impl FnOnce(&mut Session, T) -> Handled + Send + 'static,
-    ) -> Handled {
-        let work = Box::pin(async move {
-            let result = work.await;
-            Box::new(|session: &mut Session| then(session, result)) as Continuation
-        });
-        self.suspended = Some(Suspended { behind_earlier: false, work });
-        Ok(())
-    }
-
-    /// As [`Session::after`], but first lets all earlier commands finish, so that `work` sees their effects.
-    fn after_earlier<T: Send + 'static>(
-        &mut self,
-        work: impl Future<Output = T> + Send + 'static,
-        then: impl FnOnce(&mut Session, T) -> Handled + Send + 'static,
-    ) -> Handled {
-        self.after(work, then)?;
-        self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = true);
-        Ok(())
-    }
-
-    fn answer_in_turn(
-        &mut self,
-        work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
-    ) -> Handled {
-        self.after_earlier(work, |session, reply| session.answer(reply?))
-    }
-}
-
-fn login_required() -> Reply {
-    Reply::error("NOAUTH Authentication required.")
-}
-
-fn too_large() -> Reply {
-    let limit = limits::REQUEST_BYTES;
-    Reply::error(format!("ERR the request's size in bytes is over the limit of {limit}; nothing was changed"))
 }

@@ -7,8 +7,8 @@ use onetrip_client::moment;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_transport::Access;
 
+use super::state::{Handled, Session};
 use super::verbs::unknown_subcommand;
-use super::{Handled, Session};
 use crate::replies::{Purpose, reply_of};
 use crate::scripts::Sha;
 
@@ -27,10 +27,13 @@ impl Session {
             }
             (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
                 let client = self.shared.client.clone();
-                let fetches: Vec<Command> = shas.iter().map(|sha| Command::fetch_script(sha)).collect();
+                let fetches: Vec<Command> =
+                    shas.iter().map(|sha| Command::fetch_script(sha)).collect();
                 self.answer_in_turn(async move {
                     let mut found = Vec::new();
-                    for fetch in fetches.into_iter().map(|fetch| client.submit(fetch)).collect::<Vec<_>>() {
+                    for fetch in
+                        fetches.into_iter().map(|fetch| client.submit(fetch)).collect::<Vec<_>>()
+                    {
                         found.push(Reply::Int(source_of(reply_of(fetch.await))?.is_some().into()));
                     }
                     Ok(Reply::Array(found))
@@ -81,7 +84,8 @@ impl Session {
     fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
         match source {
             Some(source) => op.supply_script(source),
-            // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL refused.
+            // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL
+            // refused.
             None if self.block.is_none() => {
                 return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
             }

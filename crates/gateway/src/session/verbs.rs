@@ -1,7 +1,7 @@
 //! The commands that the gateway answers itself. All others belong to `onetrip_commands`.
 
 use onetrip_commands::Reply;
-use onetrip_transport::Access::{self, ReadOnly, ReadWrite};
+use onetrip_transport::Access::{self, Admin, ReadOnly, ReadWrite};
 
 /// What becomes of a command between MULTI and EXEC.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +35,10 @@ macro_rules! verbs {
         pub enum Verb { $($verb),* }
 
         pub const VERBS: &[(Verb, About)] =
-            &[$((Verb::$verb, About { name: $name, arity: $arity, needs: $needs, in_block: InBlock::$in_block })),*];
+            &[$((
+                Verb::$verb,
+                About { name: $name, arity: $arity, needs: $needs, in_block: InBlock::$in_block },
+            )),*];
     };
 }
 
@@ -49,13 +52,22 @@ verbs! {
     Script "script", -2, Some(ReadOnly), Refused;
     Scan "scan", -2, Some(ReadOnly), Refused;
     DbSize "dbsize", 1, Some(ReadOnly), Refused;
+    RandomKey "randomkey", 1, Some(ReadOnly), Refused;
+    Keys "keys", 2, Some(Admin), Refused;
+    FlushDb "flushdb", -1, Some(Admin), Refused;
+    FlushAll "flushall", -1, Some(Admin), Refused;
     Onetrip "onetrip", -2, Some(ReadOnly), Refused;
+    Feed "feed", -2, Some(ReadOnly), Refused;
     Ping "ping", -1, Some(ReadOnly), Queued;
     Echo "echo", 2, Some(ReadOnly), Queued;
     Select "select", 2, Some(ReadOnly), Queued;
     Client "client", -2, Some(ReadOnly), Queued;
     Command "command", -1, Some(ReadOnly), Queued;
     Info "info", -1, Some(ReadOnly), Queued;
+    Cluster "cluster", -2, Some(ReadOnly), Queued;
+    ReadOnlyMode "readonly", 1, Some(ReadOnly), Queued;
+    ReadWriteMode "readwrite", 1, Some(ReadOnly), Queued;
+    Asking "asking", 1, Some(ReadOnly), Queued;
     Hello "hello", -1, None, Refused;
     Auth "auth", -2, None, Refused;
     Reset "reset", 1, None, Immediate;
@@ -85,6 +97,7 @@ pub fn wrong_arity(name: &str) -> Reply {
 pub fn unknown_subcommand(command: &str, given: &[u8], supported: &str) -> Reply {
     let given = String::from_utf8_lossy(&given[..given.len().min(128)]);
     Reply::error(format!(
-        "ERR unknown subcommand or wrong number of arguments for '{command} {given}'; Onetrip has {supported}"
+        "ERR unknown subcommand or wrong number of arguments for '{command} {given}'; Onetrip \
+         has {supported}"
     ))
 }

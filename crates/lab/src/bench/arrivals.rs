@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
 use super::options::Load;
+use super::shape::Shape;
 
 #[derive(Clone, Copy)]
 pub(super) enum Arrival {
@@ -17,12 +18,20 @@ pub(super) enum Arrival {
     GuildWrite,
     HotWrite,
     HotRead,
+    ColdWrite,
+    ColdRead,
+    NewPlayerWrite,
+    NewPlayerRead,
 }
 
 pub(super) struct Arrivals {
-    kinds: [Arrival; 6],
+    kinds: [Arrival; 10],
     weights: WeightedIndex<f64>,
+    /// At the peak of each kind. At other times some of the arrivals are skipped.
     per_second: f64,
+    shape: Shape,
+    warmup_start: Instant,
+    warmup_s: f64,
     pub next_due: Instant,
     /// The chance that a player whose write has been answered writes again at once.
     pub follow_up: f64,
@@ -35,28 +44,58 @@ impl Arrivals {
         let guild = load.mix.guild_share();
         let moves = if roaming { 1.0 / f64::from(load.roam_every) } else { 0.0 };
         // Back-to-back writes are part of the rate, but are set off by replies, not drawn here.
-        let first_writes = 1.0 - guild - moves - load.back_to_back;
+        let follow_up = load.back_to_back / (1.0 - guild);
+        let cold = load.shape.cold();
+        let first_writes =
+            ((1.0 - guild - cold - load.uneven.writes()) * (1.0 - follow_up) - moves).max(0.0);
+        let (regulars, new_players) =
+            (rate * load.shape.most_regulars(), rate * load.shape.most_new_players());
         let rates = [
-            (Arrival::Write, rate * first_writes / f64::from(load.pipeline)),
-            (Arrival::Move, rate * moves),
-            (Arrival::Read, rate * load.reads_per_write),
-            (Arrival::GuildWrite, rate * guild),
+            (Arrival::Write, regulars * first_writes / f64::from(load.pipeline)),
+            (Arrival::Move, regulars * moves),
+            (Arrival::Read, regulars * load.reads_per_write * (1.0 - cold)),
+            (Arrival::GuildWrite, regulars * guild),
             (Arrival::HotWrite, load.hot_rate.into()),
             (Arrival::HotRead, load.hot_read_rate.into()),
+            (Arrival::ColdWrite, regulars * cold),
+            (Arrival::ColdRead, regulars * load.reads_per_write * cold),
+            (Arrival::NewPlayerWrite, new_players * (1.0 - follow_up)),
+            (Arrival::NewPlayerRead, new_players * load.reads_per_write),
         ];
         Arrivals {
             kinds: rates.map(|(kind, _)| kind),
-            weights: WeightedIndex::new(rates.map(|(_, rate)| rate)).expect("the load was validated"),
+            weights: WeightedIndex::new(rates.map(|(_, rate)| rate))
+                .expect("the load was validated"),
             per_second: share * rates.iter().map(|(_, rate)| rate).sum::<f64>(),
+            shape: load.shape.clone(),
+            warmup_start: start,
+            warmup_s: load.warmup.into(),
             next_due: start,
-            follow_up: load.back_to_back / (1.0 - guild),
+            follow_up,
         }
     }
 
     /// The next arrival and the moment at which it was due, if that is before `now`.
     pub fn pop(&mut self, now: Instant, rng: &mut impl Rng) -> Option<(Arrival, Instant)> {
-        let due = Some(self.next_due).filter(|&due| due < now)?;
-        self.next_due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / self.per_second);
-        Some((self.kinds[rng.sample(&self.weights)], due))
+        loop {
+            let due = Some(self.next_due).filter(|&due| due < now)?;
+            self.next_due +=
+                Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / self.per_second);
+            let kind = self.kinds[rng.sample(&self.weights)];
+            if rng.random::<f64>() < self.share_of_peak(kind, due) {
+                return Some((kind, due));
+            }
+        }
+    }
+
+    fn share_of_peak(&self, kind: Arrival, at: Instant) -> f64 {
+        let (shape, second) = (&self.shape, (at - self.warmup_start).as_secs_f64() - self.warmup_s);
+        match kind {
+            Arrival::HotWrite | Arrival::HotRead => 1.0,
+            Arrival::NewPlayerWrite | Arrival::NewPlayerRead => {
+                shape.new_players_at(second) / shape.most_new_players()
+            }
+            _ => shape.regulars_at(second) / shape.most_regulars(),
+        }
     }
 }

@@ -8,20 +8,47 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
-use super::books::Books;
 use super::plan::Plan;
 use super::player::PlayerId;
+use super::recorder::Recorder;
 use super::tally::Tally;
 use super::workload::{self, Commands, GuildOp};
 use crate::resp::{self, Client, Frame, Value};
 use crate::{process, progress};
 
-/// The most jobs in flight on one connection. A refusal halves it, and it grows back.
-const WINDOW: usize = 512;
+/// How many jobs may be in flight on one connection: at first, and at most.
+const FIRST_WINDOW: usize = 256;
+const MOST_WINDOW: usize = 2048;
+/// The window grows until replies take this much longer than the quickest did. Replies come in
+/// order, so most of that is spent behind the slowest shard.
+const QUEUE: Duration = Duration::from_millis(400);
 /// Connections, each with a thread, to one gateway.
 const LANES_PER_GATEWAY: usize = 12;
 /// Work is abandoned when nothing has succeeded for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Finds how many jobs keep the cluster busy. That depends on the distance, so no fixed number
+/// suits all regions.
+struct Window {
+    jobs: f64,
+    quickest: Duration,
+}
+
+impl Window {
+    /// In one round trip the window can double, or lose a quarter.
+    fn note_done(&mut self, took: Duration) {
+        self.quickest = self.quickest.min(took);
+        self.change(if took < self.quickest + QUEUE { 1.0 } else { -0.25 });
+    }
+
+    fn note_refused(&mut self) {
+        self.change(-0.5);
+    }
+
+    fn change(&mut self, by: f64) {
+        self.jobs = (self.jobs + by).clamp(1.0, MOST_WINDOW as f64);
+    }
+}
 
 /// Runs every job, through the first of `addresses` that works. A job is `commands` commands that
 /// are safe to repeat, and is repeated until none of them says TRYAGAIN or UNKNOWN.
@@ -33,7 +60,8 @@ fn pipeline<J>(
     mut done: impl FnMut(J, &[Value]) -> Result<()>,
 ) -> Result<()> {
     let (mut in_flight, mut again) = (VecDeque::new(), VecDeque::from_iter(jobs.next()));
-    let (mut window, mut last_success, mut trouble) = (WINDOW as f64, Instant::now(), String::new());
+    let mut window = Window { jobs: FIRST_WINDOW as f64, quickest: Duration::MAX };
+    let (mut last_success, mut trouble) = (Instant::now(), String::new());
     let mut addresses = addresses.iter().cycle();
     let (mut connection, mut encoded) = (None, Vec::new());
     while !(in_flight.is_empty() && again.is_empty()) {
@@ -51,31 +79,33 @@ fn pipeline<J>(
             std::thread::sleep(Duration::from_millis(if connection.is_some() { 0 } else { 50 }));
             continue;
         };
-        while in_flight.len() < window as usize
+        while in_flight.len() < window.jobs as usize
             && let Some(job) = again.pop_front().or_else(|| jobs.next())
         {
             encoded.clear();
             encode(&job, &mut encoded);
             client.send_raw(&encoded);
-            in_flight.push_back(job);
+            in_flight.push_back((job, Instant::now()));
         }
         let replies = match (0..commands).map(|_| client.receive()).collect::<Result<Vec<_>, _>>() {
             Ok(replies) => replies,
             Err(error) => {
                 (connection, trouble) = (None, error.to_string());
-                again.append(&mut in_flight);
+                again.extend(in_flight.drain(..).map(|(job, _)| job));
                 continue;
             }
         };
-        let job = in_flight.pop_front().expect("a job was in flight");
+        let (job, sent) = in_flight.pop_front().expect("a job was in flight");
         if let Some(refusal) =
             replies.iter().find(|reply| reply.is_error("TRYAGAIN") || reply.is_error("UNKNOWN"))
         {
-            (trouble, window) = (refusal.to_string(), (window - 0.5).max(1.0));
+            trouble = refusal.to_string();
+            window.note_refused();
             again.push_back(job);
             std::thread::sleep(Duration::from_millis(if in_flight.is_empty() { 20 } else { 0 }));
         } else {
-            (last_success, window) = (Instant::now(), (window + 0.1).min(WINDOW as f64));
+            last_success = Instant::now();
+            window.note_done(last_success - sent);
             done(job, &replies)?;
             if again.is_empty() {
                 again.extend(jobs.next());
@@ -103,7 +133,8 @@ impl Lane {
 
 /// Runs `work` on a thread for each lane of each region, sized for about `jobs` jobs in all.
 fn in_lanes(plan: &Plan, jobs: u64, work: impl Fn(&Lane) -> Result<()> + Sync) -> Result<()> {
-    let per_gateway = (jobs as usize / (2 * WINDOW * plan.cluster.nodes.len())).clamp(1, LANES_PER_GATEWAY);
+    let per_gateway =
+        (jobs as usize / (4 * FIRST_WINDOW * plan.cluster.nodes.len())).clamp(1, LANES_PER_GATEWAY);
     let lanes = plan.gateways.iter().enumerate().flat_map(|(region, own)| {
         let of = per_gateway * own.len();
         (0..of).map(move |number| {
@@ -125,37 +156,41 @@ pub(super) fn load_scripts(plan: &Plan) -> Result<Commands> {
         plan.gateways.iter().flatten().any(reachable),
         "no node in the cluster file accepts connections; is the cluster running?"
     );
-    let shas = Mutex::new([Vec::new(), Vec::new()]);
+    let shas = Mutex::new([Vec::new(), Vec::new(), Vec::new()]);
     in_lanes(plan, 0, |lane| {
-        let scripts = [workload::PURCHASE, workload::CREATE].into_iter().enumerate();
-        let encode =
-            |&(_, script): &(usize, &str), out: &mut Vec<u8>| resp::encode(out, &["SCRIPT", "LOAD", script]);
+        let scripts =
+            [workload::PURCHASE, workload::CREATE, workload::TRADE].into_iter().enumerate();
+        let encode = |&(_, script): &(usize, &str), out: &mut Vec<u8>| {
+            resp::encode(out, &["SCRIPT", "LOAD", script])
+        };
         pipeline(&lane.addresses, scripts, 1, encode, |(index, _), replies| {
             shas.lock()[index] =
                 replies[0].bytes().with_context(|| format!("SCRIPT LOAD: {}", replies[0]))?.into();
             Ok(())
         })
     })?;
-    let [purchase_sha, create_sha] = shas.into_inner();
-    Ok(Commands { run: plan.run, purchase_sha, create_sha })
+    let [purchase_sha, create_sha, trade_sha] = shas.into_inner();
+    Ok(Commands { run: plan.run, purchase_sha, create_sha, trade_sha })
 }
 
-/// Creates the visitors, and with `residents` those too, each from its own region.
-pub(super) fn create_players(plan: &Plan, commands: &Commands, residents: bool) -> Result<()> {
-    let first = |roster: &super::plan::Roster| if residents { 0 } else { roster.residents.len() };
-    let total = plan.rosters().map(|roster| (roster.len() - first(roster)) as u64).sum();
+/// Creates the players that must exist before the run, each from its own region.
+pub(super) fn create_players(plan: &Plan, commands: &Commands, preloaded: bool) -> Result<()> {
+    let total =
+        plan.populations().map(|population| population.to_create(preloaded).len() as u64).sum();
     let bar = progress::bar("creating players", total);
     in_lanes(plan, total, |lane| {
-        let ids = plan.rosters().flat_map(|roster| {
-            let first = if roster.region == lane.region { first(roster) } else { roster.residents.len() };
-            (first..roster.len()).map(|player| roster.id(player))
+        let ids = plan.populations().flat_map(|population| {
+            // Of another region's players, only visitors are created here.
+            population
+                .to_create(preloaded || population.region != lane.region)
+                .map(|player| population.id(player))
         });
         let ids = ids.filter(|&id| lane.serves(id) && plan.origin(id) == lane.region);
         pipeline(
             &lane.addresses,
             ids,
             1,
-            |&id, out| commands.create(out, id),
+            |&id, out| commands.create(out, None, id),
             |id, replies| match &replies[0] {
                 Frame::Int(0 | 1) => {
                     bar.inc(1);
@@ -169,17 +204,25 @@ pub(super) fn create_players(plan: &Plan, commands: &Commands, residents: bool) 
 }
 
 /// Reads back every player of whom anything is known, and every guild bank.
-pub(super) fn audit(plan: &Plan, commands: &Commands, books: &[Books], tally: &mut Tally) -> Result<()> {
-    fn known(books: &Books) -> impl Iterator<Item = (&Books, usize, PlayerId)> {
-        (0..books.roster.len())
-            .filter(|&player| books.ledger.knows(player))
-            .map(move |player| (books, player, books.roster.id(player)))
+pub(super) fn audit(
+    plan: &Plan,
+    commands: &Commands,
+    recorder: &[Recorder],
+    tally: &mut Tally,
+) -> Result<()> {
+    fn known(recorder: &Recorder) -> impl Iterator<Item = (&Recorder, usize, PlayerId)> {
+        (0..recorder.population.len())
+            .filter(|&player| recorder.ledger.knows(player))
+            .map(move |player| (recorder, player, recorder.population.id(player)))
     }
-    let total = books.iter().flat_map(known).count() as u64;
+    let total = recorder.iter().flat_map(known).count() as u64;
     let bar: ProgressBar = progress::bar("checking the final state", total);
     let findings = Mutex::new(&mut *tally);
     in_lanes(plan, total, |lane| {
-        let players = books.iter().filter(|books| books.roster.region == lane.region).flat_map(known);
+        let players = recorder
+            .iter()
+            .filter(|recorder| recorder.population.region == lane.region)
+            .flat_map(known);
         let encode = |&(_, _, id): &(_, _, PlayerId), out: &mut Vec<u8>| {
             resp::encode(out, &["MGET", &id.wallet(), &id.session()]);
             resp::encode(out, &["HGETALL", &id.inventory()]);
@@ -189,8 +232,8 @@ pub(super) fn audit(plan: &Plan, commands: &Commands, books: &[Books], tally: &m
             players.filter(|job| lane.serves(job.2)),
             2,
             encode,
-            |(books, player, id), replies| {
-                if let Err(why) = books.ledger.audit(player, id, replies) {
+            |(recorder, player, id), replies| {
+                if let Err(why) = recorder.ledger.audit(player, id, replies) {
                     findings.lock().note_wrong(format!("final state of {}: {why}", id.wallet()));
                 }
                 bar.inc(1);

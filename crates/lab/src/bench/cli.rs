@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 
 use super::options::{Load, Share};
 use super::plan::Plan;
-use super::{Outcome, Report, bulk, market};
-use crate::cluster::{Cluster, Node, save_json};
+use super::windows::WindowReport;
+use super::{Outcome, Report, Span, bulk, market};
+use crate::cluster::{Cluster, Node};
 use crate::topology::Topology;
 
 #[derive(clap::Args)]
@@ -18,6 +19,9 @@ pub struct BenchArgs {
     cluster: PathBuf,
     #[command(flatten)]
     load: Load,
+    /// Accepted for older scripts. Writes are repeated unless --no-retry or --no-once is given
+    #[arg(long = "retry", hide = true, conflicts_with_all = ["retry", "once"])]
+    _retry_as_usual: bool,
     #[command(flatten)]
     output: Output,
     /// Also saves the raw histograms, for `bench-merge`
@@ -31,18 +35,17 @@ pub struct BenchArgs {
 
 impl BenchArgs {
     pub fn run(self) -> Result<()> {
-        if self.market.workload != market::Workload::Reference {
-            let options = market::Options { connections: self.share.connections, ..self.market };
+        let Some(usual) = self.market.workload.uneven_shares() else {
+            let options = market::Options { share: self.share, ..self.market };
             let (outcome, ()) =
                 market::run(&Cluster::load(&self.cluster)?, &self.load, &options, |_, _| Ok(()))?;
-            match self.output.json {
-                true => println!("{}", serde_json::to_string_pretty(&outcome)?),
-                false => print!("{outcome}"),
-            }
-            return Ok(());
-        }
-        let (outcome, ()) = super::run(&Cluster::load(&self.cluster)?, &self.load, &self.share, |_| Ok(()))?;
-        let saved = self.save.map_or(Ok(()), |file| save_json(&file, &outcome));
+            self.output.print_market(&outcome)?;
+            return self.save.map_or(Ok(()), |file| outcome.save(&file));
+        };
+        let load = Load { uneven: self.load.uneven.clone().or(usual), ..self.load };
+        let (outcome, ()) =
+            super::run(&Cluster::load(&self.cluster)?, &load, &self.share, |_| Ok(()))?;
+        let saved = self.save.map_or(Ok(()), |file| outcome.save(&file));
         self.output.print(&outcome).and(saved)
     }
 }
@@ -55,15 +58,40 @@ struct Output {
     /// Adds a line for each second to the text report
     #[arg(long)]
     timeline: bool,
+    /// Adds the figures of these seconds alone. It may be given several times
+    #[arg(long = "window", value_name = "FROM..TO")]
+    windows: Vec<Span>,
+    /// Ends the text report with one line of figures, for scripts
+    #[arg(long, conflicts_with = "json")]
+    summary: bool,
+    /// Also draws latency and refusals over time, as SVG
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
 }
 
 impl Output {
+    fn print_market(&self, outcome: &market::Outcome) -> Result<()> {
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(outcome)?),
+            false => print!("{outcome}"),
+        }
+        Ok(())
+    }
+
     fn print(&self, outcome: &Outcome) -> Result<()> {
-        let report = Report::new(outcome);
+        let windows = self.windows.iter().map(|&span| WindowReport::new(outcome, span));
+        let report = Report { windows: windows.collect::<Result<_>>()?, ..Report::new(outcome) };
         match (self.json, self.timeline) {
             (true, _) => println!("{}", serde_json::to_string_pretty(&report)?),
             (false, true) => print!("{}\n{report}", report.timeline_text()),
             (false, false) => print!("{report}"),
+        }
+        if self.summary {
+            println!("{}", report.summary());
+        }
+        if let Some(file) = &self.plot {
+            std::fs::write(file, report.plot())
+                .with_context(|| format!("cannot write {}", file.display()))?;
         }
         report.verdict()
     }
@@ -80,14 +108,28 @@ pub struct MergeArgs {
 
 impl MergeArgs {
     pub fn run(self) -> Result<()> {
-        let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<Outcome>(&std::fs::read(file)?)?);
+        let read =
+            |file: &Path| anyhow::Ok(serde_json::from_slice::<Outcome>(&std::fs::read(file)?)?);
         let cannot = |file: &Path| format!("cannot merge {}", file.display());
+        let note_share = |share: f64| {
+            if share < 1.0 - 1e-6 {
+                eprintln!("note: these files cover only {:.0}% of the load", share * 100.0);
+            }
+        };
+        if let Ok(mut merged) = market::Outcome::load(&self.files[0]) {
+            for file in &self.files[1..] {
+                let outcome = market::Outcome::load(file);
+                outcome.and_then(|outcome| merged.merge(outcome)).with_context(|| cannot(file))?;
+            }
+            note_share(merged.share);
+            return self.output.print_market(&merged);
+        }
         let mut merged = read(&self.files[0]).with_context(|| cannot(&self.files[0]))?;
         for file in &self.files[1..] {
             read(file).and_then(|outcome| merged.merge(outcome)).with_context(|| cannot(file))?;
         }
         if !merged.whole {
-            eprintln!("note: these files cover only {:.0}% of the load", merged.share * 100.0);
+            note_share(merged.share);
         }
         self.output.print(&merged)
     }
@@ -122,9 +164,11 @@ impl PreloadArgs {
         let share = Share { regions: self.regions, part: self.part, ..Share::default() };
         let plan = Plan::new(Cluster::load(&self.cluster)?, load, &share)?;
         let began = Instant::now();
-        bulk::create_players(&plan, &bulk::load_scripts(&plan)?, true)?;
-        let (players, seconds) =
-            (plan.rosters().map(|roster| roster.len()).sum::<usize>(), began.elapsed().as_secs_f64());
+        bulk::create_players(&plan, &bulk::load_scripts(&plan)?, false)?;
+        let (players, seconds) = (
+            plan.populations().map(|population| population.len()).sum::<usize>(),
+            began.elapsed().as_secs_f64(),
+        );
         println!(
             "{players} players, {} keys, in {seconds:.0} s ({:.0} players/s)",
             3 * players,
@@ -153,11 +197,17 @@ impl ClusterFileArgs {
             login: Default::default(),
         };
         for node in &self.nodes {
-            let (region, resp) =
-                node.split_once('=').with_context(|| format!("{node:?} is not REGION=HOST:PORT"))?;
+            let (region, resp) = node
+                .split_once('=')
+                .with_context(|| format!("{node:?} is not REGION=HOST:PORT"))?;
             cluster.topology.region(region)?;
             let name = format!("{region}-{}", cluster.nodes_in(region).count() + 1);
-            cluster.nodes.push(Node { name, region: region.into(), resp: resp.into(), ..Node::default() });
+            cluster.nodes.push(Node {
+                name,
+                region: region.into(),
+                resp: resp.into(),
+                ..Node::default()
+            });
         }
         println!("{}", serde_json::to_string_pretty(&cluster)?);
         Ok(())

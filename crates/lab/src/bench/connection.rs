@@ -72,7 +72,9 @@ impl<R> Connection<R> {
 
     /// How long the oldest request has waited.
     pub fn waiting(&self, now: Instant) -> Duration {
-        self.in_flight.front().map_or(Duration::ZERO, |(queued, _)| now.saturating_duration_since(*queued))
+        self.in_flight
+            .front()
+            .map_or(Duration::ZERO, |(queued, _)| now.saturating_duration_since(*queued))
     }
 
     /// Queues a request, whose one command `encode` appends.
@@ -86,7 +88,9 @@ impl<R> Connection<R> {
             return Ok(());
         }
         self.open(registry)?;
-        while let Some(stream) = self.stream.as_mut().filter(|_| self.writable && !self.unsent.is_empty()) {
+        while let Some(stream) =
+            self.stream.as_mut().filter(|_| self.writable && !self.unsent.is_empty())
+        {
             match stream.write(&self.unsent) {
                 Ok(length) => {
                     self.used = true;
@@ -109,7 +113,8 @@ impl<R> Connection<R> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         self.writable |= event.is_writable();
         let ended = event.is_read_closed() || event.is_error();
-        // TLS may hold bytes of its own, both ways, and only reading until it would block moves them all.
+        // TLS may hold bytes of its own, both ways, and only reading until it would block moves
+        // them all.
         let exhaust = ended || stream.is_tls();
         let mut readable = event.is_readable() || exhaust;
         while readable {
@@ -130,8 +135,9 @@ impl<R> Connection<R> {
                     }
                     return Err(io::Error::other(format!("cannot log in: {reply}")));
                 }
-                let unasked =
-                    || io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"));
+                let unasked = || {
+                    io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"))
+                };
                 answered(self.in_flight.pop_front().ok_or_else(unasked)?.1, &reply, now);
             }
             self.unparsed.drain(..parsed);

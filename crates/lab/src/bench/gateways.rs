@@ -1,17 +1,18 @@
-//! One crowd's connections to the gateways, and the choice of one for each request.
+//! One group's connections to the gateways, and the choice of one for each request.
 //!
 //! Replies on a connection come in order, so one slow request delays all that were sent behind it.
 //! A real game has thousands of connections; with our few hundred, that would inflate the tail. So
-//! traffic that is expected to be slow has connections of its own, and requests go round the others.
+//! traffic that is expected to be slow has connections of its own, and requests go round the
+//! others.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
 
 use super::connection::Connection;
+use super::plan::{Plan, Population};
 
 /// A gateway whose connection failed is left alone for this long.
 const DOWN_FOR: Duration = Duration::from_millis(250);
@@ -26,9 +27,12 @@ const SPARES_PER_CONNECTION: usize = 3;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Traffic {
     Ordinary,
-    /// Players who have just moved, and repeats.
+    /// Players who have just moved, repeats, and writes that come from abroad or race one.
     Unsettled,
     Guild,
+    Trades,
+    PairReads,
+    SignUps,
 }
 
 struct Pool {
@@ -55,23 +59,28 @@ impl Pool {
         }
         let delay = |&position: &usize| waiting(self.turns[position]);
         let on_time = candidates.clone().find(|position| delay(position) < overdue);
-        let chosen = on_time.or_else(|| candidates.min_by_key(delay)).expect("a pool is never empty");
+        let chosen =
+            on_time.or_else(|| candidates.min_by_key(delay)).expect("a pool is never empty");
         self.turns.rotate_left(chosen + 1);
     }
 }
 
 struct Gateway {
     /// Indexed by `Traffic`.
-    pools: [Pool; 3],
+    pools: [Pool; 6],
     connections: Range<usize>,
     down_until: Instant,
 }
 
 pub(super) struct Gateways<R> {
     pub connections: Vec<Connection<R>>,
-    /// The region's own, then any to fall back on, nearest first.
+    /// The region's own, then those of the others that it may need, nearest first.
     gateways: Vec<Gateway>,
+    /// Which of them each region has.
+    by_region: Vec<Range<usize>>,
     own: usize,
+    /// Whether a request goes to another region when all of its own are down.
+    falls_back: bool,
     /// A connection whose oldest request has waited this long is stuck behind something.
     overdue: Duration,
 }
@@ -79,23 +88,34 @@ pub(super) struct Gateways<R> {
 impl<R> Gateways<R> {
     /// Connection `i` gets the token `first_token + i`.
     pub fn new(
-        own: &[SocketAddr],
-        fallback: &[SocketAddr],
-        per_gateway: usize,
+        plan: &Plan,
+        population: &Population,
         overdue: Duration,
         first_token: usize,
     ) -> Self {
+        let (load, per_gateway) = (&plan.load, plan.connections_per_gateway(population));
+        let (few, if_used) =
+            (per_gateway.div_ceil(4), |share: f64| if share > 0.0 { per_gateway } else { 0 });
+        let sizes = [
+            per_gateway,
+            few,
+            few,
+            if_used(load.uneven.trades),
+            if_used(load.uneven.pair_reads),
+            if_used(load.shape.most_new_players()),
+        ];
         let now = Instant::now();
         let mut connections = Vec::new();
-        let gateway = |&address: &SocketAddr| {
+        let gateway = |&address| {
             let first = connections.len();
             let mut add = |count: usize| {
                 let added = connections.len()..connections.len() + count;
-                connections
-                    .extend(added.clone().map(|index| Connection::new(address, Token(first_token + index))));
+                connections.extend(
+                    added.clone().map(|index| Connection::new(address, Token(first_token + index))),
+                );
                 added.collect()
             };
-            let pools = [per_gateway, per_gateway.div_ceil(4), per_gateway.div_ceil(4)].map(|size| Pool {
+            let pools = sizes.map(|size| Pool {
                 turns: add(size),
                 spares: add(size * SPARES_PER_CONNECTION),
                 pass: now,
@@ -103,24 +123,51 @@ impl<R> Gateways<R> {
             });
             Gateway { pools, connections: first..connections.len(), down_until: now }
         };
-        let gateways = own.iter().chain(fallback).map(gateway).collect();
-        Gateways { connections, gateways, own: own.len(), overdue }
+        let (mut addresses, own) =
+            (plan.gateways[population.region].clone(), plan.gateways[population.region].len());
+        if load.repeats() || load.uneven.writes() > 0.0 {
+            addresses.extend(plan.fallback(population.region));
+        }
+        let gateways = addresses.iter().map(gateway).collect();
+        let by_region = plan.gateways.iter().map(|region| {
+            let first = addresses.iter().position(|address| *address == region[0]);
+            first.map_or(0..0, |first| first..first + region.len())
+        });
+        Gateways {
+            connections,
+            gateways,
+            by_region: by_region.collect(),
+            own,
+            falls_back: load.repeats(),
+            overdue,
+        }
     }
 
     /// Connects to the region's own gateways. A connection that fails is opened again when needed.
     pub fn connect(&mut self, registry: &Registry) {
-        for &index in
-            self.gateways[..self.own].iter().flat_map(|gateway| &gateway.pools).flat_map(|pool| &pool.turns)
+        for &index in self.gateways[..self.own]
+            .iter()
+            .flat_map(|gateway| &gateway.pools)
+            .flat_map(|pool| &pool.turns)
         {
             _ = self.connections[index].open(registry);
         }
     }
 
-    /// A connection to the gateway that `affinity` always picks while it is up. None if all are down.
-    pub fn choose(&mut self, affinity: usize, traffic: Traffic, now: Instant) -> Option<usize> {
-        let own = (0..self.own).map(|step| (affinity + step) % self.own);
+    /// A connection to the gateway of `region` that `affinity` always picks while it is up. None if
+    /// all are down.
+    pub fn choose(
+        &mut self,
+        region: usize,
+        affinity: usize,
+        traffic: Traffic,
+        now: Instant,
+    ) -> Option<usize> {
+        let local = self.by_region[region].clone();
+        let local = (0..local.len()).map(|step| local.start + (affinity + step) % local.len());
+        let anywhere = 0..if self.falls_back { self.gateways.len() } else { 0 };
         let gateway =
-            own.chain(self.own..self.gateways.len()).find(|&index| self.gateways[index].down_until <= now)?;
+            local.chain(anywhere).find(|&index| self.gateways[index].down_until <= now)?;
         let pool = &mut self.gateways[gateway].pools[traffic as usize];
         if pool.pass != now || pool.batched >= BATCH {
             pool.next_turn(self.overdue, |index| self.connections[index].waiting(now));
@@ -131,7 +178,9 @@ impl<R> Gateways<R> {
     }
 
     pub fn mark_down(&mut self, connection: usize, now: Instant) {
-        for gateway in self.gateways.iter_mut().filter(|gateway| gateway.connections.contains(&connection)) {
+        for gateway in
+            self.gateways.iter_mut().filter(|gateway| gateway.connections.contains(&connection))
+        {
             gateway.down_until = now + DOWN_FOR;
         }
     }

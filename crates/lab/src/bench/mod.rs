@@ -1,18 +1,18 @@
 //! The load generator.
 //!
-//! A run has three phases. `bulk` creates the players at full speed. Then `driver` threads offer the
-//! load, open loop: each owns a `crowd` of players in each region, whose `books` check and time every
-//! reply. Last, `bulk` reads the final state back. The raw `outcome` merges with other generators',
-//! and a `report` is computed from it. A new kind of write needs an `Arrival`, an `Op` and a `Series`.
+//! A run has three phases. `bulk` creates the players at full speed. Then `driver` threads offer
+//! the load, open loop: each owns a `group` of players in each region, whose `recorder` checks and
+//! times every reply. Last, `bulk` reads the final state back. The raw `outcome` merges with other
+//! generators', and a `report` is computed from it. A new kind of write needs an `Arrival`, an `Op`
+//! and a `Series`.
 
 mod arrivals;
-mod books;
 mod bulk;
 mod cli;
 mod connection;
-mod crowd;
 mod driver;
 mod gateways;
+mod group;
 mod ledger;
 pub mod market;
 mod monitor;
@@ -20,21 +20,28 @@ mod options;
 mod outcome;
 mod plan;
 mod player;
+mod plot;
+mod recorder;
 pub mod render;
 mod report;
+mod shape;
+mod slots;
 mod tally;
+mod uneven;
+mod windows;
 mod workload;
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-pub use books::Window;
 pub use cli::{BenchArgs, ClusterFileArgs, MergeArgs, PreloadArgs};
 pub use monitor::{Sample, fast_share, rise};
-pub use options::{Load, Mix, Share};
+pub use options::{Load, Mix, Routing, Share, UnevenShares};
 pub use outcome::Outcome;
+pub use recorder::Window;
 pub use report::{FAILED_MS, Latency, Report};
+pub use shape::{Shape, Span};
 pub use tally::{Failure, Series};
 pub use workload::PURCHASE;
 
@@ -47,8 +54,11 @@ use tally::Tally;
 /// Time for the threads to set up and connect before the warm-up begins.
 const LEAD_IN: Duration = Duration::from_millis(500);
 const CALM_WITHIN: Duration = Duration::from_secs(3);
+const REFRESH_SLOTS_EVERY: Duration = Duration::from_millis(500);
+const DEFAULT_ONCE_TTL_S: u64 = 600;
 
-/// Runs a benchmark. `meanwhile` runs beside the load, which is how experiments inject their faults.
+/// Runs a benchmark. `meanwhile` runs beside the load, which is how experiments inject their
+/// faults.
 pub fn run<T>(
     cluster: &Cluster,
     load: &Load,
@@ -57,7 +67,9 @@ pub fn run<T>(
 ) -> Result<(Outcome, T)> {
     let plan = &Plan::new(cluster.clone(), load.clone(), share)?;
     let commands = &bulk::load_scripts(plan)?;
-    bulk::create_players(plan, commands, load.preloaded.is_none())?;
+    bulk::create_players(plan, commands, load.preloaded.is_some())?;
+
+    plan.refresh_slot_maps().context("cannot route as a cluster client")?;
 
     let home = plan.threads[0][0].region;
     let mut gateways: Vec<String> = plan.gateways[home]
@@ -66,16 +78,20 @@ pub fn run<T>(
         .chain(plan.fallback(home))
         .map(|address| address.to_string())
         .collect();
-    let wait = match share.start_at {
+    let status = gateways.iter().find_map(|gateway| Status::fetch(gateway).ok());
+    let once_ttl_s = status.and_then(|status| status.once_ttl_s);
+    let once_ttl = Duration::from_secs(once_ttl_s.unwrap_or(DEFAULT_ONCE_TTL_S));
+    let wait = match share.time_to_start()? {
         None => {
-            // Creating players runs flat out, and its backlog is no part of the load being measured.
+            // Creating players runs flat out, and its backlog is no part of the load being
+            // measured.
             let calm = |status: Status| status.total(|node| node.unordered_writes) == 0;
-            wait_for(CALM_WITHIN, || Ok(Status::fetch(&gateways[0]).map_or(true, calm).then_some(())))?;
+            wait_for(CALM_WITHIN, || {
+                Ok(Status::fetch(&gateways[0]).map_or(true, calm).then_some(()))
+            })?;
             LEAD_IN
         }
-        Some(time) => (SystemTime::UNIX_EPOCH + Duration::from_secs(time))
-            .duration_since(SystemTime::now())
-            .context("--start-at passed before the players were created; give a later time")?,
+        Some(wait) => wait,
     };
     // Each poll asks every node, so a region's other generators leave it to the first.
     if share.part.index > 0 {
@@ -84,24 +100,37 @@ pub fn run<T>(
     let start = Instant::now() + wait + Duration::from_secs(load.warmup.into());
     let window = Window { start, end: start + Duration::from_secs(load.seconds.into()) };
 
-    let (books, observed, side_result) = std::thread::scope(|scope| {
+    let (recorder, observed, side_result) = std::thread::scope(|scope| {
         let drivers: Vec<_> = plan
             .threads
             .iter()
-            .map(|rosters| scope.spawn(move || driver::drive(plan, rosters, commands, window)))
+            .map(|populations| {
+                scope.spawn(move || driver::drive(plan, populations, commands, window, once_ttl))
+            })
             .collect();
         let monitor = scope.spawn(|| monitor::watch(cluster, gateways, window));
+        scope.spawn(|| {
+            while Instant::now() < window.end && !crate::process::interrupted() {
+                // While a region is down its last map stays, and requests find another gateway.
+                _ = plan.refresh_slot_maps();
+                std::thread::sleep(REFRESH_SLOTS_EVERY);
+            }
+        });
         let side_result = meanwhile(window);
-        let books: Result<Vec<_>> =
-            drivers.into_iter().map(|driver| driver.join().expect("a driver does not panic")).collect();
-        (books, monitor.join().expect("the monitor does not panic"), side_result)
+        let recorder: Result<Vec<_>> = drivers
+            .into_iter()
+            .map(|driver| driver.join().expect("a driver does not panic"))
+            .collect();
+        (recorder, monitor.join().expect("the monitor does not panic"), side_result)
     });
-    let (books, side_result) = (books?.into_iter().flatten().collect::<Vec<_>>(), side_result?);
+    let (recorder, side_result) =
+        (recorder?.into_iter().flatten().collect::<Vec<_>>(), side_result?);
 
     let mut tally = Tally::default();
-    books.iter().for_each(|books| tally.add(&books.tally));
-    let audit_error = bulk::audit(plan, commands, &books, &mut tally).err().map(|error| format!("{error:#}"));
-    let driven: f64 = plan.rosters().map(|roster| roster.share).sum();
+    recorder.iter().for_each(|recorder| tally.add(&recorder.tally));
+    let audit_error =
+        bulk::audit(plan, commands, &recorder, &mut tally).err().map(|error| format!("{error:#}"));
+    let driven: f64 = plan.populations().map(|population| population.share).sum();
     let whole = share.start_at.is_none() || driven > 1.0 - 1e-6;
     let topology = cluster.topology.clone();
     let outcome = Outcome {
@@ -113,6 +142,7 @@ pub fn run<T>(
         tally,
         observed,
         audit_error,
+        once_ttl_s,
     };
     Ok((outcome, side_result))
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::books::Window;
+use super::recorder::Window;
 use crate::cluster::Cluster;
 use crate::proxy::LinkStats;
 use crate::status::{NodeStatus, Status};
@@ -26,6 +26,15 @@ pub struct Observed {
     /// The share of this machine's CPU time that was not idle.
     pub machine_busy: f64,
     pub generator_cores: f64,
+    /// What the machine of each generator sent.
+    pub packets: Vec<Packets>,
+}
+
+/// Packets a second that all programs on one machine sent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Packets {
+    pub network: f64,
+    pub loopback: f64,
 }
 
 impl Observed {
@@ -50,10 +59,9 @@ pub fn rise(samples: &[Sample], counter: impl Fn(&NodeStatus) -> f64) -> f64 {
 /// The share of writes that the gateways of `region`, or all, completed on the fast path.
 pub fn fast_share(samples: &[Sample], region: Option<&str>) -> Option<f64> {
     let count = |path: fn(&NodeStatus) -> u64| {
-        rise(
-            samples,
-            |node| if region.is_none_or(|region| node.region == region) { path(node) as f64 } else { 0.0 },
-        )
+        rise(samples, |node| {
+            if region.is_none_or(|region| node.region == region) { path(node) as f64 } else { 0.0 }
+        })
     };
     let (fast, ordered) = (count(|node| node.writes.fast), count(|node| node.writes.ordered));
     (fast + ordered > 0.0).then(|| fast / (fast + ordered))
@@ -65,22 +73,32 @@ pub(super) fn watch(cluster: &Cluster, mut gateways: Vec<String>, window: Window
     let links = || cluster.lab.as_ref().and_then(|dir| local::link_stats(dir).ok());
     let bar = progress::bar("seconds of load", seconds);
     window.sleep_until(0.0);
-    let (links_before, clocks_before) = (links(), CpuClocks::read());
+    let (links_before, counters_before) = (links(), MachineCounters::read());
     let mut observed = Observed::default();
     let mut second = 0;
     while second <= seconds && !process::interrupted() {
         window.sleep_until(second as f64);
         bar.set_position(second);
         if second == seconds {
-            observed.links = links().zip(links_before.as_ref()).map(|(after, before)| after.since(before));
-            let clocks = CpuClocks::read();
-            observed.machine_busy =
-                1.0 - (clocks.idle - clocks_before.idle) / (clocks.all - clocks_before.all).max(1.0);
-            observed.generator_cores = (clocks.own_s - clocks_before.own_s) / window.now_s();
+            observed.links =
+                links().zip(links_before.as_ref()).map(|(after, before)| after.since(before));
+            let counters = MachineCounters::read();
+            observed.machine_busy = 1.0
+                - (counters.idle - counters_before.idle)
+                    / (counters.all - counters_before.all).max(1.0);
+            observed.generator_cores = (counters.own_s - counters_before.own_s) / window.now_s();
+            observed.packets.push(Packets {
+                network: (counters.network_packets - counters_before.network_packets)
+                    / window.now_s(),
+                loopback: (counters.loopback_packets - counters_before.loopback_packets)
+                    / window.now_s(),
+            });
         }
         let at_s = window.now_s().max(second as f64);
         match gateways.first().map(|gateway| Status::fetch(gateway)) {
-            Some(Ok(status)) => observed.samples.push(Sample { at_s: (at_s * 10.0).floor() / 10.0, status }),
+            Some(Ok(status)) => {
+                observed.samples.push(Sample { at_s: (at_s * 10.0).floor() / 10.0, status })
+            }
             Some(Err(_)) => gateways.rotate_left(1),
             None => {}
         }
@@ -89,19 +107,35 @@ pub(super) fn watch(cluster: &Cluster, mut gateways: Vec<String>, window: Window
     observed
 }
 
-struct CpuClocks {
+struct MachineCounters {
     /// The whole machine's, in ticks.
     idle: f64,
     all: f64,
     own_s: f64,
+    network_packets: f64,
+    loopback_packets: f64,
 }
 
-impl CpuClocks {
-    fn read() -> CpuClocks {
+impl MachineCounters {
+    fn read() -> MachineCounters {
         let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let ticks: Vec<f64> =
-            stat.split_whitespace().skip(1).take(8).filter_map(|field| field.parse().ok()).collect();
-        CpuClocks {
+        let ticks: Vec<f64> = stat
+            .split_whitespace()
+            .skip(1)
+            .take(8)
+            .filter_map(|field| field.parse().ok())
+            .collect();
+        let devices = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+        let sent = |loopback: bool| -> f64 {
+            let devices = devices.lines().filter_map(|line| line.split_once(':'));
+            let chosen = devices.filter(|(name, _)| (name.trim() == "lo") == loopback);
+            chosen
+                .filter_map(|(_, counts)| counts.split_whitespace().nth(9)?.parse::<f64>().ok())
+                .sum()
+        };
+        MachineCounters {
+            network_packets: sent(false),
+            loopback_packets: sent(true),
             idle: ticks.iter().skip(3).take(2).sum(),
             all: ticks.iter().sum(),
             own_s: onetrip_pacing::cpu_time().as_secs_f64(),

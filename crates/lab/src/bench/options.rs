@@ -1,10 +1,13 @@
 //! The flags of `bench`. Their defaults are the reference workload.
 
 use std::str::FromStr;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::{Deserialize, Serialize};
+
+use super::shape::Shape;
 
 /// What the whole cluster is offered. It is the same for all generators of one run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Parser)]
@@ -32,7 +35,8 @@ pub struct Load {
     #[arg(long, value_name = "SHARE", default_value_t = 0.2)]
     pub back_to_back: f64,
     /// Sends each player's writes this many at once
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub pipeline: u32,
     /// One write in this many is a player's first from a new region. 0 for none
     #[arg(long, value_name = "N", default_value_t = 500)]
@@ -43,9 +47,74 @@ pub struct Load {
     /// Reads a second of that bank
     #[arg(long, value_name = "R", default_value_t = 0)]
     pub hot_read_rate: u32,
-    /// Sends writes under ONCE, and repeats those that fail, through another region if need be
-    #[arg(long)]
+    /// Sends writes without ONCE, and so never repeats them
+    #[arg(long = "no-once", action = clap::ArgAction::SetFalse)]
+    pub once: bool,
+    /// Gives up a write that fails, instead of repeating it (through another region if need be)
+    #[arg(long = "no-retry", action = clap::ArgAction::SetFalse)]
     pub retry: bool,
+    /// Which node of its region a request goes to
+    #[arg(long, value_enum, default_value_t = Routing::Any)]
+    pub routing: Routing,
+    #[command(flatten)]
+    pub uneven: UnevenShares,
+    #[command(flatten)]
+    pub shape: Shape,
+}
+
+/// Traffic that takes the place of some of the players' routine writes. `--workload` names usual
+/// mixes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Uneven traffic, each as a share of --rate")]
+pub struct UnevenShares {
+    /// Credits from another region, all of them to one player in ten
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub abroad: f64,
+    /// Rewards that a host pays at one instant to a lobby of 2 to 100 players, some of them abroad
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub lobbies: f64,
+    /// Writes of a session by its player and, at the same instant, by a second device anywhere
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub second_devices: f64,
+    /// Purchases from another player, a tenth of them from a popular one
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub trades: f64,
+    /// Reads of two players' wallets at once, on top of the other reads
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub pair_reads: f64,
+}
+
+impl UnevenShares {
+    /// The share of all writes that these are.
+    pub fn writes(&self) -> f64 {
+        self.abroad + self.lobbies + self.second_devices + self.trades
+    }
+
+    fn each(&mut self) -> [&mut f64; 5] {
+        let UnevenShares { abroad, lobbies, second_devices, trades, pair_reads } = self;
+        [abroad, lobbies, second_devices, trades, pair_reads]
+    }
+
+    /// Takes from a workload's `usual` shares those that no flag has set.
+    pub fn or(mut self, mut usual: UnevenShares) -> UnevenShares {
+        for (own, usual) in
+            self.each().into_iter().zip(usual.each()).filter(|(own, _)| **own == 0.0)
+        {
+            *own = *usual;
+        }
+        self
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Routing {
+    /// One drawn at random for each request, as through a load balancer
+    Any,
+    /// The one that the region's slot map names, as a Redis Cluster client chooses
+    Cluster,
+    /// Always the same one for a player, and the same connection while it has requests in flight
+    Player,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -63,15 +132,34 @@ impl Load {
         Load { rate, seconds, ..Load::parse_from(["", "--rate=1", "--seconds=1"]) }
     }
 
+    /// Whether a write that fails is sent again.
+    pub fn repeats(&self) -> bool {
+        self.once && self.retry
+    }
+
     pub fn player_count(&self) -> u32 {
         self.players.unwrap_or(self.rate.saturating_mul(7))
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        ensure!((0.0..=100.0).contains(&self.reads_per_write), "--reads-per-write must be between 0 and 100");
-        ensure!((0.0..=0.9).contains(&self.back_to_back), "--back-to-back must be between 0 and 0.9");
-        ensure!(self.roam_every == 0 || self.roam_every >= 20, "--roam-every must be 0, or at least 20");
-        Ok(())
+        ensure!(
+            (0.0..=100.0).contains(&self.reads_per_write),
+            "--reads-per-write must be between 0 and 100"
+        );
+        ensure!(
+            (0.0..=0.9).contains(&self.back_to_back),
+            "--back-to-back must be between 0 and 0.9"
+        );
+        let is_valid = self.uneven.clone().each().iter().all(|share| (0.0..=1.0).contains(*share));
+        ensure!(
+            is_valid && self.uneven.writes() <= 0.9,
+            "uneven traffic may be between 0 and 0.9 of all writes"
+        );
+        ensure!(
+            self.roam_every == 0 || self.roam_every >= 20,
+            "--roam-every must be 0, or at least 20"
+        );
+        self.shape.validate()
     }
 }
 
@@ -96,6 +184,20 @@ pub struct Share {
     pub threads: Option<u32>,
 }
 
+impl Share {
+    /// Names a run's data, in the same way for all generators that start together.
+    pub(super) fn run(&self) -> u32 {
+        self.start_at.map_or_else(rand::random, |time| super::player::scramble(time) as u32)
+    }
+
+    /// How long it is until `--start-at`, if that was given.
+    pub(super) fn time_to_start(&self) -> Result<Option<Duration>> {
+        let start = self.start_at.map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time));
+        let wait = start.map(|start| start.duration_since(SystemTime::now())).transpose();
+        wait.context("--start-at passed before the players were created; give a later time")
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// From 0.
@@ -112,7 +214,9 @@ impl Default for Part {
 impl Part {
     /// This part of `all`. The parts cover it without overlap.
     pub fn slice(self, all: std::ops::Range<u32>) -> std::ops::Range<u32> {
-        let edge = |index: u32| all.start + (all.len() as u64 * u64::from(index) / u64::from(self.of)) as u32;
+        let edge = |index: u32| {
+            all.start + (all.len() as u64 * u64::from(index) / u64::from(self.of)) as u32
+        };
         edge(self.index)..edge(self.index + 1)
     }
 }

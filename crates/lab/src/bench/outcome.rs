@@ -1,12 +1,14 @@
 //! Everything that a run recorded. Reports and experiments are computed from this.
 
 use std::ops::Range;
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::monitor::Observed;
 use super::options::Load;
+use super::shape::Span;
 use super::tally::{SLOT_MS, SLOTS_PER_SECOND, Second, Series, Tally};
 use crate::histogram::Histogram;
 use crate::topology::Topology;
@@ -24,9 +26,17 @@ pub struct Outcome {
     pub observed: Observed,
     /// Why the final state could not be read back, if it could not.
     pub audit_error: Option<String>,
+    /// How long the cluster keeps tokens, if it says.
+    pub once_ttl_s: Option<u64>,
 }
 
 impl Outcome {
+    /// Writes it for `bench-merge`, on one line: indenting its histograms would double their size.
+    pub fn save(&self, file: &Path) -> Result<()> {
+        std::fs::write(file, serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+
     /// Adds what another generator of the same run recorded.
     pub fn merge(&mut self, other: Outcome) -> Result<()> {
         ensure!(
@@ -41,6 +51,7 @@ impl Outcome {
         let (ours, theirs) = (&mut self.observed, other.observed);
         ours.machine_busy = ours.machine_busy.max(theirs.machine_busy);
         ours.generator_cores += theirs.generator_cores;
+        ours.packets.extend(theirs.packets);
         if theirs.samples.len() > ours.samples.len() {
             ours.samples = theirs.samples;
         }
@@ -57,22 +68,44 @@ impl Outcome {
     }
 
     pub fn series(&self, region: usize, series: Series) -> Histogram {
-        self.tally.regions[&region].series.get(&series).cloned().unwrap_or_default()
+        self.during(region, series, 0..usize::MAX)
+    }
+
+    /// The requests of one kind that fell due in these seconds.
+    pub fn during(&self, region: usize, series: Series, seconds: Range<usize>) -> Histogram {
+        let mut sum = Histogram::default();
+        let recorded = self.seconds(region, seconds).flat_map(|second| &second.series);
+        recorded.filter(|(kind, _)| series.includes(**kind)).for_each(|(_, times)| sum.add(times));
+        sum
     }
 
     /// The player writes that fell due in these seconds.
     pub fn player_writes(&self, region: usize, seconds: Range<usize>) -> Histogram {
-        let mut sum = Histogram::default();
-        self.seconds(region, seconds).for_each(|second| sum.add(&second.player_writes));
-        sum
+        self.during(region, Series::PlayerWrites, seconds)
+    }
+
+    /// Every region's record of these seconds.
+    pub fn all_regions(&self, seconds: Range<usize>) -> impl Iterator<Item = &Second> {
+        self.regions().flat_map(move |region| self.seconds(region, seconds.clone()))
+    }
+
+    /// How many requests of the chosen kinds fell due, in one region or all.
+    pub fn count(&self, region: Option<usize>, chosen: impl Fn(Series) -> bool) -> u64 {
+        let regions = self.regions().filter(|&index| region.is_none_or(|region| region == index));
+        let recorded =
+            regions.flat_map(|region| self.seconds(region, 0..usize::MAX)).flat_map(|s| &s.series);
+        recorded.filter(|(kind, _)| chosen(**kind)).map(|(_, times)| times.count()).sum()
+    }
+
+    /// What the generators of this outcome offered, on average over `span`.
+    pub fn offered_writes_per_s(&self, span: Span) -> f64 {
+        let Load { rate, hot_rate, shape, .. } = &self.load;
+        (self.share * (f64::from(*rate) * shape.mean(span) + f64::from(*hot_rate))).round()
     }
 
     /// The writes acknowledged in these seconds, in all regions.
     pub fn acknowledged(&self, seconds: Range<usize>) -> u64 {
-        self.regions()
-            .flat_map(|region| self.seconds(region, seconds.clone()))
-            .map(|second| second.acknowledged)
-            .sum()
+        self.all_regions(seconds).map(|second| second.acknowledged).sum()
     }
 
     fn seconds(&self, region: usize, seconds: Range<usize>) -> impl Iterator<Item = &Second> {
@@ -83,8 +116,9 @@ impl Outcome {
     pub fn gaps_ms(&self) -> Vec<usize> {
         let mut silent_slots = 0;
         let longest = |number: usize| {
-            let seconds = self.regions().flat_map(|region| self.seconds(region, number..number + 1));
-            let busy = seconds.fold(0, |busy, second| busy | second.busy_slots);
+            let busy = self
+                .all_regions(number..number + 1)
+                .fold(0, |busy, second| busy | second.busy_slots);
             let lengths = (0..SLOTS_PER_SECOND).map(|slot| {
                 silent_slots = if busy >> slot & 1 == 1 { 0 } else { silent_slots + 1 };
                 silent_slots * SLOT_MS
@@ -104,8 +138,10 @@ impl Outcome {
                 .map(|node| node.leads)
                 .sum()
         };
-        let busiest =
-            (0..self.topology.regions.len()).rev().max_by_key(leads).filter(|region| leads(region) > 0);
+        let busiest = (0..self.topology.regions.len())
+            .rev()
+            .max_by_key(leads)
+            .filter(|region| leads(region) > 0);
         busiest.unwrap_or_else(|| self.topology.best_leader(&[], |costs| costs.named))
     }
 }

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 
-use super::options::{Load, Part, Share};
+use super::options::{Load, Part, Routing, Share};
 use super::player::{PlayerId, scramble};
+use super::slots::SlotMap;
 use super::workload::region_shares;
 use crate::cluster::Cluster;
 
@@ -15,37 +16,79 @@ const REQUESTS_PER_THREAD: f64 = 35_000.0;
 /// So that each thread has players even at the lowest rates.
 const MIN_PLAYERS_PER_REGION: u32 = 256;
 
-/// The players of one region that one thread drives, numbered from 0: residents, then visitors.
+/// The players of one region that one thread drives, numbered from 0: residents, visitors, cold
+/// players and new players.
 ///
 /// A visitor is created in another region and stays idle until the run moves it here. So a player
 /// who roams has one owner throughout, even when each region's generator is on its own machine.
 #[derive(Clone, Debug)]
-pub(super) struct Roster {
+pub(super) struct Population {
     pub region: usize,
     /// Of the whole load.
     pub share: f64,
     pub residents: Range<u32>,
     pub visitors: Range<u32>,
+    /// They are created as residents are, and follow them in the region's numbering.
+    cold: Range<u32>,
+    /// They follow those, and are created by the run itself.
+    new_players: Range<u32>,
     resident_space: u32,
-    visitor_space: u32,
+    /// For the players that are never preloaded.
+    run_space: u32,
 }
 
-impl Roster {
+impl Population {
     pub fn len(&self) -> usize {
-        self.residents.len() + self.visitors.len()
+        self.new_player_numbers().end
+    }
+
+    pub fn visitor_numbers(&self) -> Range<usize> {
+        self.residents.len()..self.residents.len() + self.visitors.len()
+    }
+
+    pub fn cold_numbers(&self) -> Range<usize> {
+        let first = self.visitor_numbers().end;
+        first..first + self.cold.len()
+    }
+
+    pub fn new_player_numbers(&self) -> Range<usize> {
+        let first = self.cold_numbers().end;
+        first..first + self.new_players.len()
+    }
+
+    /// The players that are created before the run: the visitors, and unless they are `preloaded`,
+    /// the residents and the cold ones.
+    pub fn to_create(&self, preloaded: bool) -> Range<usize> {
+        if preloaded { self.visitor_numbers() } else { 0..self.cold_numbers().end }
     }
 
     pub fn id(&self, player: usize) -> PlayerId {
-        let (space, visitor, index) = match player.checked_sub(self.residents.len()) {
-            None => (self.resident_space, false, self.residents.start + player as u32),
-            Some(visitor) => (self.visitor_space, true, self.visitors.start + visitor as u32),
-        };
+        let kinds = [
+            (0..self.residents.len(), &self.residents, self.resident_space, false),
+            (self.visitor_numbers(), &self.visitors, self.run_space, true),
+            (self.cold_numbers(), &self.cold, self.resident_space, false),
+            (self.new_player_numbers(), &self.new_players, self.run_space, false),
+        ];
+        let (numbers, indexes, space, visitor) = kinds
+            .into_iter()
+            .find(|(numbers, ..)| numbers.contains(&player))
+            .expect("the player is ours");
+        let index = indexes.start + (player - numbers.start) as u32;
         PlayerId { space, region: self.region as u8, visitor, index }
     }
 
-    fn slice(&self, part: Part) -> Roster {
-        let (residents, visitors) = (part.slice(self.residents.clone()), part.slice(self.visitors.clone()));
-        Roster { share: self.share / f64::from(part.of), residents, visitors, ..*self }
+    fn slice(&self, part: Part) -> Population {
+        let [residents, visitors, cold, new_players] =
+            [&self.residents, &self.visitors, &self.cold, &self.new_players]
+                .map(|all| part.slice(all.clone()));
+        Population {
+            share: self.share / f64::from(part.of),
+            residents,
+            visitors,
+            cold,
+            new_players,
+            ..*self
+        }
     }
 }
 
@@ -54,10 +97,12 @@ pub(super) struct Plan {
     pub load: Load,
     /// Makes this run's data differ from every other's.
     pub run: u32,
-    /// For each thread, one roster for each region that this generator drives.
-    pub threads: Vec<Vec<Roster>>,
+    /// For each thread, one population for each region that this generator drives.
+    pub threads: Vec<Vec<Population>>,
     /// By region.
     pub gateways: Vec<Vec<SocketAddr>>,
+    /// By region. Filled in only under `--routing cluster`.
+    pub slot_maps: Vec<SlotMap>,
     connections: Option<u32>,
 }
 
@@ -65,11 +110,10 @@ impl Plan {
     pub fn new(cluster: Cluster, load: Load, share: &Share) -> Result<Plan> {
         load.validate()?;
         let topology = &cluster.topology;
-        let run = share.start_at.map_or_else(rand::random, |time| scramble(time) as u32);
-        let resident_space = load
-            .preloaded
-            .as_ref()
-            .map_or(run, |name| name.bytes().fold(0, |hash, byte| scramble(hash ^ u64::from(byte))) as u32);
+        let run = share.run();
+        let resident_space = load.preloaded.as_ref().map_or(run, |name| {
+            name.bytes().fold(0, |hash, byte| scramble(hash ^ u64::from(byte))) as u32
+        });
         let mut regions =
             share.regions.iter().map(|name| topology.region(name)).collect::<Result<Vec<_>>>()?;
         if regions.is_empty() {
@@ -81,26 +125,55 @@ impl Plan {
         let shares = region_shares(topology);
         let moves = match load.roam_every {
             every if every == 0 || shares.len() == 1 => 0.0,
-            every => f64::from(load.rate) * f64::from(load.warmup + load.seconds) / f64::from(every),
-        };
-        let roster = |&region: &usize| {
+            every => {
+                f64::from(load.rate) * f64::from(load.warmup + load.seconds) / f64::from(every)
+            }
+        } * load.shape.most_regulars();
+        let population = |&region: &usize| {
             let portion = |count: f64| (count * shares[region]).ceil() as u32;
             let residents = 0..portion(load.player_count().into()).max(MIN_PLAYERS_PER_REGION);
             // Moves come at random, so there are spare visitors.
             let visitors = 0..if moves > 0.0 { portion(moves * 1.2) + 64 } else { 0 };
-            Roster { region, share: shares[region], residents, visitors, resident_space, visitor_space: run }
-                .slice(share.part)
+            let all_kept = f64::from(load.player_count()) + f64::from(load.shape.cold_players);
+            let cold = residents.end..portion(all_kept).max(residents.end);
+            // As many for each write a second as there are residents.
+            let new_players = cold.end
+                ..cold.end + (f64::from(residents.end) * load.shape.most_new_players()) as u32;
+            let (share_of_load, run_space) = (shares[region], run);
+            Population {
+                region,
+                share: share_of_load,
+                residents,
+                visitors,
+                cold,
+                new_players,
+                resident_space,
+                run_space,
+            }
+            .slice(share.part)
         };
-        let rosters: Vec<Roster> = regions.iter().map(roster).collect();
+        let populations: Vec<Population> = regions.iter().map(population).collect();
 
-        let requests = requests_per_second(&load) * rosters.iter().map(|roster| roster.share).sum::<f64>();
+        let requests = requests_per_second(&load)
+            * populations.iter().map(|population| population.share).sum::<f64>();
         let of = share.threads.unwrap_or((requests / REQUESTS_PER_THREAD).ceil() as u32);
         ensure!(
-            rosters.iter().all(|roster| roster.residents.len() >= of as usize),
+            populations.iter().all(|population| population.residents.len() >= 2 * of as usize),
             "too few players for so many threads"
         );
+        let has_enough = |population: &Population| {
+            (load.shape.cold() == 0.0 || population.cold.len() >= of as usize)
+                && (load.shape.most_new_players() == 0.0
+                    || population.new_players.len() >= of as usize)
+        };
+        ensure!(
+            populations.iter().all(has_enough),
+            "too few cold or new players for so many threads"
+        );
         let threads = (0..of)
-            .map(|index| rosters.iter().map(|roster| roster.slice(Part { index, of })).collect())
+            .map(|index| {
+                populations.iter().map(|population| population.slice(Part { index, of })).collect()
+            })
             .collect();
 
         let resolve = |address: &String| {
@@ -111,17 +184,40 @@ impl Plan {
                 .with_context(|| format!("cannot resolve {address}"))
         };
         let gateways = topology.regions.iter().map(|region| {
-            let addresses =
-                cluster.nodes_in(region).map(|node| resolve(&node.resp)).collect::<Result<Vec<_>>>()?;
+            let addresses = cluster
+                .nodes_in(region)
+                .map(|node| resolve(&node.resp))
+                .collect::<Result<Vec<_>>>()?;
             ensure!(!addresses.is_empty(), "the cluster file lists no node in {region}");
             Ok(addresses)
         });
         let gateways = gateways.collect::<Result<_>>()?;
-        Ok(Plan { cluster, load, run, threads, gateways, connections: share.connections })
+        let slot_maps = topology.regions.iter().map(|_| SlotMap::new()).collect();
+        Ok(Plan {
+            cluster,
+            load,
+            run,
+            threads,
+            gateways,
+            slot_maps,
+            connections: share.connections,
+        })
     }
 
-    pub fn rosters(&self) -> impl Iterator<Item = &Roster> {
+    pub fn populations(&self) -> impl Iterator<Item = &Population> {
         self.threads.iter().flatten()
+    }
+
+    /// Under `--routing cluster`, asks each region that requests come from for its slot map.
+    pub fn refresh_slot_maps(&self) -> Result<()> {
+        let is_driven =
+            |region: usize| self.threads[0].iter().any(|population| population.region == region);
+        let regions = (0..self.gateways.len())
+            .filter(|&region| is_driven(region) || self.load.uneven.writes() > 0.0);
+        let regions = regions.filter(|_| self.load.routing == Routing::Cluster);
+        regions
+            .map(|region| self.slot_maps[region].refresh(&self.gateways[region]))
+            .fold(Ok(()), Result::and)
     }
 
     /// The gateways of the other regions, nearest first.
@@ -142,19 +238,24 @@ impl Plan {
         }
     }
 
-    /// Connections for ordinary traffic from one roster to each of its gateways. By default there is
-    /// one for every 50 requests a second, so that a reply must be 20 ms late to hold up the next.
-    pub fn connections_per_gateway(&self, roster: &Roster) -> usize {
+    /// Connections for ordinary traffic from one population to each of its gateways. By default
+    /// there is one for every 50 requests a second, so that a reply must be 20 ms late to hold up
+    /// the next.
+    pub fn connections_per_gateway(&self, population: &Population) -> usize {
         let threads = self.threads.len();
-        let requests = requests_per_second(&self.load) * roster.share * threads as f64;
-        let per_region =
-            self.connections.map_or((requests as usize / 50).clamp(32, 512), |count| count as usize);
-        per_region.div_ceil(threads * self.gateways[roster.region].len())
+        let requests = requests_per_second(&self.load) * population.share * threads as f64;
+        let per_region = self
+            .connections
+            .map_or((requests as usize / 50).clamp(32, 512), |count| count as usize);
+        per_region.div_ceil(threads * self.gateways[population.region].len())
     }
 }
 
+/// At the peak.
 fn requests_per_second(load: &Load) -> f64 {
-    f64::from(load.rate) * (1.0 + load.reads_per_write)
+    f64::from(load.rate)
+        * (load.shape.most_regulars() + load.shape.most_new_players())
+        * (1.0 + load.reads_per_write + load.uneven.pair_reads)
         + f64::from(load.hot_rate)
         + f64::from(load.hot_read_rate)
 }

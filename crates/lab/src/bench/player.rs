@@ -52,7 +52,8 @@ impl PlayerId {
         let seed = scramble(scramble(who) ^ stamp);
         let mut value = [0; N];
         for (position, chunk) in value.chunks_mut(8).enumerate() {
-            let word = if position == 0 { stamp } else { scramble(seed.wrapping_add(position as u64)) };
+            let word =
+                if position == 0 { stamp } else { scramble(seed.wrapping_add(position as u64)) };
             chunk.copy_from_slice(&word.to_le_bytes()[..chunk.len()]);
         }
         value

@@ -1,19 +1,22 @@
 //! The figures of a run. This is the JSON of `bench --json`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::monitor::{fast_share, rise};
+use super::monitor::{Packets, fast_share, rise};
 use super::options::Load;
 use super::outcome::Outcome;
+use super::shape::Span;
 use super::tally::{FAILED, Failure, Series};
+use super::windows::WindowReport;
 use crate::histogram::Histogram;
 use crate::status::NodeStatus;
 use crate::topology::Costs;
 
-/// Beyond these, at the 99th percentile, the lab is a noticeable part of the latency that it reports.
+/// Beyond these, at the 99th percentile, the lab is a noticeable part of the latency that it
+/// reports.
 const SEND_LAG_LIMIT_MS: f64 = 2.0;
 const LINK_LATENESS_LIMIT_MS: f64 = 1.0;
 const MACHINE_BUSY_LIMIT: f64 = 0.9;
@@ -59,14 +62,32 @@ pub struct Report {
     pub reads_per_s: f64,
     /// Of all writes that the gateways completed. The rest took the ordered path.
     pub fast_share: Option<f64>,
+    /// The least share of players' writes that was fast. The gateways' counts do not tell players'
+    /// writes from others, so this takes all the others to have been fast.
+    pub player_fast_share: Option<f64>,
     pub regions: Vec<RegionReport>,
     pub per_write: Option<PerWrite>,
+    /// One for each generator.
+    pub packets_per_s: Vec<Packets>,
+    /// Writes and reads that fell due in the timed window.
+    pub requests: u64,
+    /// Those that met a TRYAGAIN or an UNKNOWN, even if a repeat then succeeded.
+    pub refused: u64,
+    /// Those that met a broken connection, or found none, likewise.
+    pub lost: u64,
+    pub once_ttl_s: Option<u64>,
+    /// Whether tokens were expiring for at least half of the run. None if that is not known.
+    pub tokens_expired: Option<bool>,
+    /// Requests that were given up, by their last failure.
     pub failures: BTreeMap<Failure, u64>,
     pub errors: BTreeMap<String, u64>,
     pub repeats: u64,
     pub checks: Checks,
     pub lab: LabReport,
     pub timeline: Vec<SecondReport>,
+    /// One for each `--window`.
+    #[serde(default)]
+    pub windows: Vec<WindowReport>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,9 +98,40 @@ pub struct RegionReport {
     pub model_ms: Costs,
     /// The share of player writes that took at most the floor plus 10 ms.
     pub within_10_ms: f64,
+    /// Of player writes.
+    pub over_floor_ms: OverFloor,
     pub fast_share: Option<f64>,
     #[serde(flatten)]
     pub series: BTreeMap<Series, Latency>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OverFloor {
+    pub p50: f64,
+    pub p99: f64,
+    /// The median of each second's p99, which a few bad seconds do not move.
+    pub p99_in_median_second: f64,
+}
+
+impl OverFloor {
+    /// Of one region's player writes that fell due in `span`.
+    pub(super) fn new(outcome: &Outcome, region: usize, span: Span) -> OverFloor {
+        let (floor_ms, writes) =
+            (outcome.topology.floor_ms(region), outcome.player_writes(region, span.seconds()));
+        let by_second =
+            span.seconds().map(|second| outcome.player_writes(region, second..second + 1));
+        let mut p99s: Vec<f64> = by_second
+            .filter(|writes| writes.count() > 0)
+            .map(|writes| writes.percentile_ms(99.0))
+            .collect();
+        p99s.sort_by(f64::total_cmp);
+        let over_floor = |ms: f64| if ms >= FAILED_MS { FAILED_MS } else { ms - floor_ms };
+        OverFloor {
+            p50: over_floor(writes.percentile_ms(50.0)),
+            p99: over_floor(writes.percentile_ms(99.0)),
+            p99_in_median_second: over_floor(*p99s.get(p99s.len() / 2).unwrap_or(&floor_ms)),
+        }
+    }
 }
 
 /// Summed over all servers, gateways included. A write's reads are included too.
@@ -115,6 +167,11 @@ pub struct SecondReport {
     pub second: usize,
     pub acknowledged: u64,
     pub longest_gap_ms: usize,
+    /// Of the requests that fell due in this second.
+    pub refused: u64,
+    pub lost: u64,
+    /// Of the writes that fell due in this second.
+    pub longest_wait_ms: f64,
     pub fast_share: Option<f64>,
     /// The player writes that fell due in this second, in the order of `regions`.
     pub player_writes: Vec<Latency>,
@@ -125,45 +182,58 @@ impl Report {
         let Outcome { load, topology, tally, observed, .. } = outcome;
         let seconds = f64::from(load.seconds);
         let leader = outcome.leader_region();
+        let timeline = SecondReport::timeline(outcome);
+        let whole_run = Span { from: 0, to: load.seconds };
         let region = |index: usize| {
             let (name, model_ms) = (&topology.regions[index], topology.costs(index, leader, &[]));
             let writes = outcome.series(index, Series::PlayerWrites);
+            let recorded =
+                tally.regions[&index].seconds.iter().flat_map(|second| second.series.keys());
+            let kinds: BTreeSet<Series> = recorded.flat_map(|series| series.lineage()).collect();
             RegionReport {
+                over_floor_ms: OverFloor::new(outcome, index, whole_run),
                 region: name.clone(),
                 floor_ms: model_ms.floor,
                 model_ms,
                 within_10_ms: writes.count_within_ms(model_ms.floor + 10.0) as f64
                     / writes.count().max(1) as f64,
                 fast_share: fast_share(&observed.samples, Some(name)),
-                series: tally.regions[&index]
-                    .series
-                    .iter()
-                    .map(|(&series, times)| (series, times.into()))
+                series: kinds
+                    .into_iter()
+                    .map(|kind| (kind, (&outcome.series(index, kind)).into()))
                     .collect(),
             }
         };
         let regions: Vec<RegionReport> = outcome.regions().map(region).collect();
-        let reads = regions.iter().flat_map(|region| &region.series).filter(|(series, _)| !series.is_write());
-        let second = |(second, longest_gap_ms): (usize, usize)| SecondReport {
-            second,
-            acknowledged: outcome.acknowledged(second..second + 1),
-            longest_gap_ms,
-            fast_share: fast_share(observed.between(second as f64, second as f64 + 1.5), None),
-            player_writes: outcome
-                .regions()
-                .map(|region| (&outcome.player_writes(region, second..second + 1)).into())
-                .collect(),
+        let reads = regions.iter().flat_map(|region| &region.series);
+        let reads = reads.filter(|(series, _)| !series.is_write() && series.parent().is_none());
+        let fast = fast_share(&observed.samples, None);
+        let players_share = outcome.count(None, |series| Series::PlayerWrites.includes(series))
+            as f64
+            / outcome.count(None, Series::is_write).max(1) as f64;
+        let bank_errors = if outcome.audit_error.is_none() {
+            tally.bank_errors(outcome.whole)
+        } else {
+            Vec::new()
         };
-        let bank_errors =
-            if outcome.audit_error.is_none() { tally.bank_errors(outcome.whole) } else { Vec::new() };
         Report {
             load: load.clone(),
             write_path: observed.samples.first().map(|sample| sample.status.write_path.clone()),
             leader_region: topology.regions[leader].clone(),
-            offered_writes_per_s: (outcome.share * (f64::from(load.rate) + f64::from(load.hot_rate))).round(),
+            offered_writes_per_s: outcome.offered_writes_per_s(whole_run),
             writes_per_s: outcome.acknowledged(0..usize::MAX) as f64 / seconds,
-            reads_per_s: reads.map(|(_, reads)| reads.count - reads.failed).sum::<u64>() as f64 / seconds,
-            fast_share: fast_share(&observed.samples, None),
+            reads_per_s: reads.map(|(_, reads)| reads.count - reads.failed).sum::<u64>() as f64
+                / seconds,
+            fast_share: fast,
+            player_fast_share: fast.map(|fast| (1.0 - (1.0 - fast) / players_share).max(0.0)),
+            packets_per_s: observed.packets.clone(),
+            requests: outcome.count(None, |_| true),
+            refused: timeline.iter().map(|second| second.refused).sum(),
+            lost: timeline.iter().map(|second| second.lost).sum(),
+            once_ttl_s: outcome.once_ttl_s,
+            tokens_expired: outcome
+                .once_ttl_s
+                .map(|ttl| load.once && 2 * ttl <= (load.warmup + load.seconds).into()),
             regions,
             per_write: PerWrite::new(outcome),
             failures: tally.failures.clone(),
@@ -173,11 +243,17 @@ impl Report {
                 replies: tally.replies_checked,
                 players_read_back: tally.players_audited,
                 wrong: tally.wrong + bank_errors.len() as u64,
-                examples: tally.wrong_examples.iter().chain(bank_errors.iter().take(3)).cloned().collect(),
+                examples: tally
+                    .wrong_examples
+                    .iter()
+                    .chain(bank_errors.iter().take(3))
+                    .cloned()
+                    .collect(),
                 unchecked: outcome.audit_error.clone(),
             },
             lab: LabReport::new(outcome),
-            timeline: outcome.gaps_ms().into_iter().enumerate().map(second).collect(),
+            timeline,
+            windows: Vec::new(),
         }
     }
 
@@ -194,8 +270,38 @@ impl Report {
     }
 }
 
+impl SecondReport {
+    fn timeline(outcome: &Outcome) -> Vec<SecondReport> {
+        let report = |(second, longest_gap_ms): (usize, usize)| {
+            let recorded = || outcome.all_regions(second..second + 1);
+            let writes =
+                recorded().flat_map(|second| &second.series).filter(|(kind, _)| kind.is_write());
+            SecondReport {
+                second,
+                acknowledged: outcome.acknowledged(second..second + 1),
+                longest_gap_ms,
+                refused: recorded().map(|second| second.refused).sum(),
+                lost: recorded().map(|second| second.lost).sum(),
+                longest_wait_ms: writes
+                    .map(|(_, times)| Latency::from(times).max_ms)
+                    .fold(0.0, f64::max),
+                fast_share: fast_share(
+                    outcome.observed.between(second as f64, second as f64 + 1.5),
+                    None,
+                ),
+                player_writes: outcome
+                    .regions()
+                    .map(|region| (&outcome.player_writes(region, second..second + 1)).into())
+                    .collect(),
+            }
+        };
+        outcome.gaps_ms().into_iter().enumerate().map(report).collect()
+    }
+}
+
 impl PerWrite {
-    /// Divides by the gateways' own count of writes, which covers exactly the time that the costs do.
+    /// Divides by the gateways' own count of writes, which covers exactly the time that the costs
+    /// do.
     fn new(outcome: &Outcome) -> Option<PerWrite> {
         let total = |counter: fn(&NodeStatus) -> f64| rise(&outcome.observed.samples, counter);
         let writes = total(|node| (node.writes.fast + node.writes.ordered) as f64);
@@ -216,7 +322,8 @@ impl LabReport {
         if send_lag.p99_ms > SEND_LAG_LIMIT_MS {
             let lag = send_lag.p99_ms;
             bottlenecks.push(format!(
-                "the generator sent 1% of requests {lag:.1} ms or more late; give it more --threads or cores"
+                "the generator sent 1% of requests {lag:.1} ms or more late; give it more \
+                 --threads or cores"
             ));
         }
         if let Some(late) = link_lateness.filter(|late| late.p99_ms > LINK_LATENESS_LIMIT_MS) {
@@ -226,8 +333,10 @@ impl LabReport {
             ));
         }
         if observed.machine_busy > MACHINE_BUSY_LIMIT {
-            bottlenecks
-                .push(format!("the generator's machine was {:.0}% busy", observed.machine_busy * 100.0));
+            bottlenecks.push(format!(
+                "the generator's machine was {:.0}% busy",
+                observed.machine_busy * 100.0
+            ));
         }
         LabReport {
             send_lag,

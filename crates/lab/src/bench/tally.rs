@@ -15,30 +15,79 @@ pub const SLOT_MS: usize = 20;
 pub const SLOTS_PER_SECOND: usize = 1000 / SLOT_MS;
 const EXAMPLES: usize = 10;
 
-/// A kind of request that is timed. `BackToBack` to `Move3` are also counted in `PlayerWrites`.
+/// A kind of request that is timed. Each request is recorded under one, and the broader kinds
+/// include the narrower when they are read: see `includes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Series {
+    /// All writes by players to their own keys.
     PlayerWrites,
+    /// Those of players who are not changing region.
+    StayingWrites,
     BackToBack,
     Pipelined,
+    /// Those of players whom somebody has written from abroad.
+    VisitedWrites,
+    /// Rewards from a lobby's host in the player's own region.
+    LocalRewards,
+    /// Those of players who are: from a player's first write in a new region until it has made
+    /// three there and has nothing in flight.
+    MovingWrites,
     /// A player's first write from a new region, then the second and third.
     Move1,
     Move2,
     Move3,
+    /// A player's write of its session, sent at the same instant as a second device's.
+    RacedWrites,
+    /// All reads by players of their own keys.
     Reads,
+    StayingReads,
+    MovingReads,
+    WritesFromAbroad,
+    RewardsFromAbroad,
+    SecondDevices,
+    Trades,
+    PairReads,
+    /// The first write of a player whom the cluster has never seen, which creates its three keys.
+    SignUps,
+    ColdWrites,
+    ColdReads,
     GuildWrites,
     HotWrites,
     HotReads,
 }
 
 impl Series {
-    pub fn is_player_write(self) -> bool {
-        self <= Series::Move3
+    /// The next broader kind.
+    pub fn parent(self) -> Option<Series> {
+        use Series::*;
+        match self {
+            StayingWrites | MovingWrites | RacedWrites => Some(PlayerWrites),
+            BackToBack | Pipelined | VisitedWrites | LocalRewards => Some(StayingWrites),
+            Move1 | Move2 | Move3 => Some(MovingWrites),
+            StayingReads | MovingReads => Some(Reads),
+            _ => None,
+        }
+    }
+
+    /// This kind, and then each broader one.
+    pub fn lineage(self) -> impl Iterator<Item = Series> {
+        std::iter::successors(Some(self), |series| series.parent())
+    }
+
+    pub fn includes(self, other: Series) -> bool {
+        other.lineage().any(|series| series == self)
     }
 
     pub fn is_write(self) -> bool {
-        !matches!(self, Series::Reads | Series::HotReads)
+        !Series::Reads.includes(self)
+            && !matches!(self, Series::HotReads | Series::PairReads | Series::ColdReads)
+    }
+
+    /// Whether it is what a player does in the reference workload.
+    pub fn is_routine(self) -> bool {
+        let is_own = Series::PlayerWrites.includes(self) || Series::Reads.includes(self);
+        is_own && !matches!(self, Series::LocalRewards | Series::RacedWrites)
     }
 }
 
@@ -57,8 +106,12 @@ pub enum Failure {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
-    /// Of the player writes that fell due in this second.
-    pub player_writes: Histogram,
+    /// The latencies of the requests that fell due in this second.
+    pub series: BTreeMap<Series, Histogram>,
+    /// How many of those met a TRYAGAIN or an UNKNOWN, even if a repeat then succeeded.
+    pub refused: u64,
+    /// How many met a broken connection, or found none, likewise.
+    pub lost: u64,
     /// Writes of any kind that were acknowledged in this second.
     pub acknowledged: u64,
     /// One bit for each slot that saw an acknowledgement.
@@ -67,7 +120,6 @@ pub struct Second {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RegionTally {
-    pub series: BTreeMap<Series, Histogram>,
     pub seconds: Vec<Second>,
 }
 
@@ -93,6 +145,7 @@ pub struct Tally {
     /// By index in the topology. Regions that nobody drove are absent.
     pub regions: BTreeMap<usize, RegionTally>,
     pub banks: BTreeMap<usize, Bank>,
+    /// Requests that were given up, by their last failure.
     pub failures: BTreeMap<Failure, u64>,
     /// How long each refusal by TRYAGAIN took.
     pub refusals: Histogram,
@@ -118,20 +171,22 @@ impl Tally {
     pub fn note_error(&mut self, text: &str, count: u64) {
         match self.errors.get_mut(text) {
             Some(seen) => *seen += count,
-            None => _ = (self.errors.len() < EXAMPLES).then(|| self.errors.insert(text.into(), count)),
+            None => {
+                _ = (self.errors.len() < EXAMPLES).then(|| self.errors.insert(text.into(), count))
+            }
         }
     }
 
     pub fn add(&mut self, other: &Tally) {
         for (&index, theirs) in &other.regions {
             let ours = self.regions.entry(index).or_default();
-            theirs
-                .series
-                .iter()
-                .for_each(|(&series, times)| ours.series.entry(series).or_default().add(times));
             for (number, theirs) in theirs.seconds.iter().enumerate() {
                 let ours = ours.second(number);
-                ours.player_writes.add(&theirs.player_writes);
+                for (&series, times) in &theirs.series {
+                    ours.series.entry(series).or_default().add(times);
+                }
+                ours.refused += theirs.refused;
+                ours.lost += theirs.lost;
                 ours.acknowledged += theirs.acknowledged;
                 ours.busy_slots |= theirs.busy_slots;
             }
@@ -155,8 +210,9 @@ impl Tally {
         self.replies_checked += other.replies_checked;
         self.players_audited += other.players_audited;
         self.wrong += other.wrong;
-        self.wrong_examples
-            .extend(other.wrong_examples.iter().take(EXAMPLES - self.wrong_examples.len()).cloned());
+        self.wrong_examples.extend(
+            other.wrong_examples.iter().take(EXAMPLES - self.wrong_examples.len()).cloned(),
+        );
     }
 
     /// What is wrong with the guild banks. Unless `whole`, other generators made deposits too.
@@ -166,8 +222,10 @@ impl Tally {
             let lost = final_balance < deposits.max(highest_reply);
             let doubled = whole && final_balance > deposits + doubted;
             let repeated = whole && doubted == 0 && reply_sum != deposits * (deposits + 1) / 2;
-            let name = if guild == HOT_GUILD { "the hot guild".into() } else { format!("guild {guild}") };
-            (lost || doubled || repeated).then(|| format!("the bank of {name} does not add up: {bank:?}"))
+            let name =
+                if guild == HOT_GUILD { "the hot guild".into() } else { format!("guild {guild}") };
+            (lost || doubled || repeated)
+                .then(|| format!("the bank of {name} does not add up: {bank:?}"))
         };
         self.banks.iter().filter_map(error).collect()
     }

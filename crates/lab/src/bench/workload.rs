@@ -16,6 +16,14 @@ if tonumber(redis.call('GET', KEYS[1]) or 0) < tonumber(ARGV[1]) then return -1 
 redis.call('HSET', KEYS[2], ARGV[2], ARGV[3])
 return redis.call('DECRBY', KEYS[1], ARGV[1])";
 
+/// KEYS: the buyer's wallet and inventory, then the seller's. ARGV: as for a purchase. Returns both
+/// balances.
+pub(super) const TRADE: &str = "\
+if tonumber(redis.call('GET', KEYS[1])) < tonumber(ARGV[1]) then return -1 end
+if redis.call('HEXISTS', KEYS[4], 'gear') == 0 then return -2 end
+redis.call('HSET', KEYS[2], ARGV[2], ARGV[3])
+return {redis.call('DECRBY', KEYS[1], ARGV[1]), redis.call('INCRBY', KEYS[3], ARGV[1])}";
+
 /// Does nothing the second time, so that a repeat which arrives late cannot undo newer writes.
 pub(super) const CREATE: &str = "\
 if redis.call('SETNX', KEYS[1], ARGV[1]) == 0 then return 0 end
@@ -49,7 +57,8 @@ pub(super) fn draw_rank(count: usize, rng: &mut impl Rng) -> usize {
 
 pub(super) fn draw_guild(rng: &mut impl Rng) -> usize {
     static ZIPF: LazyLock<WeightedIndex<f64>> = LazyLock::new(|| {
-        WeightedIndex::new((1..=GUILDS).map(|rank| 1.0 / rank as f64)).expect("weights are positive")
+        WeightedIndex::new((1..=GUILDS).map(|rank| 1.0 / rank as f64))
+            .expect("weights are positive")
     });
     rng.sample(&*ZIPF)
 }
@@ -64,10 +73,22 @@ impl Mix {
 /// An operation on one player's keys. A write's `version` counts that player's writes in this run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PlayerOp {
-    Purchase { version: u32, price: i32 },
-    Credit { amount: i32 },
-    SetSession { version: u32, expires: bool },
-    SetGear { version: u32 },
+    Purchase {
+        version: u32,
+        price: i32,
+    },
+    Credit {
+        amount: i32,
+    },
+    SetSession {
+        version: u32,
+        expires: bool,
+    },
+    SetGear {
+        version: u32,
+    },
+    /// A second device asks for the session if it is free, which it never is.
+    TryLogin,
     GetWallet,
     GetSession,
     GetGear,
@@ -93,6 +114,15 @@ impl PlayerOp {
         }
     }
 
+    /// What it adds to the wallet.
+    pub fn gold(self) -> i64 {
+        match self {
+            PlayerOp::Purchase { price, .. } => -i64::from(price),
+            PlayerOp::Credit { amount } => amount.into(),
+            _ => 0,
+        }
+    }
+
     pub fn is_write(self) -> bool {
         !matches!(self, PlayerOp::GetWallet | PlayerOp::GetSession | PlayerOp::GetGear)
     }
@@ -112,31 +142,46 @@ pub(super) struct Commands {
     pub run: u32,
     pub purchase_sha: Vec<u8>,
     pub create_sha: Vec<u8>,
+    pub trade_sha: Vec<u8>,
 }
 
-fn emit(out: &mut Vec<u8>, token: Option<u64>, command: &[&[u8]]) {
+fn emit(out: &mut Vec<u8>, token: Option<u128>, command: &[&[u8]]) {
     match token {
-        Some(token) => resp::encode(out, &[&[b"ONCE", format!("{token:016x}").as_bytes()], command].concat()),
+        Some(token) => {
+            resp::encode(out, &[&[&b"ONCE"[..], &token.to_le_bytes()[..]], command].concat())
+        }
         None => resp::encode(out, command),
     }
 }
 
 impl Commands {
-    pub fn create(&self, out: &mut Vec<u8>, id: PlayerId) {
+    pub fn create(&self, out: &mut Vec<u8>, token: Option<u128>, id: PlayerId) {
         let stamp = Stamp { run: self.run, version: 0 };
-        let [session, gear] = [Salt::Session, Salt::Gear].map(|salt| id.value::<RECORD_BYTES>(stamp, salt));
+        let [session, gear] =
+            [Salt::Session, Salt::Gear].map(|salt| id.value::<RECORD_BYTES>(stamp, salt));
         let text = [id.wallet(), id.session(), id.inventory(), STARTING_GOLD.to_string()];
         let [wallet, session_key, inventory, gold] = text.each_ref().map(String::as_bytes);
         let sha = &self.create_sha;
         emit(
             out,
-            None,
-            &[b"EVALSHA", sha, b"3", wallet, session_key, inventory, gold, &session, &gear, SESSION_TTL_S],
+            token,
+            &[
+                b"EVALSHA",
+                sha,
+                b"3",
+                wallet,
+                session_key,
+                inventory,
+                gold,
+                &session,
+                &gear,
+                SESSION_TTL_S,
+            ],
         );
     }
 
     /// With a `token`, the command goes under ONCE.
-    pub fn player(&self, out: &mut Vec<u8>, token: Option<u64>, id: PlayerId, op: PlayerOp) {
+    pub fn player(&self, out: &mut Vec<u8>, token: Option<u128>, id: PlayerId, op: PlayerOp) {
         let stamp = |version| Stamp { run: self.run, version };
         let mut number = itoa::Buffer::new();
         let mut emit = |command: &[&[u8]]| emit(out, token, command);
@@ -155,22 +200,63 @@ impl Commands {
                 emit(&[b"INCRBY", id.wallet().as_bytes(), number.format(amount).as_bytes()])
             }
             PlayerOp::SetSession { version, expires } => {
-                let (key, value) = (id.session(), id.value::<RECORD_BYTES>(stamp(version), Salt::Session));
-                emit(&[b"SET", key.as_bytes(), &value, b"EX", SESSION_TTL_S][..if expires { 5 } else { 3 }]);
+                let (key, value) =
+                    (id.session(), id.value::<RECORD_BYTES>(stamp(version), Salt::Session));
+                emit(
+                    &[b"SET", key.as_bytes(), &value, b"EX", SESSION_TTL_S]
+                        [..if expires { 5 } else { 3 }],
+                );
             }
             PlayerOp::SetGear { version } => {
                 let value = id.value::<RECORD_BYTES>(stamp(version), Salt::Gear);
                 emit(&[b"HSET", id.inventory().as_bytes(), b"gear", &value]);
             }
+            PlayerOp::TryLogin => emit(&[
+                b"SET",
+                id.session().as_bytes(),
+                b"second device",
+                b"NX",
+                b"EX",
+                SESSION_TTL_S,
+            ]),
             PlayerOp::GetWallet => emit(&[b"GET", id.wallet().as_bytes()]),
             PlayerOp::GetSession => emit(&[b"GET", id.session().as_bytes()]),
             PlayerOp::GetGear => emit(&[b"HGET", id.inventory().as_bytes(), b"gear"]),
         }
     }
 
+    /// A purchase by the first player from the second, or else a read of both wallets.
+    pub fn pair(
+        &self,
+        out: &mut Vec<u8>,
+        token: Option<u128>,
+        [first, second]: [PlayerId; 2],
+        op: PlayerOp,
+    ) {
+        let PlayerOp::Purchase { version, price } = op else {
+            return resp::encode(out, &["MGET", &first.wallet(), &second.wallet()]);
+        };
+        let stamp = Stamp { run: self.run, version };
+        let text = [
+            first.wallet(),
+            first.inventory(),
+            second.wallet(),
+            second.inventory(),
+            price.to_string(),
+            stamp.item_field(),
+        ];
+        let item = first.value::<ITEM_BYTES>(stamp, Salt::Item);
+        let script: [&[u8]; 3] = [b"EVALSHA", &self.trade_sha, b"4"];
+        emit(out, token, &[&script[..], &text.each_ref().map(String::as_bytes), &[&item]].concat());
+    }
+
+    pub fn bank(&self, guild: usize) -> String {
+        format!("{{g:{:08x}:{guild}}}:bank", self.run)
+    }
+
     /// Every deposit is of one coin, so a bank's replies must be exactly 1, 2, 3...
-    pub fn guild(&self, out: &mut Vec<u8>, token: Option<u64>, op: GuildOp) {
-        let bank = format!("{{g:{:08x}:{}}}:bank", self.run, op.guild);
+    pub fn guild(&self, out: &mut Vec<u8>, token: Option<u128>, op: GuildOp) {
+        let bank = self.bank(op.guild);
         match op.deposit {
             true => emit(out, token, &[b"INCRBY", bank.as_bytes(), b"1"]),
             false => emit(out, None, &[b"GET", bank.as_bytes()]),

@@ -1,4 +1,5 @@
-//! What a cluster says of itself through the operator's tool, and waiting for it to say the right thing.
+//! What a cluster says of itself through the operator's tool, and waiting for it to say the right
+//! thing.
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub struct NodeStatus {
     pub name: String,
     pub region: String,
     pub up: bool,
+    pub state: String,
     pub leads: u64,
     pub witness_records: u64,
 }
@@ -75,9 +77,13 @@ pub fn wait_until(
         Ok(Status::of(lab).ok().filter(&is))
     })?;
     if reached.is_none() {
-        let table = running(lab)?.first().map(|node| lab.onetrip(&node.name, &["status"])).transpose()?;
-        let table = table.map(|output| String::from_utf8_lossy(&output.stdout).into_owned());
-        bail!("after {PATIENCE:?} it is still not true that {what}\n{}", table.unwrap_or_default());
+        let active =
+            running(lab)?.first().map(|node| lab.onetrip(&node.name, &["status"])).transpose()?;
+        let active = active.map(|output| String::from_utf8_lossy(&output.stdout).into_owned());
+        bail!(
+            "after {PATIENCE:?} it is still not true that {what}\n{}",
+            active.unwrap_or_default()
+        );
     }
     Ok(())
 }

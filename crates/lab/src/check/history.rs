@@ -1,4 +1,5 @@
-//! The record of one round: what clients sent and got back, and what was done to the cluster meanwhile.
+//! The record of one round: what clients sent and got back, and what was done to the cluster
+//! meanwhile.
 
 use std::fmt;
 use std::time::Instant;
@@ -11,6 +12,8 @@ use super::op::{Keys, Op};
 pub type Time = u64;
 
 pub const SECOND: Time = 1_000_000;
+/// How soon after a lasting fault in a minority every healthy region must be writing again.
+pub const RECOVERY: Time = 5 * SECOND;
 
 /// The one clock that all clients and the nemesis read.
 #[derive(Clone, Copy)]
@@ -30,9 +33,12 @@ impl Clock {
 pub struct History {
     pub groups: Vec<Group>,
     pub timeline: Timeline,
+    /// How many lines of the change feed made a copy that equals the store.
+    pub feed_changes: u64,
 }
 
-/// A few keys, and all that was ever asked of them. No request spans groups, so each is judged alone.
+/// A few keys, and all that was ever asked of them. No request spans groups, so each is judged
+/// alone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
     pub keys: Keys,
@@ -65,7 +71,7 @@ pub enum Outcome {
     Refused(String),
     /// UNKNOWN, a lost connection, or a client out of patience.
     Unknown(String),
-    /// Any other error. Clients send only valid commands, so this is a breach.
+    /// Any other error. Clients send only valid commands, so this is a violation.
     Failed(String),
 }
 
@@ -128,11 +134,17 @@ impl Span {
 
 impl fmt::Display for Span {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:.3}-{:.3} s", self.from as f64 / SECOND as f64, self.until as f64 / SECOND as f64)
+        write!(
+            f,
+            "{:.3}-{:.3} s",
+            self.from as f64 / SECOND as f64,
+            self.until as f64 / SECOND as f64
+        )
     }
 }
 
-/// Each span lies inside the real one: it begins after the state was in force, and ends before it was left.
+/// Each span lies inside the real one: it begins after the state was in force, and ends before it
+/// was left.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     /// Requests from before this belong to groups that were carried over from an earlier round.
@@ -145,4 +157,7 @@ pub struct Timeline {
     pub stalls: Vec<Span>,
     /// No fault was in force, and every shard had been seen to serve.
     pub calms: Vec<Span>,
+    /// A fault in a minority had been in force for [`RECOVERY`], and still was. These regions must
+    /// be served.
+    pub outages: Vec<(Vec<String>, Span)>,
 }

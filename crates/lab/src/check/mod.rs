@@ -1,12 +1,14 @@
 //! `onetrip-lab check`: real processes under load and faults, judged from outside.
 //!
-//! A run is one cluster and a series of rounds. In each round [`clients`] play and record a [`history`]
-//! while the [`nemesis`] breaks and mends the cluster. Then the clients read everything once more, the
-//! cluster must settle, and the [`judge`] holds the history against the promises. A round that passes is
-//! forgotten, so a long run needs no more memory than a short one.
+//! A run is one cluster and a series of rounds. In each round [`clients`] play and record a
+//! [`history`] while the [`nemesis`] breaks and mends the cluster. Then the clients read everything
+//! once more, the cluster must settle, and the [`judge`] holds the history against the promises. A
+//! round that passes is forgotten, so a long run needs no more memory than a short one. Meanwhile
+//! the [`feed_checker`] reads the change feed.
 
 mod clients;
 mod evidence;
+mod feed_checker;
 pub mod health;
 mod history;
 mod judge;
@@ -15,22 +17,25 @@ mod op;
 
 use std::path::PathBuf;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use rand::prelude::*;
 
-use self::clients::{Cast, World};
+use self::clients::{Clients, World};
+use self::feed_checker::FeedChecker;
 use self::health::{Status, Verdict};
 use self::history::{Clock, History, SECOND, Span, Time};
-use self::judge::{Breach, Coverage, Promise};
-use self::nemesis::{Crash, Deck, Episode, Nemesis};
+use self::judge::{Coverage, Promise, Violation};
+use self::nemesis::{Crash, Episode, Nemesis, Schedule};
 use crate::local::{Lab, UpOptions};
 use crate::process::{self, wait_for};
 
 const ROUND: Time = 40 * SECOND;
-const BREACHES_SHOWN: usize = 10;
+/// How long the clients play before the round's backup, so that it catches trades halfway.
+const BEFORE_BACKUP: Duration = Duration::from_millis(700);
+const VIOLATIONS_SHOWN: usize = 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -97,8 +102,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let coverage = Check::start(&options, &args, seed)?.run(args.seconds * SECOND)?;
     let fast_path = !args.set.iter().any(|it| it.starts_with("write_path") && !it.contains("best"));
-    if let Some(breach) = coverage.shortfall(fast_path) {
-        bail!("{breach}\nThe logs are in {}", dir.display());
+    if let Some(violation) = coverage.shortfall(fast_path) {
+        bail!("{violation}\nThe logs are in {}", dir.display());
     }
     std::fs::remove_dir_all(dir)?;
     println!("Every promise held. {coverage}");
@@ -108,18 +113,32 @@ pub fn run(args: Args) -> Result<()> {
 struct Check {
     lab: Lab,
     clock: Clock,
-    cast: Cast,
-    deck: Deck,
+    all_clients: Clients,
+    schedule: Schedule,
+    /// For the feed checker's choices.
+    rng: StdRng,
 }
 
 impl Check {
     fn start(options: &UpOptions, args: &Args, seed: u64) -> Result<Check> {
         let lab = Lab::start(options)?;
-        ensure!(lab.cluster()?.topology.regions.len() >= 3, "the check needs three regions or more");
+        ensure!(
+            lab.cluster()?.topology.regions.len() >= 3,
+            "the check needs three regions or more"
+        );
         let mut rng = StdRng::seed_from_u64(seed);
-        let cast = Cast::new(args.teams.into(), args.background, StdRng::from_rng(&mut rng));
-        let episodes = if args.episodes.is_empty() { Episode::value_variants() } else { &args.episodes };
-        Ok(Check { lab, clock: Clock::start(), cast, deck: Deck::new(episodes.into(), rng) })
+        let all_clients =
+            Clients::new(args.teams.into(), args.background, StdRng::from_rng(&mut rng));
+        let episodes =
+            if args.episodes.is_empty() { Episode::value_variants() } else { &args.episodes };
+        let schedule = Schedule::new(episodes.into(), rng);
+        Ok(Check {
+            lab,
+            clock: Clock::start(),
+            all_clients,
+            schedule,
+            rng: StdRng::seed_from_u64(!seed),
+        })
     }
 
     fn run(mut self, until: Time) -> Result<Coverage> {
@@ -132,7 +151,8 @@ impl Check {
                 self.lab.dir().display()
             );
             let judging = Instant::now();
-            let breaches: Vec<Breach> = trouble.into_iter().chain(judge::judge(&history)).collect();
+            let violations: Vec<Violation> =
+                trouble.into_iter().chain(judge::judge(&history)).collect();
             let mut coverage = Coverage::default();
             coverage.add(&history);
             total.add(&history);
@@ -142,12 +162,15 @@ impl Check {
                 history.timeline.episodes.join(" ")
             );
             println!("  {coverage}; judged in {:.1?}", judging.elapsed());
-            if !breaches.is_empty() {
-                evidence::save(self.lab.dir(), &history, &breaches, self.clock)?;
-                breaches.iter().take(BREACHES_SHOWN).for_each(|breach| println!("BROKEN {breach}"));
+            if !violations.is_empty() {
+                evidence::save(self.lab.dir(), &history, &violations, self.clock)?;
+                violations
+                    .iter()
+                    .take(VIOLATIONS_SHOWN)
+                    .for_each(|violation| println!("BROKEN {violation}"));
                 bail!(
                     "{} breaches; see report.txt, history.json and the logs in {}",
-                    breaches.len(),
+                    violations.len(),
                     self.lab.dir().display()
                 );
             }
@@ -159,14 +182,20 @@ impl Check {
     }
 
     /// Returns the history, and what went wrong with the cluster itself.
-    fn play_round(&mut self, until: Time) -> Result<(History, Option<Breach>)> {
-        let Check { lab, clock, cast, deck } = self;
-        let world = World::new(*clock, lab.cluster()?.topology.regions, deck.members(lab)?);
+    fn play_round(&mut self, until: Time) -> Result<(History, Option<Violation>)> {
+        let Check { lab, clock, all_clients, schedule, rng } = self;
+        let world = World::new(*clock, lab.cluster()?.topology.regions, schedule.members(lab)?);
         let mut history = History::default();
         history.timeline.began = clock.now();
-        let mut nemesis = Nemesis::new(lab, &world, deck, &mut history.timeline)?;
-        let (groups, calm, played) = thread::scope(|scope| {
-            let clients = scope.spawn(|| cast.play(&world));
+        let mut nemesis = Nemesis::new(lab, &world, schedule, &mut history.timeline)?;
+        let (groups, calm, played, followed) = thread::scope(|scope| {
+            let clients = scope.spawn(|| all_clients.play(&world));
+            thread::sleep(BEFORE_BACKUP);
+            let feed_checker = FeedChecker::begin(lab, &world, StdRng::from_rng(rng));
+            let follower = scope.spawn(|| {
+                let mut feed_checker = feed_checker?;
+                anyhow::Ok((feed_checker.follow(&world)?, feed_checker))
+            });
             let mut played = nemesis.run(until);
             let from = clock.now();
             world.end();
@@ -178,19 +207,32 @@ impl Check {
             }
             world.abandon();
             let calm = played.is_ok().then(|| Span { from, until: clock.now() });
-            (clients.join().expect("a client panicked"), calm, played)
+            let followed = follower.join().expect("the auditor panicked");
+            (clients.join().expect("a client panicked"), calm, played, followed)
         });
-        let settled = played.and_then(|()| nemesis.wait_until("the witnesses are empty", Status::is_idle));
+        let settled =
+            played.and_then(|()| nemesis.wait_until("the witnesses are empty", Status::is_idle));
         // A crash explains most other trouble.
-        let trouble = match nemesis.look_after_nodes().and(settled).and_then(|()| health::verify(lab)) {
-            Ok(Verdict::Alike) => None,
-            Ok(Verdict::Differ(report)) => Some(Breach::new(Promise::ReplicasAgree, report)),
-            Ok(Verdict::NotCompared(report)) => Some(Breach::new(Promise::Conclusive, report)),
-            Err(error) if error.is::<Crash>() => Some(Breach::new(Promise::StaysUp, error.to_string())),
-            Err(error) => Some(Breach::new(Promise::Progress, format!("{error:#}"))),
-        };
+        let trouble =
+            match nemesis.look_after_nodes().and(settled).and_then(|()| health::verify(lab)) {
+                Ok(Verdict::Alike) => None,
+                Ok(Verdict::Differ(report)) => Some(Violation::new(Promise::ReplicasAgree, report)),
+                Ok(Verdict::NotCompared(report)) => {
+                    Some(Violation::new(Promise::Conclusive, report))
+                }
+                Err(error) if error.is::<Crash>() => {
+                    Some(Violation::new(Promise::StaysUp, error.to_string()))
+                }
+                Err(error) => Some(Violation::new(Promise::Progress, format!("{error:#}"))),
+            };
         history.groups = groups;
         history.timeline.calms.extend(calm);
+        let trouble = trouble.or_else(|| {
+            let judged = followed
+                .and_then(|(copy, feed_checker)| feed_checker.judge(&world, copy, &history));
+            history.feed_changes = *judged.as_ref().unwrap_or(&0);
+            judged.err().map(|error| Violation::new(Promise::Feed, format!("{error:#}")))
+        });
         Ok((history, trouble))
     }
 }

@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How far a wallet may go below zero. Wallets start empty, so those of one group always sum to zero.
+/// How far a wallet may go below zero. Wallets start empty, so those of one group always sum to
+/// zero.
 pub const OVERDRAFT: i64 = 100;
 
 /// Moves gold unless the payer is short. Answers whether it did, and both balances.
-const PAY: &str = "local amount = tonumber(ARGV[1]) \
-    local from = tonumber(redis.call('GET', KEYS[1]) or '0') \
-    if from - amount < -tonumber(ARGV[2]) then return {0, from, tonumber(redis.call('GET', KEYS[2]) or '0')} end \
-    return {1, redis.call('DECRBY', KEYS[1], amount), redis.call('INCRBY', KEYS[2], amount)}";
+const PAY: &str = "local amount = tonumber(ARGV[1]) local from = tonumber(redis.call('GET', \
+    KEYS[1]) or '0') if from - amount < -tonumber(ARGV[2]) then return {0, from, \
+    tonumber(redis.call('GET', KEYS[2]) or '0')} end return {1, redis.call('DECRBY', KEYS[1], \
+    amount), redis.call('INCRBY', KEYS[2], amount)}";
 
 /// Buys the item if nobody has. Answers its owner.
 const CLAIM: &str = "if redis.call('SETNX', KEYS[1], ARGV[1]) == 1 then \
@@ -31,8 +32,8 @@ pub enum Slot {
     Item,
 }
 
-/// Nearly every write answers with what it found. That pins it to one place in the order, which makes a
-/// wrong order visible and keeps the search for a right one short.
+/// Nearly every write answers with what it found. That pins it to one place in the order, which
+/// makes a wrong order visible and keeps the search for a right one short.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     Get(Slot),
@@ -92,17 +93,24 @@ impl Op {
         match self {
             Op::Get(slot) | Op::Add(slot, _) | Op::Swap(slot, _) | Op::Take(slot) => vec![*slot],
             Op::GetMany(slots) | Op::SetMany(slots, _) | Op::Delete(slots) => slots.clone(),
-            Op::Inventory | Op::Stow { .. } | Op::Stack { .. } | Op::Discard { .. } => vec![Slot::Bag],
+            Op::Inventory | Op::Stow { .. } | Op::Stack { .. } | Op::Discard { .. } => {
+                vec![Slot::Bag]
+            }
             Op::Append(_) => vec![Slot::Diary],
             Op::Lease { .. } => vec![Slot::Lease],
             Op::Pay { from, to, .. } => vec![Slot::Wallet(*from), Slot::Wallet(*to)],
-            Op::Claim { buyer, seller, .. } => vec![Slot::Item, Slot::Wallet(*buyer), Slot::Wallet(*seller)],
+            Op::Claim { buyer, seller, .. } => {
+                vec![Slot::Item, Slot::Wallet(*buyer), Slot::Wallet(*seller)]
+            }
             Op::Multi(body) => body.iter().flat_map(Op::slots).collect(),
-            Op::Watched { slot, body, .. } => body.iter().flat_map(Op::slots).chain([*slot]).collect(),
+            Op::Watched { slot, body, .. } => {
+                body.iter().flat_map(Op::slots).chain([*slot]).collect()
+            }
         }
     }
 
-    /// The commands to send. The last one's reply is the answer, and that one carries the ONCE token.
+    /// The commands to send. The last one's reply is the answer, and that one carries the ONCE
+    /// token.
     pub fn commands(&self, keys: &Keys, token: Option<&str>) -> Vec<Vec<String>> {
         let mut commands = match self {
             Op::Multi(body) | Op::Watched { body, .. } => {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::{Value, json};
 
-use super::study::Study;
+use super::harness::Harness;
 use crate::bench::Load;
 use crate::histogram::Histogram;
 use crate::process::{self, wait_for};
@@ -35,22 +35,23 @@ impl Drop for Members {
 }
 
 /// The latency of 750-byte puts from each region.
-pub(super) fn measure(study: &mut Study, load: &Load) -> Result<Vec<Histogram>> {
+pub(super) fn measure(harness: &mut Harness, load: &Load) -> Result<Vec<Histogram>> {
     ensure!(
         load.rate <= MAX_RATE,
         "etcd is driven by a thread for each write a second; use --rate {MAX_RATE} or less"
     );
-    let (topology, program) = (study.topology(), &study.args.etcd);
+    let (topology, program) = (harness.topology(), &harness.args.etcd);
     let version = Command::new(program).arg("--version").output().with_context(|| {
         format!(
             "cannot run {}; install it (Debian: etcd-server), or give its path with --etcd",
             program.display()
         )
     })?;
-    let version = String::from_utf8_lossy(&version.stdout).lines().next().unwrap_or_default().to_string();
+    let version =
+        String::from_utf8_lossy(&version.stdout).lines().next().unwrap_or_default().to_string();
     eprintln!("-- {version}: {} writes/s for {} s", load.rate, load.seconds);
 
-    let dir = study.scratch()?;
+    let dir = harness.scratch()?;
     let members = Members(Arc::default());
     let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
     let listeners = (0..2 * topology.regions.len())
@@ -60,26 +61,43 @@ pub(super) fn measure(study: &mut Study, load: &Load) -> Result<Vec<Histogram>> 
     let (clients, peers) = addresses.split_at(topology.regions.len());
     let mut advertised = Vec::new();
     for (region, &target) in peers.iter().enumerate() {
-        let config = ProxyConfig { listen: any_port, target, region, topology: topology.clone(), threads: 1 };
+        let config = ProxyConfig {
+            listen: any_port,
+            target,
+            region,
+            topology: topology.clone(),
+            threads: 1,
+        };
         let members = members.0.clone();
         let locate = move |from| {
-            socket_name(from).and_then(|name| members.lock().iter().position(|member| owns(member, &name)))
+            socket_name(from)
+                .and_then(|name| members.lock().iter().position(|member| owns(member, &name)))
         };
-        advertised.push(format!("http://{}", Proxy::start(config, Some(Box::new(locate)))?.address()));
+        advertised
+            .push(format!("http://{}", Proxy::start(config, Some(Box::new(locate)))?.address()));
     }
-    let founders: Vec<String> =
-        topology.regions.iter().zip(&advertised).map(|(name, url)| format!("{name}={url}")).collect();
+    let bootstrap_nodes: Vec<String> = topology
+        .regions
+        .iter()
+        .zip(&advertised)
+        .map(|(name, url)| format!("{name}={url}"))
+        .collect();
     drop(listeners);
     // Locked until all have started, so that no connection is looked up before its owner is listed.
     let mut starting = members.0.lock();
     for (region, name) in topology.regions.iter().enumerate() {
         let mut command = Command::new(program);
-        command.arg("--data-dir").arg(dir.path().join(name)).stdout(Stdio::null()).stderr(Stdio::null());
-        command.args(["--name", name, "--initial-cluster", &founders.join(",")]);
+        command
+            .arg("--data-dir")
+            .arg(dir.path().join(name))
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        command.args(["--name", name, "--initial-cluster", &bootstrap_nodes.join(",")]);
         command.args(["--initial-advertise-peer-urls", &advertised[region]]);
         command.arg(format!("--listen-peer-urls=http://{}", peers[region]));
         command.args(
-            ["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=http://{}", clients[region])),
+            ["listen", "advertise"]
+                .map(|verb| format!("--{verb}-client-urls=http://{}", clients[region])),
         );
         starting.push(process::spawn_tied(command)?);
     }
@@ -90,7 +108,7 @@ pub(super) fn measure(study: &mut Study, load: &Load) -> Result<Vec<Histogram>> 
     wait_for(Duration::from_secs(60), leads)?.context("etcd elected no leader")?;
     let times = drive(clients, load)?;
     ensure!(move_leader(clients, leader)?, "etcd's leader moved during the run");
-    study.note(format!("{version}, with its leader in {}", topology.regions[leader]));
+    harness.note(format!("{version}, with its leader in {}", topology.regions[leader]));
     Ok(times)
 }
 
@@ -105,13 +123,15 @@ fn socket_name(address: SocketAddr) -> Option<String> {
 }
 
 fn owns(process: &Child, socket: &str) -> bool {
-    let files = std::fs::read_dir(format!("/proc/{}/fd", process.id())).into_iter().flatten().flatten();
+    let files =
+        std::fs::read_dir(format!("/proc/{}/fd", process.id())).into_iter().flatten().flatten();
     files.filter_map(|file| file.path().read_link().ok()).any(|target| target.as_os_str() == socket)
 }
 
-/// True if member `wanted` leads. Otherwise asks the leader to hand over to it.
+/// True if member `wanted` leads. Otherwise asks the leader to hand off to it.
 fn move_leader(clients: &[SocketAddr], wanted: usize) -> Result<bool> {
-    let status = |member: usize| Http::connect(clients[member])?.post("maintenance/status", &json!({}));
+    let status =
+        |member: usize| Http::connect(clients[member])?.post("maintenance/status", &json!({}));
     let statuses = (0..clients.len()).map(status).collect::<Result<Vec<_>>>()?;
     let leader = statuses
         .iter()
@@ -132,7 +152,8 @@ fn drive(clients: &[SocketAddr], load: &Load) -> Result<Vec<Histogram>> {
         let mut http = Http::connect(clients[region])?;
         for round in (0..load.warmup + load.seconds).take_while(|_| !process::interrupted()) {
             // Any 1,000 letters and digits are the base64 of 750 bytes.
-            let [key, value] = [32, 1000].map(|length| Alphanumeric.sample_string(&mut rand::rng(), length));
+            let [key, value] =
+                [32, 1000].map(|length| Alphanumeric.sample_string(&mut rand::rng(), length));
             let due = start + PERIOD * round + PERIOD * number / load.rate;
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             http.post("kv/put", &json!({ "key": key, "value": value }))?;
@@ -143,7 +164,8 @@ fn drive(clients: &[SocketAddr], load: &Load) -> Result<Vec<Histogram>> {
         anyhow::Ok(())
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..load.rate).map(|number| scope.spawn(move || client(number))).collect();
+        let threads: Vec<_> =
+            (0..load.rate).map(|number| scope.spawn(move || client(number))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a client does not panic"))
     })?;
     Ok(times.into_inner())

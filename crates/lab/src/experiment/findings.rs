@@ -96,9 +96,14 @@ impl Display for Findings {
             match &figure.target {
                 None => writeln!(f)?,
                 Some(target @ (Target::AtMost(limits) | Target::AtLeast(limits))) => {
-                    let bound = if matches!(target, Target::AtMost(_)) { "at most" } else { "at least" };
+                    let bound =
+                        if matches!(target, Target::AtMost(_)) { "at most" } else { "at least" };
                     if limits.iter().all(|&limit| limit == limits[0]) {
-                        writeln!(f, "   {verdict}: {bound} {}", (limits[0] * 100.0).round() / 100.0)?;
+                        writeln!(
+                            f,
+                            "   {verdict}: {bound} {}",
+                            (limits[0] * 100.0).round() / 100.0
+                        )?;
                     } else {
                         writeln!(
                             f,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
-use super::study::{Study, percentile};
+use super::harness::{Harness, percentile};
 use crate::histogram::Histogram;
 use crate::proxy::{self, ProxyConfig, ProxyProcess};
 use crate::{poller, process};
@@ -17,12 +17,13 @@ const BYTES_PER_WRITE: f64 = 5000.0;
 const SEND_EVERY: Duration = Duration::from_micros(500);
 
 /// Between each two regions, messages flow that carry the time at which they were sent.
-pub(super) fn links(study: &mut Study) -> Result<()> {
-    let (topology, load) = (study.topology(), study.load(100_000, 10));
+pub(super) fn links(harness: &mut Harness) -> Result<()> {
+    let (topology, load) = (harness.topology(), harness.load(100_000, 10));
     let count = topology.regions.len();
     ensure!(count > 1, "one region has no links");
     let bytes_per_second = f64::from(load.rate) * BYTES_PER_WRITE;
-    let size = ((bytes_per_second * SEND_EVERY.as_secs_f64()) as usize / (count * (count - 1))).max(8);
+    let size =
+        ((bytes_per_second * SEND_EVERY.as_secs_f64()) as usize / (count * (count - 1))).max(8);
 
     let (mut proxies, mut streams) = (Vec::new(), Vec::new());
     for to in 0..count {
@@ -59,7 +60,8 @@ pub(super) fn links(study: &mut Study) -> Result<()> {
                     std::thread::sleep(
                         (start + SEND_EVERY * number).saturating_duration_since(Instant::now()),
                     );
-                    message[..8].copy_from_slice(&(start.elapsed().as_nanos() as u64).to_le_bytes());
+                    message[..8]
+                        .copy_from_slice(&(start.elapsed().as_nanos() as u64).to_le_bytes());
                     _ = sender.write_all(&message);
                 }
             });
@@ -83,11 +85,13 @@ pub(super) fn links(study: &mut Study) -> Result<()> {
 
     let (excess, mut own) = (excess.into_inner(), proxy::LinkStats::default());
     proxies.iter_mut().try_for_each(|proxy| proxy.stats().map(|stats| own.add(&stats)))?;
-    study.figure("MB/s carried", own.wan_bytes as f64 / 1e6 / f64::from(load.seconds));
-    study.figure("cores used by the proxies", own.cpu_s / f64::from(load.seconds));
-    study.figure("messages that arrived early", f64::from(early.into_inner())).at_most(|_| 0.0);
-    study.figure("p50 of ms added to the one-way delay", percentile(&excess, 50.0)).at_most(|_| 0.5);
-    study.figure("p99 of the same", percentile(&excess, 99.0)).at_most(|_| 1.0);
-    study.figure("p99 by the proxies' own account", percentile(&own.lateness, 99.0));
+    harness.figure("MB/s carried", own.wan_bytes as f64 / 1e6 / f64::from(load.seconds));
+    harness.figure("cores used by the proxies", own.cpu_s / f64::from(load.seconds));
+    harness.figure("messages that arrived early", f64::from(early.into_inner())).at_most(|_| 0.0);
+    harness
+        .figure("p50 of ms added to the one-way delay", percentile(&excess, 50.0))
+        .at_most(|_| 0.5);
+    harness.figure("p99 of the same", percentile(&excess, 99.0)).at_most(|_| 1.0);
+    harness.figure("p99 by the proxies' own account", percentile(&own.lateness, 99.0));
     Ok(())
 }

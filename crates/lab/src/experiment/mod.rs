@@ -1,19 +1,23 @@
 //! One-command benchmarks. Each starts its own clusters, applies its faults under load, prints its
 //! figures beside their targets, saves them, and cleans up.
 //!
-//! A missed target is reported, not an error: speed depends on the machine. A wrong answer is an error.
+//! A missed target is reported, not an error: speed depends on the machine. A wrong answer is an
+//! error.
 
 mod etcd;
 mod failover;
+mod feed;
 mod findings;
 mod growth;
+mod harness;
 mod latency;
+mod leaderboard;
 mod links;
+mod owners;
 mod plot;
 mod saturation;
 mod scaling;
 mod stall;
-mod study;
 mod transactions;
 
 use std::path::PathBuf;
@@ -24,7 +28,7 @@ use clap::ValueEnum;
 pub use plot::PlotArgs;
 
 use crate::process;
-use study::Study;
+use harness::Harness;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Name {
@@ -38,7 +42,7 @@ enum Name {
     Pipeline,
     /// Writes, reads, pipelines and moving players beside the floor
     Floor,
-    /// The log stalls for 3 s
+    /// The log stalls for 3 s, with three nodes a region
     Stall,
     /// The log stalls until a witness holds two million records
     FullWitness,
@@ -48,16 +52,28 @@ enum Name {
     HotKey,
     /// The rate at which one key saturates
     HotKeyLimit,
+    /// 5,000 ZINCRBYs a second from all regions, on a sorted set of a million members
+    Leaderboard,
+    /// The server's time for ZADD, ZRANK and a top hundred on such a set, on one node
+    LeaderboardCost,
     /// The leader dies with 200,000 writes acknowledged but not ordered
     LeaderBacklog,
     /// The same, and the next leader dies during recovery
     LeaderTwice,
     /// The leader dies with no backlog
     LeaderDeath,
+    /// The leader dies, returns 30 s later, and catches up under load
+    LeaderReturns,
     /// The leader's region is cut off, so that only its silence tells
     LeaderSilence,
     /// The leader is stopped with SIGTERM
-    LeaderHandover,
+    LeaderHandoff,
+    /// A shard's owner is paused for 3 s under pipelines, with three nodes a region
+    OwnerPaused,
+    /// The same, but it is killed
+    OwnerKilled,
+    /// The same, but it is removed, so that its shards move
+    OwnerDrained,
     /// Each region, and each pair of regions, goes down
     RegionsDown,
     /// The leaders' region gets one more node
@@ -76,6 +92,10 @@ enum Name {
     Contention,
     /// A gateway, and then the leaders, are killed in the middle of trades
     AbandonedLocks,
+    /// How far the change feed is behind, and what reading it costs the players
+    Feed,
+    /// The same on one cluster, with consumers that come and go, for a machine whose speed varies
+    FeedTurns,
     /// Plain writes on each write_path and on etcd, for `plot`
     Compare,
 }
@@ -111,7 +131,8 @@ pub struct Args {
     /// For compare: the etcd to run
     #[arg(long, value_name = "PROGRAM", default_value = "etcd")]
     etcd: PathBuf,
-    /// Where clusters keep their data while they run. It must be a real disk
+    /// Where clusters keep their data while they run. A RAM disk takes the machine's disk out of
+    /// the result
     #[arg(long, value_name = "DIR", default_value = ".lab")]
     scratch: PathBuf,
     /// Where the figures are saved
@@ -137,11 +158,17 @@ impl Args {
                 Name::LongStall => stall::long,
                 Name::HotKey => saturation::hot_key,
                 Name::HotKeyLimit => saturation::hot_key_limit,
+                Name::Leaderboard => leaderboard::increments,
+                Name::LeaderboardCost => leaderboard::cost,
                 Name::LeaderBacklog => failover::backlog,
                 Name::LeaderTwice => failover::twice,
                 Name::LeaderDeath => failover::death,
+                Name::LeaderReturns => failover::returns,
                 Name::LeaderSilence => failover::silence,
-                Name::LeaderHandover => failover::handover,
+                Name::LeaderHandoff => failover::handoff,
+                Name::OwnerPaused => owners::paused,
+                Name::OwnerKilled => owners::killed,
+                Name::OwnerDrained => owners::drained,
                 Name::RegionsDown => failover::regions_down,
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
@@ -151,14 +178,16 @@ impl Args {
                 Name::Deposits => transactions::deposits,
                 Name::Contention => transactions::contention,
                 Name::AbandonedLocks => transactions::abandoned_locks,
+                Name::Feed => feed::feed,
+                Name::FeedTurns => feed::turns,
                 Name::Compare => latency::compare,
             };
             let name = name.to_possible_value().expect("no name is hidden");
             println!("\n== {}: {}", name.get_name(), name.get_help().unwrap_or_default());
-            let mut study = Study::new(&self, name.get_name())?;
-            experiment(&mut study)?;
+            let mut harness = Harness::new(&self, name.get_name())?;
+            experiment(&mut harness)?;
             ensure!(!process::interrupted(), "interrupted");
-            study.finish()?;
+            harness.finish()?;
         }
         Ok(())
     }

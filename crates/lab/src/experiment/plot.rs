@@ -35,7 +35,10 @@ pub struct PlotArgs {
 impl PlotArgs {
     pub fn run(self) -> Result<()> {
         let saved = std::fs::read(&self.from).with_context(|| {
-            format!("cannot read {}; run `onetrip-lab experiment compare` first", self.from.display())
+            format!(
+                "cannot read {}; run `onetrip-lab experiment compare` first",
+                self.from.display()
+            )
         })?;
         std::fs::write(&self.to, draw(&serde_json::from_slice(&saved)?)?)
             .with_context(|| format!("cannot write {}", self.to.display()))?;
@@ -63,8 +66,9 @@ fn draw(findings: &Findings) -> Result<String> {
     let y = |ms: f64| BOTTOM - (BOTTOM - TOP) * ms / (highest * 1.05);
 
     let mut svg = format!(
-        "<svg xmlns=\"http://www.w3.org/2000/svg\" viewBox=\"0 0 {WIDTH} {HEIGHT}\" font-family=\"sans-serif\" \
-         font-size=\"13\" fill=\"#222\">\n<rect width=\"100%\" height=\"100%\" fill=\"white\"/>\n"
+        "<svg xmlns=\"http://www.w3.org/2000/svg\" viewBox=\"0 0 {WIDTH} {HEIGHT}\" \
+         font-family=\"sans-serif\" font-size=\"13\" fill=\"#222\">\n<rect width=\"100%\" \
+         height=\"100%\" fill=\"white\"/>\n"
     );
     svg += &text(
         LEFT,
@@ -76,7 +80,8 @@ fn draw(findings: &Findings) -> Result<String> {
         LEFT,
         44.0,
         r##"fill="#555""##,
-        "Milliseconds. Bars are medians, and whiskers reach the 99th percentile. Colours are Onetrip's write paths.",
+        "Milliseconds. Bars are medians, and whiskers reach the 99th percentile. Colours are \
+         Onetrip's write paths.",
     );
     let mut x = LEFT;
     for (_, name, colour) in SYSTEMS {
@@ -96,25 +101,42 @@ fn draw(findings: &Findings) -> Result<String> {
     for (region, name) in findings.topology.regions.iter().enumerate() {
         let left = LEFT + group * region as f64 + bar / 2.0;
         for (position, (system, _, colour)) in SYSTEMS.iter().enumerate() {
-            let (p50, p99) =
-                (value(format!("{system} p50, ms"), region)?, value(format!("{system} p99, ms"), region)?);
+            let (p50, p99) = (
+                value(format!("{system} p50, ms"), region)?,
+                value(format!("{system} p99, ms"), region)?,
+            );
             let (x, top, whisker) = (left + bar * position as f64, y(p50), y(p99));
             let (middle, width, height) = (x + bar / 2.0 - 1.0, bar - 2.0, BOTTOM - top);
             writeln!(
                 svg,
-                r#"<rect x="{x:.1}" y="{top:.1}" width="{width:.1}" height="{height:.1}" fill="{colour}"/>"#
+                "<rect x=\"{x:.1}\" y=\"{top:.1}\" width=\"{width:.1}\" height=\"{height:.1}\" \
+                 fill=\"{colour}\"/>"
             )?;
             writeln!(
                 svg,
-                r##"<path d="M{middle:.1} {top:.1}V{whisker:.1}m-4 0h8" stroke="#444" fill="none"/>"##
+                "<path d=\"M{middle:.1} {top:.1}V{whisker:.1}m-4 0h8\" stroke=\"#444\" \
+                 fill=\"none\"/>"
             )?;
-            svg +=
-                &text(middle, whisker - 5.0, r#"text-anchor="middle" font-size="11""#, format!("{p50:.0}"));
+            svg += &text(
+                middle,
+                whisker - 5.0,
+                r#"text-anchor="middle" font-size="11""#,
+                format!("{p50:.0}"),
+            );
         }
         let floor = y(findings.topology.floor_ms(region));
-        writeln!(svg, r#"<path d="M{:.1} {floor:.1}h{:.1}" {FLOOR_STYLE}/>"#, left - 5.0, group - bar + 8.0)?;
-        svg +=
-            &text(left + (group - bar) / 2.0, BOTTOM + 22.0, r#"text-anchor="middle" font-size="14""#, name);
+        writeln!(
+            svg,
+            r#"<path d="M{:.1} {floor:.1}h{:.1}" {FLOOR_STYLE}/>"#,
+            left - 5.0,
+            group - bar + 8.0
+        )?;
+        svg += &text(
+            left + (group - bar) / 2.0,
+            BOTTOM + 22.0,
+            r#"text-anchor="middle" font-size="14""#,
+            name,
+        );
     }
     Ok(svg + "</svg>\n")
 }

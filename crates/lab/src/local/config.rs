@@ -22,15 +22,23 @@ pub(super) fn parse_settings(flags: &[String]) -> Result<Table> {
     let mut settings = Table::new();
     for flag in flags {
         let (key, text) = split_assignment(flag)?;
-        ensure!(!RESERVED.contains(&key), "the lab chooses `{key}` itself, so --set cannot change it");
+        ensure!(
+            !RESERVED.contains(&key),
+            "the lab chooses `{key}` itself, so --set cannot change it"
+        );
         settings.insert(key.into(), text.parse().unwrap_or_else(|_| Value::from(text)));
     }
     Ok(settings)
 }
 
-pub(super) fn render(layout: &Layout, node: usize, data: &Path, settings: &Table) -> Result<String> {
+pub(super) fn render(
+    layout: &Layout,
+    node: usize,
+    data: &Path,
+    settings: &Table,
+) -> Result<String> {
     let address = |node, port| Value::from(layout.address(node, port).to_string());
-    let founder = |node| {
+    let bootstrap_node = |node| {
         Table::from_iter([
             ("name".into(), layout.name(node).into()),
             ("region".into(), layout.region_name(node).into()),
@@ -44,9 +52,12 @@ pub(super) fn render(layout: &Layout, node: usize, data: &Path, settings: &Table
         ("peer_listen".into(), address(node, Port::Peer)),
         ("http_listen".into(), address(node, Port::Http)),
         ("regions".into(), layout.topology.regions.clone().into()),
-        ("nodes".into(), (0..layout.founders).map(founder).collect::<Vec<_>>().into()),
+        (
+            "nodes".into(),
+            (0..layout.bootstrap_nodes).map(bootstrap_node).collect::<Vec<_>>().into(),
+        ),
     ]);
-    if node >= layout.founders {
+    if node >= layout.bootstrap_nodes {
         config.insert("region".into(), layout.region_name(node).into());
     }
     config.extend(settings.clone());

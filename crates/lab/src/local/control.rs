@@ -72,7 +72,13 @@ fn answer(supervisor: &Supervisor, mut socket: UnixStream) -> Result<()> {
     BufReader::new(&socket).read_line(&mut line)?;
     let answer = match serde_json::from_str(&line)? {
         Request::Fault(fault) => supervisor.apply(&fault).map(serde_json::Value::from),
-        Request::LinkStats => supervisor.link_stats().and_then(|stats| Ok(serde_json::to_value(stats)?)),
+        Request::LinkStats => {
+            supervisor.link_stats().and_then(|stats| Ok(serde_json::to_value(stats)?))
+        }
     };
-    Ok(writeln!(socket, "{}", serde_json::to_string(&answer.map_err(|error| format!("{error:#}")))?)?)
+    Ok(writeln!(
+        socket,
+        "{}",
+        serde_json::to_string(&answer.map_err(|error| format!("{error:#}")))?
+    )?)
 }

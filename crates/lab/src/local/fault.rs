@@ -10,7 +10,7 @@ pub enum Fault {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// SIGTERM these nodes, and wait until they have handed over and exited
+    /// SIGTERM these nodes, and wait until they have handed off and exited
     Term {
         #[arg(required = true)]
         nodes: Vec<String>,
@@ -48,10 +48,44 @@ pub enum Fault {
         #[arg(long)]
         one_way: bool,
     },
+    /// Cut only the link between these two regions
+    CutLink {
+        #[arg(required = true, value_delimiter = ',', value_name = "REGION,REGION")]
+        regions: Vec<String>,
+    },
+    /// Make these nodes' writes and fsyncs block. Their processes run on
+    HangDisk {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Slow these nodes down, in place of any earlier `slow` of theirs
+    Slow {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        slowness: Slowness,
+    },
     /// Hold back log entries and snapshots; all else flows
     StallLog,
-    /// End cuts and stalls
+    /// End cuts, stalls, hangs and slowness
     Heal,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[group(required = true)]
+pub struct Slowness {
+    /// Take this share of their cores' time, by stopping them for part of every 100 ms as a host's
+    /// quota would
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(0..=95))]
+    pub cores: u32,
+    /// Add this to every fsync
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(0..=60_000))]
+    pub fsync: u32,
+    /// Delay what other nodes send them by this much more
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub link: u32,
 }
 
 fn owned(names: impl IntoIterator<Item = impl ToString>) -> Vec<String> {
@@ -81,6 +115,14 @@ impl Fault {
 
     pub fn wipe(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
         Fault::Wipe { nodes: owned(nodes) }
+    }
+
+    pub fn hang_disk(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
+        Fault::HangDisk { nodes: owned(nodes) }
+    }
+
+    pub fn cut_link(a: &str, b: &str) -> Fault {
+        Fault::CutLink { regions: owned([a, b]) }
     }
 
     pub fn cut(regions: impl IntoIterator<Item = impl ToString>, one_way: bool) -> Fault {

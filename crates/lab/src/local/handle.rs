@@ -36,7 +36,11 @@ impl Lab {
         // The supervisor gives up by itself if the cluster never serves.
         wait_for(Duration::MAX, || {
             ensure!(!process::interrupted(), "interrupted");
-            ensure!(lab.supervisor.try_wait()?.is_none(), "the lab in {} did not start", lab.dir.display());
+            ensure!(
+                lab.supervisor.try_wait()?.is_none(),
+                "the lab in {} did not start",
+                lab.dir.display()
+            );
             Ok(file.exists().then_some(()))
         })?;
         Ok(lab)
@@ -64,15 +68,19 @@ impl Lab {
     /// Runs the operator's tool against a node: `onetrip <args> --at <node>`.
     pub fn onetrip(&self, node: &str, args: &[&str]) -> Result<Output> {
         let (cluster, mut command) = (self.cluster()?, Command::new(process::binary("onetrip")?));
-        command.args(args).args(["--at", &cluster.node(node)?.resp]).envs(cluster.login.variables());
+        command
+            .args(args)
+            .args(["--at", &cluster.node(node)?.resp])
+            .envs(cluster.login.variables());
         Ok(command.output()?)
     }
 
     /// What `onetrip status --json` prints at this node.
     pub fn status(&self, node: &str) -> Result<serde_json::Value> {
         let output = self.onetrip(node, &["status", "--json"])?;
-        serde_json::from_slice(&output.stdout)
-            .with_context(|| format!("no status from {node}: {}", String::from_utf8_lossy(&output.stderr)))
+        serde_json::from_slice(&output.stdout).with_context(|| {
+            format!("no status from {node}: {}", String::from_utf8_lossy(&output.stderr))
+        })
     }
 }
 

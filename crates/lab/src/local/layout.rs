@@ -74,10 +74,11 @@ pub(super) enum Port {
 pub(super) struct Layout {
     pub topology: Topology,
     base_port: u16,
-    /// Each node's region. The first `founders` of them founded the cluster.
+    /// Each node's region. The first `bootstrap_nodes` of them began the cluster.
     pub regions: Vec<usize>,
-    pub founders: usize,
-    /// The `shards` setting that the cluster was founded with, which can never change.
+    #[serde(rename = "founders")]
+    pub bootstrap_nodes: usize,
+    /// The `shards` setting that the cluster was created with, which can never change.
     pub shards: Option<toml::Value>,
 }
 
@@ -91,7 +92,7 @@ impl Layout {
         }
         let mut layout: Layout = serde_json::from_slice(&std::fs::read(&file)?)
             .with_context(|| format!("{} is damaged", file.display()))?;
-        let per_region = layout.founders / layout.topology.regions.len();
+        let per_region = layout.bootstrap_nodes / layout.topology.regions.len();
         ensure!(
             topology.as_ref().is_none_or(|topology| topology.regions == layout.topology.regions)
                 && options.nodes_per_region.is_none_or(|count| usize::from(count) == per_region),
@@ -100,11 +101,11 @@ impl Layout {
             options.dir.display(),
             layout.topology.regions.join(", ")
         );
-        // A config can give new addresses to the founders, but not to nodes that were added.
+        // A config can give new addresses to the bootstrap nodes, but not to nodes that were added.
         let ports = layout.regions.len() * PORTS_PER_NODE;
         match options.base_port {
             Some(0) if claim_range(layout.base_port, ports + SPARE_PORTS) => {}
-            Some(port) if layout.regions.len() == layout.founders => {
+            Some(port) if layout.regions.len() == layout.bootstrap_nodes => {
                 layout.base_port = pick_base(port, ports)?
             }
             Some(port) if port != layout.base_port => {
@@ -117,10 +118,14 @@ impl Layout {
     }
 
     fn new(topology: Topology, options: &UpOptions) -> Result<Layout> {
-        let founders = usize::from(options.nodes_per_region.unwrap_or(1)) * topology.regions.len();
-        let regions = (0..founders).map(|node| node % topology.regions.len()).collect();
-        let base_port = pick_base(options.base_port.unwrap_or(DEFAULT_BASE_PORT), founders * PORTS_PER_NODE)?;
-        Ok(Layout { topology, base_port, regions, founders, shards: None })
+        let bootstrap_nodes =
+            usize::from(options.nodes_per_region.unwrap_or(1)) * topology.regions.len();
+        let regions = (0..bootstrap_nodes).map(|node| node % topology.regions.len()).collect();
+        let base_port = pick_base(
+            options.base_port.unwrap_or(DEFAULT_BASE_PORT),
+            bootstrap_nodes * PORTS_PER_NODE,
+        )?;
+        Ok(Layout { topology, base_port, regions, bootstrap_nodes, shards: None })
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -140,7 +145,8 @@ impl Layout {
     }
 
     pub fn name(&self, node: usize) -> String {
-        let number = self.regions[..=node].iter().filter(|&&region| region == self.regions[node]).count();
+        let number =
+            self.regions[..=node].iter().filter(|&&region| region == self.regions[node]).count();
         format!("{}-{number}", self.region_name(node))
     }
 
@@ -175,7 +181,9 @@ fn pick_base(asked: u16, count: usize) -> Result<u16> {
     (0..200)
         .map(|_| rand::random_range(FREE_PORTS) / BLOCK_PORTS * BLOCK_PORTS)
         .find(|&base| claim_range(base, count + SPARE_PORTS))
-        .with_context(|| format!("found no {count} free ports in a row; choose them with --base-port"))
+        .with_context(|| {
+            format!("found no {count} free ports in a row; choose them with --base-port")
+        })
 }
 
 /// Claims these ports against other labs for as long as we run, if they are free.
@@ -184,8 +192,12 @@ fn pick_base(asked: u16, count: usize) -> Result<u16> {
 /// also claim each block of ports by binding an abstract socket named after it.
 fn claim_range(base: u16, count: usize) -> bool {
     let mut ports = usize::from(base)..usize::from(base) + count;
-    let claim =
-        |port| UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(format!("onetrip-lab-{port}"))?);
-    let claims = ports.clone().step_by(BLOCK_PORTS.into()).map(claim).collect::<Result<Vec<_>, _>>();
+    let claim = |port| {
+        UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(format!(
+            "onetrip-lab-{port}"
+        ))?)
+    };
+    let claims =
+        ports.clone().step_by(BLOCK_PORTS.into()).map(claim).collect::<Result<Vec<_>, _>>();
     claims.ok().filter(|_| ports.all(is_free)).map(std::mem::forget).is_some()
 }

@@ -5,6 +5,7 @@
 
 mod config;
 mod control;
+mod disk;
 mod fault;
 mod handle;
 mod layout;
@@ -14,7 +15,7 @@ mod supervisor;
 mod up;
 
 pub use control::{apply, link_stats};
-pub use fault::Fault;
+pub use fault::{Fault, Slowness};
 pub use handle::Lab;
 pub use layout::UpOptions;
 pub use up::{print_addresses, up};

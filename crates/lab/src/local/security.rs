@@ -25,11 +25,13 @@ pub(super) fn apply(options: &UpOptions, dir: &Path, settings: &mut Table) -> Re
             fs::write(key, node.key.expose())?;
         }
         settings.extend(files.map(|(setting, name)| (setting.into(), name.into())));
-        login.tls_ca = Some(ca).filter(|_| settings.get("resp_tls") != Some(&Value::Boolean(false)));
+        login.tls_ca =
+            Some(ca).filter(|_| settings.get("resp_tls") != Some(&Value::Boolean(false)));
     }
     if let Some(password) = &options.password {
         let password_hash = PasswordHash::of(password.as_bytes());
-        let admin = Value::try_from(User { name: "default".into(), access: Access::Admin, password_hash })?;
+        let admin =
+            Value::try_from(User { name: "default".into(), access: Access::Admin, password_hash })?;
         let others = settings.get("users").and_then(Value::as_array).cloned().unwrap_or_default();
         settings.insert("users".into(), [vec![admin], others].concat().into());
         settings.entry("cluster_secret").or_insert(Value::try_from(Secret::random())?);

@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 
 use super::layout::Layout;
@@ -15,11 +15,17 @@ use crate::cluster::{self, Cluster, NodeState};
 use crate::login::{self, Login};
 use crate::process::{self, wait_for};
 use crate::proxy::{LinkStats, Rules};
+use crate::resp::Client;
 
 /// How long a node may take to start, freeze or end.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long nodes get to end by themselves when the lab stops. Killing them loses nothing.
 const GRACE: Duration = Duration::from_secs(1);
+/// This file exists until the cluster has been created, so that a lab that is interrupted before
+/// can resume.
+const BOOTSTRAP_DUE: &str = "bootstrap-due";
+/// That of a control group's quota of cores, by default.
+const RATION_PERIOD: Duration = Duration::from_millis(100);
 
 pub(super) struct Supervisor {
     pub dir: PathBuf,
@@ -41,7 +47,7 @@ struct State {
 }
 
 impl State {
-    fn cluster(&self, dir: &std::path::Path) -> Cluster {
+    fn cluster(&self, dir: &Path) -> Cluster {
         let nodes = self.members.iter().map(|member| member.node.clone()).collect();
         Cluster {
             nodes,
@@ -62,12 +68,19 @@ impl Supervisor {
         login: Login,
     ) -> Result<Supervisor> {
         let server = process::binary("onetrip")?;
-        let members = (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
+        let members =
+            (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
         let mut members = members.collect::<Result<Vec<_>>>()?;
-        allow_founding_if_nothing_is_left(&members);
+        plan_bootstrap_if_nothing_is_left(&dir, &members)?;
         members.iter_mut().try_for_each(|member| member.start(&server, env.iter()))?;
-        let state =
-            State { layout, members, rules: Rules::default(), login, published: false, stopping: false };
+        let state = State {
+            layout,
+            members,
+            rules: Rules::default(),
+            login,
+            published: false,
+            stopping: false,
+        };
         login::note(&state.cluster(&dir))?;
         Ok(Supervisor { dir, server, settings, env, state: Mutex::new(state) })
     }
@@ -96,14 +109,33 @@ impl Supervisor {
         })
     }
 
-    /// Notices nodes that have ended. Fails if a proxy has, since that would be a fault nobody asked for.
+    /// Notices nodes that have ended. Fails if a proxy has, since that would be a fault nobody
+    /// asked for.
     pub fn watch(&self) -> Result<()> {
+        self.bootstrap_if_due();
         self.update(|state| {
             state.members.iter_mut().try_for_each(|member| {
-                ensure!(member.proxy.is_alive(), "the delay proxy of {} has ended", member.node.name);
+                ensure!(
+                    member.proxy.is_alive(),
+                    "the delay proxy of {} has ended",
+                    member.node.name
+                );
                 Ok(())
             })
         })
+    }
+
+    /// Does what `onetrip bootstrap` does, one request at a time.
+    fn bootstrap_if_due(&self) {
+        let due = self.dir.join(BOOTSTRAP_DUE);
+        let ask = || {
+            let mut client = Client::connect(&self.cluster().nodes[0].resp)?;
+            client.set_timeout(Duration::from_secs(2))?;
+            client.call(&["ONETRIP", "BOOTSTRAP"])
+        };
+        if due.exists() && ask().is_ok_and(|reply| reply.is_ok()) {
+            _ = fs::remove_file(due);
+        }
     }
 
     /// Why a node that ended by itself did so, if any has.
@@ -125,8 +157,12 @@ impl Supervisor {
         let gone = |member: &Member| member.node.pid.is_none();
         let said = |verb: &str, names: &[String]| format!("{verb} {}", names.join(", "));
         match fault {
-            Fault::Kill { nodes } => self.signal(nodes, libc::SIGKILL, gone).map(|()| said("killed", nodes)),
-            Fault::Term { nodes } => self.signal(nodes, libc::SIGTERM, gone).map(|()| said("stopped", nodes)),
+            Fault::Kill { nodes } => {
+                self.signal(nodes, libc::SIGKILL, gone).map(|()| said("killed", nodes))
+            }
+            Fault::Term { nodes } => {
+                self.signal(nodes, libc::SIGTERM, gone).map(|()| said("stopped", nodes))
+            }
             Fault::Pause { nodes } => {
                 self.signal(nodes, libc::SIGSTOP, Member::is_frozen).map(|()| said("paused", nodes))
             }
@@ -141,21 +177,45 @@ impl Supervisor {
             Fault::Add { region } => self.add(region),
             Fault::Cut { regions, one_way } => {
                 let topology = self.cluster().topology;
-                let inside = regions.iter().map(|name| topology.region(name)).collect::<Result<Vec<_>>>()?;
+                let inside =
+                    regions.iter().map(|name| topology.region(name)).collect::<Result<Vec<_>>>()?;
                 self.change_rules(|rules| rules.cut(&inside, topology.regions.len(), *one_way))?;
                 Ok(said(if *one_way { "nobody else hears" } else { "cut off" }, regions))
+            }
+            Fault::CutLink { regions } => {
+                let [a, b] = &regions[..] else {
+                    bail!("name two regions, as in `cut-link us-east,eu`")
+                };
+                ensure!(a != b, "name two different regions");
+                let topology = self.cluster().topology;
+                let ends = (topology.region(a)?, topology.region(b)?);
+                self.change_rules(|rules| rules.cut_link(ends.0, ends.1))?;
+                Ok(format!("cut the link between {a} and {b}"))
+            }
+            Fault::HangDisk { nodes } => self
+                .for_each(nodes, |member| Ok(member.disk.hang()?))
+                .map(|_| said("hung the disk of", nodes)),
+            Fault::Slow { nodes, slowness } => {
+                self.for_each(nodes, |member| member.slow_down(*slowness))?;
+                self.change_rules(|_| ()).map(|()| said("slowed", nodes))
             }
             Fault::StallLog => {
                 self.change_rules(|rules| rules.stall_log = true).map(|()| "stalled the log".into())
             }
             Fault::Heal => {
-                self.change_rules(|rules| *rules = Rules::default()).map(|()| "healed all links".into())
+                self.state.lock().members.iter_mut().try_for_each(Member::heal)?;
+                self.change_rules(|rules| *rules = Rules::default())
+                    .map(|()| "healed all links and machines".into())
             }
         }
     }
 
     /// Acts on these nodes, or on none of them if a name is wrong.
-    fn for_each<T>(&self, names: &[String], mut act: impl FnMut(&mut Member) -> Result<T>) -> Result<Vec<T>> {
+    fn for_each<T>(
+        &self,
+        names: &[String],
+        mut act: impl FnMut(&mut Member) -> Result<T>,
+    ) -> Result<Vec<T>> {
         self.update(|state| {
             ensure!(!state.stopping, "the lab is stopping");
             let cluster = state.cluster(&self.dir);
@@ -170,19 +230,24 @@ impl Supervisor {
     }
 
     fn wait_until(&self, names: &[String], done: impl Fn(&Member) -> Result<bool>) -> Result<()> {
-        let all_done =
-            || Ok(self.for_each(names, |member| done(member))?.iter().all(|&done| done).then_some(()));
+        let all_done = || {
+            Ok(self.for_each(names, |member| done(member))?.iter().all(|&done| done).then_some(()))
+        };
         if wait_for(PATIENCE, all_done)?.is_none() {
             let late = format!("did not respond within {} s", PATIENCE.as_secs());
-            self.for_each(
-                names,
-                |member| if done(member)? { Ok(()) } else { Err(member.node.failure(&late)) },
-            )?;
+            self.for_each(names, |member| {
+                if done(member)? { Ok(()) } else { Err(member.node.failure(&late)) }
+            })?;
         }
         Ok(())
     }
 
-    fn signal(&self, names: &[String], signal: libc::c_int, done: impl Fn(&Member) -> bool) -> Result<()> {
+    fn signal(
+        &self,
+        names: &[String],
+        signal: libc::c_int,
+        done: impl Fn(&Member) -> bool,
+    ) -> Result<()> {
         self.for_each(names, |member| {
             member.signal(signal);
             Ok(())
@@ -192,15 +257,14 @@ impl Supervisor {
 
     fn start(&self, names: &[String], env: &[String]) -> Result<()> {
         env.iter().try_for_each(|pair| config::split_assignment(pair).map(drop))?;
-        self.update(|state| {
-            allow_founding_if_nothing_is_left(&state.members);
-            Ok(())
-        })?;
+        self.update(|state| plan_bootstrap_if_nothing_is_left(&self.dir, &state.members))?;
         self.for_each(names, |member| member.start(&self.server, self.env.iter().chain(env)))?;
         self.wait_until(names, |member| match member.node.pid {
-            Some(_) => {
-                Ok(TcpStream::connect_timeout(&member.node.resp.parse()?, Duration::from_millis(50)).is_ok())
-            }
+            Some(_) => Ok(TcpStream::connect_timeout(
+                &member.node.resp.parse()?,
+                Duration::from_millis(50),
+            )
+            .is_ok()),
             None => Err(member.node.failure("did not start")),
         })
     }
@@ -212,7 +276,7 @@ impl Supervisor {
             layout.regions.push(layout.topology.region(region)?);
             layout.check_ports(index..index + 1)?;
             let mut member = Member::new(&self.dir, &layout, index, &self.settings)?;
-            member.proxy.set_rules(&state.rules)?;
+            member.set_rules(&state.rules)?;
             layout.save(&self.dir)?;
             state.layout = layout;
             state.members.push(member);
@@ -225,7 +289,24 @@ impl Supervisor {
     fn change_rules(&self, change: impl FnOnce(&mut Rules)) -> Result<()> {
         let State { rules, members, .. } = &mut *self.state.lock();
         change(rules);
-        members.iter_mut().try_for_each(|member| member.proxy.set_rules(rules))
+        members.iter_mut().try_for_each(|member| member.set_rules(rules))
+    }
+
+    /// Lets one period pass, and takes their share of it from the nodes whose cores are slowed.
+    pub fn ration_cores(&self) {
+        let began = Instant::now();
+        let mut percent = 0;
+        while percent < 100 {
+            let mut state = self.state.lock();
+            let slowed = state.members.iter_mut().filter(|member| member.stolen_percent() > 0);
+            let wakes_at = slowed.map(|member| {
+                member.ration_cores(percent);
+                member.stolen_percent()
+            });
+            percent = wakes_at.filter(|&at| at > percent).min().unwrap_or(100);
+            drop(state);
+            std::thread::sleep((RATION_PERIOD * percent / 100).saturating_sub(began.elapsed()));
+        }
     }
 
     /// Ends every process, and withdraws the cluster file.
@@ -233,6 +314,7 @@ impl Supervisor {
         let state = &mut *self.state.lock();
         (state.published, state.stopping) = (false, true);
         _ = fs::remove_file(self.dir.join(cluster::FILE_NAME));
+        state.members.iter_mut().for_each(|member| _ = member.heal());
         state.members.iter_mut().for_each(|member| member.signal(libc::SIGTERM));
         _ = wait_for(GRACE, || {
             state.members.retain_mut(|member| !member.reap() && member.node.pid.is_some());
@@ -243,20 +325,24 @@ impl Supervisor {
     }
 }
 
-/// Founders can't know that the nodes added to their cluster are gone, but the lab can.
-fn allow_founding_if_nothing_is_left(members: &[Member]) {
-    let has_data =
-        |member: &Member| fs::read_dir(&member.node.data).is_ok_and(|mut files| files.next().is_some());
+/// An empty node can't know that no cluster carries on without it, but the lab can.
+fn plan_bootstrap_if_nothing_is_left(dir: &Path, members: &[Member]) -> Result<()> {
+    let has_data = |member: &Member| {
+        fs::read_dir(&member.node.data).is_ok_and(|mut files| files.next().is_some())
+    };
     if members.iter().all(|member| member.node.pid.is_none() && !has_data(member)) {
-        members
-            .iter()
-            .for_each(|member| _ = fs::remove_file(member.node.config.with_extension("toml.grown")));
+        fs::write(dir.join(BOOTSTRAP_DUE), "")?;
     }
+    Ok(())
 }
 
 fn wipe(member: &mut Member) -> Result<()> {
     let data = &member.node.data;
-    ensure!(member.node.pid.is_none(), "{} was started again before it could be wiped", member.node.name);
+    ensure!(
+        member.node.pid.is_none(),
+        "{} was started again before it could be wiped",
+        member.node.name
+    );
     if data.exists() {
         fs::remove_dir_all(data)?;
     }

@@ -18,19 +18,25 @@ const SERVE_WITHIN: Duration = Duration::from_secs(180);
 const SETTLE_WITHIN: Duration = Duration::from_secs(20);
 
 /// Runs a lab until SIGINT or SIGTERM. `on_ready` is called once the cluster file has been written.
-pub fn up(options: &UpOptions, on_ready: impl FnOnce(&cluster::Cluster) -> Result<()>) -> Result<()> {
+pub fn up(
+    options: &UpOptions,
+    on_ready: impl FnOnce(&cluster::Cluster) -> Result<()>,
+) -> Result<()> {
     process::catch_interrupts();
     let mut settings = config::parse_settings(&options.set)?;
     let mut layout = Layout::open(options)?;
     let is_new = !Layout::exists(&options.dir);
-    fs::create_dir_all(&options.dir).with_context(|| format!("cannot create {}", options.dir.display()))?;
+    fs::create_dir_all(&options.dir)
+        .with_context(|| format!("cannot create {}", options.dir.display()))?;
     let dir = options.dir.canonicalize()?;
     let lock = File::open(&dir)?;
     lock.try_lock().ok().with_context(|| format!("a lab already runs in {}", dir.display()))?;
     _ = fs::remove_file(dir.join(cluster::FILE_NAME));
     // The nodes of a lab that was just killed may take a moment to let go of their ports.
     let all = 0..layout.regions.len();
-    wait_for(Duration::from_secs(if is_new { 0 } else { 3 }), || Ok(layout.check_ports(all.clone()).ok()))?;
+    wait_for(Duration::from_secs(if is_new { 0 } else { 3 }), || {
+        Ok(layout.check_ports(all.clone()).ok())
+    })?;
     layout.check_ports(all)?;
 
     if is_new {
@@ -40,7 +46,8 @@ pub fn up(options: &UpOptions, on_ready: impl FnOnce(&cluster::Cluster) -> Resul
     }
     layout.save(&dir)?;
     let login = security::apply(options, &dir, &mut settings)?;
-    let supervisor = Arc::new(Supervisor::launch(dir.clone(), layout, settings, options.env.clone(), login)?);
+    let supervisor =
+        Arc::new(Supervisor::launch(dir.clone(), layout, settings, options.env.clone(), login)?);
     let result = supervise(&supervisor, is_new, on_ready);
     let founded = supervisor.cluster().nodes.iter().any(|node| node.data.exists());
     supervisor.stop();
@@ -63,7 +70,7 @@ fn supervise(
     }
     while !process::interrupted() {
         supervisor.watch()?;
-        std::thread::sleep(Duration::from_millis(50));
+        supervisor.ration_cores();
     }
     Ok(())
 }
@@ -81,19 +88,26 @@ fn wait_until_ready(supervisor: &Supervisor, is_new: bool) -> Result<()> {
         {
             return Err(error);
         }
-        let status = running.first().context("no node runs").and_then(|node| Status::fetch(&node.resp));
+        let status =
+            running.first().context("no node runs").and_then(|node| Status::fetch(&node.resp));
         match status {
             Ok(status) if status.serving => {
-                if status.settled && running.iter().all(|node| status.is_up(&node.name) || !is_new) {
+                if status.settled && running.iter().all(|node| status.is_up(&node.name) || !is_new)
+                {
                     break;
                 }
                 if serving_since.get_or_insert_with(Instant::now).elapsed() > SETTLE_WITHIN {
-                    eprintln!("note: every shard serves, but not all leaders are in their places yet");
+                    eprintln!(
+                        "note: every shard serves, but not all leaders are in their places yet"
+                    );
                     break;
                 }
             }
             _ if start.elapsed() < SERVE_WITHIN => {}
-            Ok(_) => bail!("some shards still do not serve; see the logs in {}", supervisor.dir.display()),
+            Ok(_) => bail!(
+                "some shards still do not serve; see the logs in {}",
+                supervisor.dir.display()
+            ),
             Err(error) => return Err(error.context("the cluster did not start")),
         }
         std::thread::sleep(Duration::from_millis(100));

@@ -1,6 +1,7 @@
 //! A proxy in a process of its own, so that each has its own allowance of open files.
 //!
-//! It reads lines of JSON on stdin, first its config and then orders, and answers each with one line.
+//! It reads lines of JSON on stdin, first its config and then orders, and answers each with one
+//! line.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
@@ -22,7 +23,8 @@ enum Order {
 /// The body of `onetrip-lab proxy`.
 pub fn serve() -> Result<()> {
     let mut lines = std::io::stdin().lines();
-    let proxy = Proxy::start(serde_json::from_str(&lines.next().context("no config on stdin")??)?, None)?;
+    let proxy =
+        Proxy::start(serde_json::from_str(&lines.next().context("no config on stdin")??)?, None)?;
     println!("{}", serde_json::to_string(&proxy.address())?);
     for line in lines {
         let stats = match serde_json::from_str(&line?)? {

@@ -46,8 +46,14 @@ impl Link {
         dialer.set_nonblocking(true)?;
         let mut dialer = TcpStream::from_std(dialer);
         register(&mut dialer, 2 * id, &shared.registry)?;
-        let mut link =
-            Link { id, dialer, target: None, origin, to_target: Pipe::new(), to_dialer: Pipe::new() };
+        let mut link = Link {
+            id,
+            dialer,
+            target: None,
+            origin,
+            to_target: Pipe::new(),
+            to_dialer: Pipe::new(),
+        };
         link.apply_rules(shared);
         Ok(link)
     }
@@ -75,9 +81,11 @@ impl Link {
         let ProxyConfig { region, topology, .. } = &*shared.config;
         let holds = shared.rules.holds(origin, *region);
         for (pipe, held) in [&mut self.to_target, &mut self.to_dialer].into_iter().zip(holds) {
-            pipe.delay = origin.region.map(|dialer| topology.one_way(dialer, *region)).unwrap_or_default();
+            pipe.delay =
+                origin.region.map(|dialer| topology.one_way(dialer, *region)).unwrap_or_default();
             pipe.hold(held);
         }
+        self.to_target.delay += shared.rules.inward_delay;
     }
 
     /// Moves what can be moved. False once the link is over.
@@ -110,8 +118,9 @@ impl Link {
     }
 
     fn dial(&mut self, shared: &Shared) {
-        let dialed = TcpStream::connect(shared.config.target)
-            .and_then(|mut target| register(&mut target, 2 * self.id + 1, &shared.registry).map(|()| target));
+        let dialed = TcpStream::connect(shared.config.target).and_then(|mut target| {
+            register(&mut target, 2 * self.id + 1, &shared.registry).map(|()| target)
+        });
         self.target = dialed.ok();
         if self.target.is_none() {
             self.to_target.lose_sink();
@@ -121,11 +130,14 @@ impl Link {
 
     /// When `step` has work to do even if no socket becomes ready.
     pub fn next_step(&self, now: Instant) -> Option<Instant> {
-        if self.to_target.wants_to_read() || (self.target.is_some() && self.to_dialer.wants_to_read()) {
+        if self.to_target.wants_to_read()
+            || (self.target.is_some() && self.to_dialer.wants_to_read())
+        {
             return Some(now);
         }
         self.origin?;
-        let forward = if self.target.is_some() { self.to_target.next_write() } else { self.to_target.due() };
+        let forward =
+            if self.target.is_some() { self.to_target.next_write() } else { self.to_target.due() };
         forward.into_iter().chain(self.to_dialer.next_write()).min()
     }
 }

@@ -82,8 +82,8 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(config: ProxyConfig, locate: Option<Locate>) -> Result<Proxy> {
-        let listener =
-            socket::listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+        let listener = socket::listen(config.listen)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
         let address = listener.local_addr()?;
         let config = Arc::new(config);
         let workers = (0..config.threads.max(1)).map(|_| worker::spawn(config.clone()));
@@ -103,7 +103,8 @@ impl Proxy {
     }
 
     pub fn stats(&self) -> LinkStats {
-        let mut total = LinkStats { cpu_s: onetrip_pacing::cpu_time().as_secs_f64(), ..LinkStats::default() };
+        let mut total =
+            LinkStats { cpu_s: onetrip_pacing::cpu_time().as_secs_f64(), ..LinkStats::default() };
         self.ask_all(Order::Stats).iter().for_each(|stats| total.add(stats));
         total
     }
@@ -119,7 +120,8 @@ fn accept(listener: &TcpListener, workers: &[WorkerHandle], locate: Option<Locat
     for worker in workers.iter().cycle() {
         match listener.accept() {
             Ok((stream, from)) => {
-                let origin = locate.as_ref().map(|locate| rules::Origin { region: locate(from), lane: 0 });
+                let origin =
+                    locate.as_ref().map(|locate| rules::Origin { region: locate(from), lane: 0 });
                 worker.send(Order::Adopt(stream, origin));
             }
             Err(error) => {

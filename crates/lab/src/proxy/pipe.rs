@@ -9,7 +9,8 @@ use mio::net::TcpStream;
 
 use super::{LinkStats, socket};
 
-/// Like TCP's window: 32 MiB carry 300 MB/s over the longest reference link. Beyond it, the sender waits.
+/// Like TCP's window: 32 MiB carry 300 MB/s over the longest reference link. Beyond it, the sender
+/// waits.
 const WINDOW_BYTES: usize = 32 << 20;
 /// Charged for each piece beside its bytes, so that tiny pieces are bounded too.
 const PIECE_OVERHEAD_BYTES: usize = 64;
@@ -79,7 +80,8 @@ impl Pipe {
 
     /// Nobody is left to resend what a fault has held, so the sink will see only the stream's end.
     fn forget_if_abandoned(&mut self) {
-        if self.source_hung_up() && self.pieces.front().is_some_and(|piece| !piece.bytes.is_empty()) {
+        if self.source_hung_up() && self.pieces.front().is_some_and(|piece| !piece.bytes.is_empty())
+        {
             (self.pieces, self.written, self.in_flight_bytes) = Default::default();
             self.end_source();
         }
@@ -149,7 +151,8 @@ impl Pipe {
         }
     }
 
-    /// The sink is gone. What is sent from now on is lost, as it would be on the way to a dead host.
+    /// The sink is gone. What is sent from now on is lost, as it would be on the way to a dead
+    /// host.
     pub fn lose_sink(&mut self) {
         self.finished = true;
         self.pieces = VecDeque::new();
@@ -169,7 +172,8 @@ impl Pipe {
         let mut slices = [IoSlice::new(&[]); PIECES_PER_WRITE];
         let (mut count, mut offered) = (0, 0);
         for piece in self.pieces.iter().take(PIECES_PER_WRITE) {
-            if piece.arrived + self.delay > now || piece.bytes.is_empty() || offered >= BURST_BYTES {
+            if piece.arrived + self.delay > now || piece.bytes.is_empty() || offered >= BURST_BYTES
+            {
                 break;
             }
             slices[count] = IoSlice::new(&piece.bytes[if count == 0 { self.written } else { 0 }..]);

@@ -1,6 +1,7 @@
 //! Which links are held by a fault.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    /// None if more bytes are needed. Whatever is not a preamble is passed on for the node to refuse.
+    /// None if more bytes are needed. Whatever is not a preamble is passed on for the node to
+    /// refuse.
     pub fn from_preamble(start: &[u8], regions: usize) -> Option<Origin> {
         if !start.iter().zip(MAGIC).all(|(byte, magic)| byte == magic) {
             return Some(Origin { region: None, lane: 0 });
@@ -33,6 +35,8 @@ pub struct Rules {
     /// Pairs of regions (sender, receiver) between which nothing arrives.
     cuts: BTreeSet<(usize, usize)>,
     pub stall_log: bool,
+    /// Added to all that is on its way to the proxy's node.
+    pub inward_delay: Duration,
 }
 
 impl Rules {
@@ -48,11 +52,17 @@ impl Rules {
         }
     }
 
+    pub fn cut_link(&mut self, a: usize, b: usize) {
+        self.cuts.extend([(a, b), (b, a)]);
+    }
+
     /// Whether bytes are held on their way (to the target, back to the dialer).
     pub(super) fn holds(&self, origin: Origin, target: usize) -> [bool; 2] {
         let stalled = self.stall_log && matches!(origin.lane, LOG_LANE | SNAPSHOT_LANE);
         let cut = |pair| self.cuts.contains(&pair);
-        let cuts = origin.region.map_or([false; 2], |dialer| [cut((dialer, target)), cut((target, dialer))]);
+        let cuts = origin
+            .region
+            .map_or([false; 2], |dialer| [cut((dialer, target)), cut((target, dialer))]);
         cuts.map(|cut| cut || stalled)
     }
 }

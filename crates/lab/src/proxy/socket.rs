@@ -40,8 +40,8 @@ pub(super) fn prepare(stream: &TcpStream) {
 pub(super) fn receive(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
     let mut part = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
     let mut control = [0u64; 8];
-    // SAFETY: all zeroes is a valid `msghdr`, the buffers it points to outlive the call, and a control
-    // message is read only after its type has been checked.
+    // SAFETY: all zeroes is a valid `msghdr`, the buffers it points to outlive the call, and a
+    // control message is read only after its type has been checked.
     let (length, stamp) = unsafe {
         let mut message: libc::msghdr = std::mem::zeroed();
         message.msg_iov = &mut part;
@@ -58,7 +58,8 @@ pub(super) fn receive(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usiz
             .map(|header| libc::CMSG_DATA(header).cast::<libc::timespec>().read_unaligned());
         (length, stamp)
     };
-    let arrived =
-        stamp.map(|stamp| SystemTime::UNIX_EPOCH + Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32));
+    let arrived = stamp.map(|stamp| {
+        SystemTime::UNIX_EPOCH + Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32)
+    });
     Ok((length, arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default()))
 }

@@ -22,8 +22,13 @@ impl Rig {
     fn new() -> Rig {
         let node = TcpListener::bind("127.0.0.1:0").unwrap();
         let (listen, target) = ("127.0.0.1:0".parse().unwrap(), node.local_addr().unwrap());
-        let config =
-            ProxyConfig { listen, target, region: US_EAST, topology: Topology::reference(), threads: 2 };
+        let config = ProxyConfig {
+            listen,
+            target,
+            region: US_EAST,
+            topology: Topology::reference(),
+            threads: 2,
+        };
         Rig { node, proxy: Proxy::start(config, None).unwrap() }
     }
 

@@ -1,8 +1,9 @@
 //! Random pipelines from two connections must get the same bytes here as from a real redis-server.
 //!
-//! `onetrip-commands` compares single commands in depth. This covers what lies around them: both protocol
-//! versions, pipelines, MULTI, WATCH, the script cache and SCAN. `docs/redis-differences.md` lists what is
-//! meant to differ; of that, only the order of fields and keys, and scripts in blocks, are allowed for here.
+//! `onetrip-commands` compares single commands in depth. This covers what lies around them: both
+//! protocol versions, pipelines, MULTI, WATCH, the script cache and SCAN.
+//! `docs/redis-differences.md` lists what is meant to differ; of that, only the order of fields and
+//! keys, and scripts in blocks, are allowed for here.
 
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -17,18 +18,42 @@ use rand::{Rng, SeedableRng};
 use crate::Cluster;
 use crate::wire::{Raw, Wire};
 
-/// K is a key, F a field, V a value, N a number, T a time to live, S a script and H a script's hash.
-const DATA_COMMANDS: &str = "GET K|GET K|SET K V|SET K V NX|SET K V XX GET|SET K V EX T|SET K V KEEPTTL|SET K V EX 0|\
-    SETNX K V|SETEX K T V|GETSET K V|GETDEL K|GETEX K PERSIST|GETEX K EX T|MGET K K K|MSET K V K V|MSETNX K V K V|\
-    APPEND K V|STRLEN K|INCR K|INCRBY K N|DECR K|DECRBY K N|HSET K F V F V|HSETNX K F V|HMSET K F V|HGET K F|\
-    HMGET K F F|HGETALL K|HDEL K F F|HEXISTS K F|HLEN K|HKEYS K|HVALS K|HINCRBY K F N|DEL K K|UNLINK K|\
-    EXISTS K K|TYPE K|EXPIRE K T|EXPIRE K T NX|EXPIRE K -1|TTL K|PERSIST K|EVAL S 2 K K V|EVALSHA H 2 K K V|\
-    PING|PING V|ECHO V|SELECT 0|SELECT V|UNWATCH|CLIENT GETNAME";
+/// K is a key, F a field, V a value, N a number, T a time to live, S a script and H a script's
+/// hash.
+const DATA_COMMANDS: &str = "GET K|GET K|SET K V|SET K V NX|SET K V XX GET|SET K V EX T|\
+    SET K V KEEPTTL|SET K V EX 0|SETNX K V|SETEX K T V|GETSET K V|GETDEL K|GETEX K PERSIST|\
+    GETEX K EX T|MGET K K K|MSET K V K V|MSETNX K V K V|APPEND K V|STRLEN K|INCR K|INCRBY K N|\
+    DECR K|DECRBY K N|HSET K F V F V|HSETNX K F V|HMSET K F V|HGET K F|HMGET K F F|HGETALL K|\
+    HDEL K F F|HEXISTS K F|HLEN K|HKEYS K|HVALS K|HINCRBY K F N|DEL K K|UNLINK K|EXISTS K K|TYPE K|\
+    EXPIRE K T|EXPIRE K T NX|EXPIRE K -1|TTL K|PERSIST K|EVAL S 2 K K V|EVALSHA H 2 K K V|\
+    INCRBYFLOAT K N|HINCRBYFLOAT K F 0.25|GETRANGE K N N|SUBSTR K 1 -2|SETRANGE K 2 V|\
+    SETRANGE K 1500 V|GETBIT K 6|SETBIT K 6 1|BITCOUNT K|BITPOS K 1 N|BITOP XOR K K K|\
+    BITOP AND K K K|BITFIELD K INCRBY u4 #1 N|BITFIELD_RO K GET i8 3|LCS K K|LCS K K IDX|\
+    RENAME K K|RENAMENX K K|COPY K K|COPY K K REPLACE|TOUCH K K|HSCAN K 0 MATCH f|HRANDFIELD K 9|\
+    HRANDFIELD K 0 WITHVALUES|HSTRLEN K F|PING|PING V|ECHO V|SELECT 0|SELECT V|UNWATCH|\
+    CLIENT GETNAME";
+/// M is a member, X a score and B a bound. The random ones and the scans are given sets that leave
+/// no choice.
+const COLLECTION_COMMANDS: &str = "SADD K M M M|SADD K M M|SREM K M|SISMEMBER K M|SMISMEMBER K M M|\
+    SCARD K|SMEMBERS K|SMOVE K K M|SUNION K K|SINTER K K|SDIFF K K|SUNIONSTORE K K K|\
+    SINTERSTORE K K K|SDIFFSTORE K K K|SINTERCARD 2 K K|SPOP K 9|SPOP none|SRANDMEMBER K 9|\
+    SRANDMEMBER none|SSCAN K 0|ZADD K X M X M X M|ZADD K X M X M|ZADD K GT CH X M|\
+    ZADD K XX INCR X M|ZINCRBY K X M|ZREM K M|ZSCORE K M|ZMSCORE K M M|ZCARD K|ZRANK K M|\
+    ZREVRANK K M|ZCOUNT K B B|ZLEXCOUNT K - +|ZRANGE K 0 -1 WITHSCORES|\
+    ZRANGE K B B BYSCORE REV LIMIT 1 2|ZREVRANGE K 0 1 WITHSCORES|ZRANGEBYSCORE K B B WITHSCORES|\
+    ZREVRANGEBYSCORE K B B|ZRANGEBYLEX K - +|ZREVRANGEBYLEX K + -|ZRANGESTORE K K 0 1|\
+    ZREMRANGEBYRANK K 0 0|ZREMRANGEBYSCORE K B B|ZREMRANGEBYLEX K - +|ZPOPMIN K|ZPOPMAX K 2|\
+    ZMPOP 2 K K MIN COUNT 2|ZRANDMEMBER K 9|ZRANDMEMBER none 2 WITHSCORES|ZUNION 2 K K WITHSCORES|\
+    ZINTER 2 K K AGGREGATE MAX WITHSCORES|ZDIFF 2 K K WITHSCORES|ZUNIONSTORE K 2 K K WEIGHTS 2 0.5|\
+    ZINTERSTORE K 2 K K|ZDIFFSTORE K 2 K K|ZINTERCARD 2 K K|ZSCAN K 0|DEL K K|DEL K|TYPE K|\
+    EXPIRE K T|TTL K|RENAME K K|COPY K K REPLACE|EVAL S 2 K K V|\
+    EVAL return{redis.pcall('ZRANGE',KEYS[1],0,-1,'WITHSCORES'),\
+    redis.pcall('ZINCRBY',KEYS[2],2.5,'a')} 2 K K";
 const CONTROL_COMMANDS: &str =
     "MULTI|MULTI|MULTI|EXEC|EXEC|EXEC|EXEC|EXEC|EXEC|DISCARD|WATCH K|WATCH K K|WATCH K";
 const MISTAKES: &str = "GET|SET K|NOSUCH K V|ECHO|WATCH|SET K V V";
-const OUTSIDE_BLOCKS: &str =
-    "SCRIPT LOAD S|SCRIPT EXISTS H H|HELLO 2|HELLO 3|HELLO 4|CLIENT SETNAME V|DBSIZE|RESET";
+const OUTSIDE_BLOCKS: &str = "SCRIPT LOAD S|SCRIPT EXISTS H H|HELLO 2|HELLO 3|HELLO 4|\
+    CLIENT SETNAME V|DBSIZE|RESET|KEYS *|KEYS *[ab]|FLUSHDB|FLUSHALL ASYNC|FLUSHDB V";
 const SCRIPTS: [&str; 4] = [
     "redis.call('SET', KEYS[1], ARGV[1]) return redis.pcall('GET', KEYS[2])",
     "return {redis.pcall('INCR', KEYS[1]), redis.call('EXISTS', KEYS[2]), false, 3.9, ARGV[1]}",
@@ -39,6 +64,7 @@ const SCRIPTS: [&str; 4] = [
 struct Generator {
     random: StdRng,
     keys: Vec<String>,
+    data_commands: &'static str,
     /// Makes scripts that neither side has seen, now and then.
     edition: usize,
 }
@@ -49,11 +75,11 @@ impl Generator {
             0..2 => MISTAKES,
             2..8 if !in_block => OUTSIDE_BLOCKS,
             8..30 => CONTROL_COMMANDS,
-            _ => DATA_COMMANDS,
+            _ => self.data_commands,
         };
         let template = *templates.split('|').collect::<Vec<_>>().choose(&mut self.random).unwrap();
-        // We look a block's scripts up as they are queued, and Redis as they run. So blocks keep to the
-        // edition that is loaded before anything else.
+        // We look a block's scripts up as they are queued, and Redis as they run. So blocks keep to
+        // the edition that is loaded before anything else.
         let edition = if in_block { 0 } else { self.edition };
         template.split(' ').map(|word| self.word(word, edition)).collect()
     }
@@ -64,8 +90,13 @@ impl Generator {
         match word {
             "K" => self.keys.choose(random).unwrap().clone(),
             "F" => pick(&["f", "g", "", "sword"]),
-            "V" => pick(&["", "x", "a b", "line\r\nbreak", "41", "-3", "9223372036854775807", "0x1"]),
+            "V" => {
+                pick(&["", "x", "a b", "line\r\nbreak", "41", "-3", "9223372036854775807", "0x1"])
+            }
             "N" => pick(&["1", "-5", "0", "9223372036854775807", "x"]),
+            "M" => pick(&["a", "b", "c", "", "line\r\nbreak"]),
+            "X" => pick(&["1", "2", "-3", "0.1", "1e30", "inf", "x"]),
+            "B" => pick(&["-inf", "+inf", "1", "(2"]),
             "T" => pick(&["1500000", "2500000"]),
             "S" => format!("{} -- {edition}", pick(&SCRIPTS)),
             "H" => sha1_hex(self.word("S", edition).as_bytes()),
@@ -74,10 +105,15 @@ impl Generator {
     }
 }
 
-/// Takes out what may rightly differ from the reply to `name`. `queued` names the commands of an EXEC.
+/// Takes out what may rightly differ from the reply to `name`. `queued` names the commands of an
+/// EXEC.
 fn blur(name: &str, reply: &mut Raw, queued: &[String]) {
     match name {
-        "HKEYS" | "HVALS" => reply.items.sort(),
+        "HKEYS" | "HVALS" | "KEYS" | "HRANDFIELD" => reply.items.sort(),
+        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "SPOP" | "SRANDMEMBER" | "ZRANDMEMBER" => {
+            reply.items.sort()
+        }
+        "SSCAN" => reply.items.iter_mut().for_each(|part| part.items.sort()),
         "HGETALL" => reply.items.as_chunks_mut::<2>().0.sort(),
         "HELLO" => reply
             .items
@@ -110,7 +146,8 @@ impl Redis {
             "1",
         ]);
         command.stdout(Stdio::null());
-        let redis = Redis(spawn_tied(command).expect("redis-server is installed"), address.to_string());
+        let redis =
+            Redis(spawn_tied(command).expect("redis-server is installed"), address.to_string());
         wait_for(Duration::from_secs(30), || Ok(std::net::TcpStream::connect(address).ok()))
             .unwrap()
             .unwrap();
@@ -134,12 +171,14 @@ struct Twin {
 }
 
 impl Twin {
-    /// Redis answers one at a time, which tells the generator whether a block is open. We get them all at once.
+    /// Redis answers one at a time, which tells the generator whether a block is open. We get them
+    /// all at once.
     fn run_pipeline(&mut self, generator: &mut Generator, length: usize) {
         let (mut pipeline, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..length {
             let command = generator.command(self.block.is_some());
-            let mut reply = self.theirs.call(&command.iter().map(String::as_str).collect::<Vec<_>>());
+            let mut reply =
+                self.theirs.call(&command.iter().map(String::as_str).collect::<Vec<_>>());
             let mut queued = Vec::new();
             match (&*command[0], &*reply.text) {
                 ("MULTI", "+OK") => self.block = Some(Vec::new()),
@@ -176,15 +215,32 @@ fn all_keys(wire: &mut Wire) -> Vec<Raw> {
 }
 
 fn compare(topology: &str, keys: &[&str], pipelines: usize, longest: usize) {
+    compare_commands(DATA_COMMANDS, topology, keys, pipelines, longest);
+}
+
+fn compare_commands(
+    data_commands: &'static str,
+    topology: &str,
+    keys: &[&str],
+    pipelines: usize,
+    longest: usize,
+) {
     let (cluster, redis) = (Cluster::start(topology, |options| options), Redis::start());
     let nodes = cluster.cluster().unwrap().nodes;
-    let twin = |address: &str| Twin { ours: Wire::open(address), theirs: Wire::open(&redis.1), block: None };
+    let twin = |address: &str| Twin {
+        ours: Wire::open(address),
+        theirs: Wire::open(&redis.1),
+        block: None,
+    };
     let mut twins = [twin(&nodes[0].resp), twin(&nodes[nodes.len() - 1].resp)];
     for wire in [&mut Wire::open(&nodes[0].resp), &mut Wire::open(&redis.1)] {
-        SCRIPTS.iter().for_each(|script| _ = wire.call(&["SCRIPT", "LOAD", &format!("{script} -- 0")]));
+        SCRIPTS
+            .iter()
+            .for_each(|script| _ = wire.call(&["SCRIPT", "LOAD", &format!("{script} -- 0")]));
     }
     let keys = keys.iter().map(|key| key.to_string()).collect();
-    let mut generator = Generator { random: StdRng::seed_from_u64(7), keys, edition: 0 };
+    let mut generator =
+        Generator { random: StdRng::seed_from_u64(7), keys, data_commands, edition: 0 };
     for round in 0..pipelines {
         generator.edition = 1 + round / 10;
         let length = generator.random.random_range(1..=longest);
@@ -208,4 +264,14 @@ fn random_pipelines_from_two_regions_match_redis() {
 #[test]
 fn random_pipelines_across_shards_match_redis() {
     compare("single-node", &["a", "b", "c", "d", "{a}e"], 300, 24);
+}
+
+#[test]
+fn sets_and_sorted_sets_in_one_shard_match_redis() {
+    compare_commands(COLLECTION_COMMANDS, "single-node", &ONE_TAG, 800, 24);
+}
+
+#[test]
+fn sets_and_sorted_sets_across_shards_match_redis() {
+    compare_commands(COLLECTION_COMMANDS, "single-node", &["a", "b", "c", "d", "{a}e"], 400, 24);
 }

@@ -25,7 +25,12 @@ fn tokens_and_scripts_are_known_in_every_region() {
         ("INCR n", ":4"),
     ]);
     for wire in [&mut here, &mut there] {
-        wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), ("ONCE t3 EXEC", "*1"), ("GET n", "$5")]);
+        wire.expect(&[
+            ("MULTI", "+OK"),
+            ("INCR n", "+QUEUED"),
+            ("ONCE t3 EXEC", "*1"),
+            ("GET n", "$5"),
+        ]);
     }
     here.expect(&[
         ("ONCE t3 DECR n", "-ERR"),
@@ -53,8 +58,9 @@ fn a_pipeline_is_answered_in_full_even_if_it_is_all_written_first() {
 
 #[test]
 fn a_bad_client_is_cut_off_and_others_carry_on() {
-    let cluster =
-        Cluster::start("single-node", |options| options.set("max_connections", 8).set("memory_mb", 512));
+    let cluster = Cluster::start("single-node", |options| {
+        options.set("max_connections", 8).set("memory_mb", 512)
+    });
     let open = || Wire::open(&cluster.node(0).resp);
     let mut good = open();
     let too_long = "x".repeat(limits::REQUEST_BYTES + 1);
@@ -74,7 +80,10 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     assert!((0..1000).any(|_| hog.write(&requests).is_err()), "the hog was never cut off");
 
     let mut crowd: Vec<Wire> = (0..10).map(|_| open()).collect();
-    assert_eq!(crowd.last_mut().unwrap().read().unwrap().text, "-ERR max number of clients reached");
+    assert_eq!(
+        crowd.last_mut().unwrap().read().unwrap().text,
+        "-ERR max number of clients reached"
+    );
     good.expect(&[("STRLEN big", ":1048576"), ("INCR {big}n", ":2"), ("QUIT", "+OK")]);
     assert_eq!(good.read(), None);
 }
@@ -83,10 +92,12 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
 fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     let cluster = Cluster::start("three-regions", |options| options);
     let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
-    let elections = || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
+    let elections =
+        || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
     let (before, mut requests) = (elections(), Vec::new());
     // The first two would run for many seconds within the limit on steps.
-    let colliding = "local t, k = {}, 2^52 for i = 1, 9000 do t[k + i * 16383] = 1 end while not t[k] do end";
+    let colliding =
+        "local t, k = {}, 2^52 for i = 1, 9000 do t[k + i * 16383] = 1 end while not t[k] do end";
     let copying = "local function f(...) while true do type(...) end end f(unpack({}, 1, 7000))";
     let runaways = [colliding, copying].into_iter().chain(["while true do end"; 60]);
     for (number, script) in runaways.enumerate() {
@@ -94,7 +105,10 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     }
     hog.write(&requests).unwrap();
     for number in 1..=20 {
-        good.expect(&[("EVAL \"return redis.call('INCR', KEYS[1])\" 1 {p}n", &format!(":{number}"))]);
+        good.expect(&[(
+            "EVAL \"return redis.call('INCR', KEYS[1])\" 1 {p}n",
+            &format!(":{number}"),
+        )]);
     }
     for _ in 0..62 {
         let reply = hog.read().unwrap().text;
@@ -106,7 +120,8 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
 /// Recovery does not replay a long script, so witnesses alone must not complete one.
 #[test]
 fn a_long_script_waits_for_the_log() {
-    let cluster = Cluster::start("three-regions", |options| options.set("request_timeout_ms", 1500));
+    let cluster =
+        Cluster::start("three-regions", |options| options.set("request_timeout_ms", 1500));
     let mut wire = Wire::open(&cluster.node(0).resp);
     let script = "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])";
     assert_eq!(wire.call(&["EVAL", script, "1", "n", "100000"]).text, ":1");
@@ -122,4 +137,16 @@ fn a_pipeline_of_long_reads_is_answered_in_full() {
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["SET", "big", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
     wire.expect(&[("GET big", "$x"); 60]);
+}
+
+/// A write across shards is answered while its locked keys are still to be written, a round trip
+/// later.
+#[test]
+fn walks_over_the_keys_see_a_write_across_shards_that_was_just_answered() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    for _ in 0..3 {
+        wire.expect(&[("MSET a 1 b 1 c 1 d 1", "+OK"), ("DBSIZE", ":4"), ("RANDOMKEY", "$")]);
+        wire.expect(&[("DEL a b c d", ":4"), ("KEYS *", "*0"), ("RANDOMKEY", "$-1")]);
+    }
 }

@@ -1,9 +1,12 @@
 //! What clients see of a running cluster, on the Redis port and on the native one.
 
+mod budgets;
 mod differential;
 mod gateway;
+mod monitoring;
 mod native;
 mod security;
+mod slots;
 mod wire;
 
 use std::ops::Deref;
@@ -20,8 +23,10 @@ struct Cluster {
 impl Cluster {
     fn start(topology: &str, change: impl FnOnce(UpOptions) -> UpOptions) -> Cluster {
         let dir = tempfile::tempdir().unwrap();
-        let options = UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 2);
-        let lab = Lab::start(&change(UpOptions { topology: Some(topology.into()), ..options })).unwrap();
+        let options =
+            UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 2);
+        let lab =
+            Lab::start(&change(UpOptions { topology: Some(topology.into()), ..options })).unwrap();
         Cluster { lab, _dir: dir }
     }
 

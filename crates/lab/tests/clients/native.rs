@@ -18,7 +18,8 @@ use crate::wire::Wire;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_library_outlives_its_seed_and_applies_each_write_once() {
-    let cluster = Cluster::start("three-regions", |options| options.set("leader_regions", "us-east"));
+    let cluster =
+        Cluster::start("three-regions", |options| options.set("leader_regions", "us-east"));
     let seed = cluster.node(0);
     let client = Client::connect(Options::new(["127.0.0.1:1", &seed.peer])).await.unwrap();
     let store = client.pipeline();
@@ -54,23 +55,39 @@ fn hostile_message(client: u64, random: &mut StdRng) -> (u16, ToReplica) {
     let seq = *[1, 2, 3, random.random_range(1..1000), (1 << 56) - 1].choose(random).unwrap();
     let born_ms = *[0, now_ms / 100 * 100, now_ms, (1 << 56) - 1].choose(random).unwrap();
     let session = SessionId { client, born_ms };
-    let follows =
-        (0..command.keys.len()).map(|_| random.random_range(0..seq)).filter(|seq| seq % 3 == 0).collect();
-    let view = ViewVersion { term: random.random(), index: random.random() };
+    let follows = (0..command.keys.len())
+        .map(|_| random.random_range(0..seq))
+        .filter(|seq| seq % 3 == 0)
+        .collect();
+    let view = ViewVersion { term: random.random(), index: Some(random.random()) };
     if random.random_ratio(1, 3) {
         command.read_only = true;
         return (
             shard,
             ToReplica::Read {
-                read: Read { session, ticket: random.random(), began_at: seq, follows, command },
+                read: Read {
+                    session,
+                    ticket: random.random(),
+                    began_at: seq,
+                    follows,
+                    origin: None,
+                    command,
+                },
                 view,
             },
         );
     }
     let (id, completed_below) = (RequestId { session, seq }, random.random_range(0..=seq));
-    let request =
-        codec::encode(&Request { id, completed_below, follows, region: random.random_range(0..7), command });
-    let execute = random.random::<bool>().then(|| Execute { view, witnesses: Regions(random.random()) });
+    let request = codec::encode(&Request {
+        id,
+        completed_below,
+        follows,
+        region: random.random_range(0..7),
+        origin: None,
+        command,
+    });
+    let execute =
+        random.random::<bool>().then(|| Execute { view, witnesses: Regions(random.random()) });
     (shard, ToReplica::Write { request, record: random.random(), execute })
 }
 
@@ -96,9 +113,14 @@ async fn a_hostile_native_client_stops_no_node() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     // A new leader must also cope with what the witnesses were given.
-    let leader = cluster.status(&nodes[0].name).unwrap()["shards"][0]["leader"].as_str().unwrap().to_owned();
+    let leader =
+        cluster.status(&nodes[0].name).unwrap()["shards"][0]["leader"].as_str().unwrap().to_owned();
     cluster.fault(Fault::kill([&leader])).unwrap();
     for node in nodes.iter().filter(|node| node.name != leader) {
-        Wire::open(&node.resp).expect(&[("SET k mine", "+OK"), ("GET k", "$mine"), ("SET n 1", "+OK")]);
+        Wire::open(&node.resp).expect(&[
+            ("SET k mine", "+OK"),
+            ("GET k", "$mine"),
+            ("SET n 1", "+OK"),
+        ]);
     }
 }

@@ -1,4 +1,5 @@
-//! A cluster as `onetrip init` makes it. `onetrip-transport` tests the peer port's refusals one by one.
+//! A cluster as `onetrip init` makes it. `onetrip-transport` tests the peer port's refusals one by
+//! one.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -30,7 +31,8 @@ impl Server {
     fn start(dir: &Path, name: &str) -> Server {
         let config = dir.join(name).join("onetrip.toml");
         let settings = "log_level = 'trace'\nworkers = 1\nio_threads = 1\nmemory_mb = 256\n";
-        std::fs::write(&config, settings.to_owned() + &std::fs::read_to_string(&config).unwrap()).unwrap();
+        std::fs::write(&config, settings.to_owned() + &std::fs::read_to_string(&config).unwrap())
+            .unwrap();
         let mut command = Command::new(binary("onetrip").unwrap());
         command.arg("serve").arg("--config").arg(config).stdout(Stdio::null());
         command.stderr(std::fs::File::create(dir.join(format!("{name}.log"))).unwrap());
@@ -49,8 +51,9 @@ impl Drop for Server {
 async fn a_cluster_made_by_init_lets_in_only_its_own() {
     let root = tempfile::tempdir().unwrap();
     // Addresses of our own, so that the usual ports are free on them.
-    let host =
-        |last: u8| format!("127.{}.{}.{last}", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+    let host = |last: u8| {
+        format!("127.{}.{}.{last}", 1 + std::process::id() / 250 % 250, std::process::id() % 250)
+    };
     let init = |dir| {
         format!(
             "init --dir {dir} --shards 2 --data-dir data --node a={} --node b={} --node c={}",
@@ -67,18 +70,32 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     let _servers = ["a-1", "b-1", "c-1", "a-2"].map(|name| Server::start(dir, name));
 
     let tool = |args: &str, user: &str, ca: &str| {
-        onetrip(dir, &format!("{args} --at {at} --user {user} --password-file {user}.password --tls-ca {ca}"))
+        onetrip(
+            dir,
+            &format!(
+                "{args} --at {at} --user {user} --password-file {user}.password --tls-ca {ca}"
+            ),
+        )
     };
+    assert!(
+        !tool("bootstrap", "default", "ca.pem").status.success(),
+        "only an admin may create it"
+    );
+    assert!(tool("bootstrap", "admin", "ca.pem").status.success());
     let serves = || Ok(tool("verify", "admin", "ca.pem").status.success().then_some(()));
     wait_for(Duration::from_secs(60), serves).unwrap().expect("the cluster never served");
     assert!(tool("status", "reader", "ca.pem").status.success());
     assert!(!tool("status", "reader", "../theirs/ca.pem").status.success());
 
-    // Until it is let in, the newcomer says so on both its ports. Nothing listens at the first address.
+    // Until it is let in, the newcomer says so on both its ports. Nothing listens at the first
+    // address.
     let status = format!("status --at {}:7001,{}:7001 --tls-ca ca.pem", host(5), host(4));
     let why = "waits for `onetrip node add`";
-    let says_why = || Ok(String::from_utf8_lossy(&onetrip(dir, &status).stderr).contains(why).then_some(()));
-    wait_for(Duration::from_secs(60), says_why).unwrap().expect("the newcomer never said why it waits");
+    let says_why =
+        || Ok(String::from_utf8_lossy(&onetrip(dir, &status).stderr).contains(why).then_some(()));
+    wait_for(Duration::from_secs(60), says_why)
+        .unwrap()
+        .expect("the newcomer never said why it waits");
     let mut probe = TcpStream::connect(format!("{}:8001", host(4))).unwrap();
     probe.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     probe.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
@@ -89,21 +106,27 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     assert!(String::from_utf8_lossy(&tool(&add, "default", "ca.pem").stderr).contains("NOPERM"));
     assert!(tool(&add, "admin", "ca.pem").status.success());
 
-    let password = |user: &str| std::fs::read_to_string(dir.join(format!("{user}.password"))).unwrap();
+    let password =
+        |user: &str| std::fs::read_to_string(dir.join(format!("{user}.password"))).unwrap();
     let open = || Wire::open_with(&at, Some(&dir.join("ca.pem")));
     open().expect(&[
         ("GET k", "-NOAUTH"),
         ("HELLO 3", "-NOAUTH"),
         (&format!("AUTH {}", password("reader")), "-WRONGPASS"),
         ("ONETRIP STATUS", "-NOAUTH"),
+        ("FEED NOW", "-NOAUTH"),
         (&format!("AUTH {}", password("default")), "+OK"),
         ("SET k v", "+OK"),
+        ("FLUSHDB", "-NOPERM"),
+        ("FLUSHALL", "-NOPERM"),
+        ("KEYS *", "-NOPERM"),
         ("RESET", "+RESET"),
         ("GET k", "-NOAUTH"),
     ]);
     open().expect(&[
         (&format!("HELLO 3 AUTH reader {}", password("reader")), "%"),
         ("SET k w", "-NOPERM"),
+        ("FEED NOW", "$feed1-"),
         ("ONCE t GET k", "-NOPERM"),
         ("EVAL \"return redis.call('DEL', KEYS[1])\" 1 k", "-NOPERM"),
         ("EVAL_RO \"return redis.call('DEL', KEYS[1])\" 1 k", "-ERR"),
@@ -123,10 +146,10 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     assert!(connect(password("admin"), "ca.pem").await.is_err());
     assert!(connect(password("reader"), "../theirs/ca.pem").await.is_err());
     let reader = connect(password("reader"), "ca.pem").await.unwrap();
-    assert!(
-        matches!(reader.pipeline().call(&["DEL", "k"]).await, Err(Error::Invalid(why)) if why.starts_with("NOPERM"))
-    );
-    let mut lie = onetrip_commands::Command::parse(&["DEL", "k"], onetrip_client::moment()).unwrap();
+    let deleted = reader.pipeline().call(&["DEL", "k"]).await;
+    assert!(matches!(deleted, Err(Error::Invalid(why)) if why.starts_with("NOPERM")));
+    let mut lie =
+        onetrip_commands::Command::parse(&["DEL", "k"], onetrip_client::moment()).unwrap();
     lie.read_only = true;
     // The read behind it makes the client send it as a write too.
     let stream = onetrip_client::StreamId::fresh();
@@ -142,12 +165,20 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
 
 #[test]
 fn a_lab_with_a_password_and_no_tls_rejoins_a_wiped_node() {
-    let cluster =
-        Cluster::start("three-regions", |options| UpOptions { password: Some("sesame".into()), ..options });
+    let cluster = Cluster::start("three-regions", |options| UpOptions {
+        password: Some("sesame".into()),
+        ..options
+    });
     let node = cluster.node(2);
-    Wire::open(&node.resp).expect(&[("SET k v", "-NOAUTH"), ("AUTH sesame", "+OK"), ("SET k v", "+OK")]);
+    Wire::open(&node.resp).expect(&[
+        ("SET k v", "-NOAUTH"),
+        ("AUTH sesame", "+OK"),
+        ("SET k v", "+OK"),
+    ]);
     cluster.fault(Fault::wipe([&node.name])).unwrap();
     cluster.fault(Fault::start([&node.name])).unwrap();
-    let read = || Ok(cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?)).ok());
+    let read = || {
+        Ok(cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?)).ok())
+    };
     assert_eq!(wait_for(Duration::from_secs(60), read).unwrap().unwrap().bytes(), Some(&b"v"[..]));
 }

@@ -67,7 +67,8 @@ impl Wire {
     /// Sends all the inline commands at once. Each reply must start as given.
     #[track_caller]
     pub fn expect(&mut self, exchanges: &[(&str, &str)]) {
-        let commands: String = exchanges.iter().map(|(command, _)| format!("{command}\r\n")).collect();
+        let commands: String =
+            exchanges.iter().map(|(command, _)| format!("{command}\r\n")).collect();
         self.write(commands.as_bytes()).unwrap();
         for (command, start) in exchanges {
             let reply = self.read();

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, is_unsettled};
 
 const PLAYERS: usize = 48;
 const GOLD_EACH: i64 = 1_000;
@@ -32,7 +32,11 @@ fn items(player: usize) -> String {
     format!("{{p{player}}}:items")
 }
 
-fn pipeline(cluster: &TestCluster, node: &str, commands: impl Iterator<Item = Vec<String>>) -> Vec<Value> {
+fn pipeline(
+    cluster: &TestCluster,
+    node: &str,
+    commands: impl Iterator<Item = Vec<String>>,
+) -> Vec<Value> {
     let mut client = cluster.client(node);
     let sent = commands.map(|command| client.send(&command)).count();
     client.flush().unwrap();
@@ -49,7 +53,11 @@ fn number(reply: &Value) -> i64 {
 
 fn onetrip(cluster: &TestCluster, node: &str, args: [&str; 2], file: &Path) -> Result<(), String> {
     let output = cluster.onetrip(node, &[args[0], args[1], file.to_str().unwrap()]).unwrap();
-    output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
+    output
+        .status
+        .success()
+        .then_some(())
+        .ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
 }
 
 fn trade(cluster: &TestCluster, node: &str, trader: usize, stop: &AtomicBool, trades: &AtomicU64) {
@@ -58,7 +66,8 @@ fn trade(cluster: &TestCluster, node: &str, trader: usize, stop: &AtomicBool, tr
         let buyer = (3 * trader + round) % PLAYERS;
         let seller = (buyer + 1 + (trader + 5 * round) % (PLAYERS - 1)) % PLAYERS;
         let keys = [gold(buyer), items(buyer), gold(seller), items(seller)];
-        let reply = client.call(&["EVAL", TRADE, "4", &keys[0], &keys[1], &keys[2], &keys[3]]).unwrap();
+        let reply =
+            client.call(&["EVAL", TRADE, "4", &keys[0], &keys[1], &keys[2], &keys[3]]).unwrap();
         trades.fetch_add((reply.int() == Some(1)).into(), SeqCst);
     }
 }
@@ -74,12 +83,14 @@ fn count(cluster: &TestCluster, node: &str, stop: &AtomicBool, acknowledged: &At
 
 fn assert_whole(restored: &TestCluster, counted_before: u64) {
     let node = &restored.names()[0];
-    let wallets = pipeline(restored, node, (0..PLAYERS).map(|player| vec!["GET".into(), gold(player)]));
+    let wallets =
+        pipeline(restored, node, (0..PLAYERS).map(|player| vec!["GET".into(), gold(player)]));
     assert_eq!(wallets.iter().map(number).sum::<i64>(), GOLD_EACH * PLAYERS as i64);
     assert!(wallets.iter().any(|wallet| number(wallet) != GOLD_EACH), "no trade is in the backup");
 
     let mut owned = Vec::new();
-    for inventory in pipeline(restored, node, (0..PLAYERS).map(|player| vec!["HVALS".into(), items(player)]))
+    for inventory in
+        pipeline(restored, node, (0..PLAYERS).map(|player| vec!["HVALS".into(), items(player)]))
     {
         let Value::Array(inventory) = inventory else { panic!("{inventory}") };
         owned.extend(inventory.iter().map(number));
@@ -87,11 +98,13 @@ fn assert_whole(restored: &TestCluster, counted_before: u64) {
     owned.sort_unstable();
     assert_eq!(owned, (0..3 * PLAYERS as i64).collect::<Vec<_>>());
 
-    // One moment, not merely whole transactions: no write is there without those that came before it.
-    let mut ring: Vec<_> = pipeline(restored, node, (0..8).map(|at| words(&format!("GET ring{at}"))))
-        .iter()
-        .map(number)
-        .collect();
+    // One moment, not merely whole transactions: no write is there without those that came before
+    // it.
+    let mut ring: Vec<_> =
+        pipeline(restored, node, (0..8).map(|at| words(&format!("GET ring{at}"))))
+            .iter()
+            .map(number)
+            .collect();
     ring.sort_unstable();
     assert_eq!(ring, (ring[7] - 7..=ring[7]).collect::<Vec<_>>());
     assert!(ring[7] as u64 >= counted_before, "a write acknowledged before the backup is missing");
@@ -117,12 +130,18 @@ fn during_trades(
     take: impl FnOnce(&AtomicU64) -> Vec<Backup> + Send,
 ) -> Vec<Backup> {
     let create = |player| {
-        let fields: Vec<_> = (3 * player..3 * player + 3).map(|item| format!("item{item} {item}")).collect();
-        [format!("SET {} {GOLD_EACH}", gold(player)), format!("HSET {} {}", items(player), fields.join(" "))]
+        let fields: Vec<_> =
+            (3 * player..3 * player + 3).map(|item| format!("item{item} {item}")).collect();
+        [
+            format!("SET {} {GOLD_EACH}", gold(player)),
+            format!("HSET {} {}", items(player), fields.join(" ")),
+        ]
     };
     let setup = (0..PLAYERS).flat_map(create).chain(["SET session live EX 9000".into()]);
     assert!(
-        pipeline(cluster, &nodes[0], setup.map(|line| words(&line))).iter().all(|reply| !reply.is_error(""))
+        pipeline(cluster, &nodes[0], setup.map(|line| words(&line)))
+            .iter()
+            .all(|reply| !reply.is_error(""))
     );
 
     let (stop, trades, counted) = (&AtomicBool::new(false), &AtomicU64::new(0), &AtomicU64::new(0));
@@ -160,7 +179,8 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
     let nodes = cluster.names();
     assert_each_restores_whole(&during_trades(&cluster, &nodes, |counted| {
         let take = |at: usize| {
-            let (file, counted_before) = (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+            let (file, counted_before) =
+                (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
             onetrip(&cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
             (file, counted_before)
         };
@@ -168,11 +188,12 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
     }));
 }
 
-/// Backups follow each other without a break, so every hand-over falls into one.
+/// Backups follow each other without a break, so every handoff falls into one.
 #[test]
-fn a_backup_taken_while_leaders_hand_over_is_whole_or_leaves_no_file() {
+fn a_backup_taken_while_leaders_hand_off_is_whole_or_leaves_no_file() {
     let cluster = cluster_led_from_afar();
-    let (restarting, staying) = (["us-east-1", "asia-1"], ["us-west-1", "eu-1", "sa-1"].map(String::from));
+    let (restarting, staying) =
+        (["us-east-1", "asia-1"], ["us-west-1", "eu-1", "sa-1"].map(String::from));
     let restart = || {
         for node in restarting {
             eventually("the node leads", || cluster.leaders().contains(&node.into()).then_some(()));
@@ -190,7 +211,8 @@ fn a_backup_taken_while_leaders_hand_over_is_whole_or_leaves_no_file() {
             let take = |at: usize| {
                 let (file, counted_before) =
                     (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
-                let taken = onetrip(&cluster, &staying[at % staying.len()], ["backup", "--to"], &file);
+                let taken =
+                    onetrip(&cluster, &staying[at % staying.len()], ["backup", "--to"], &file);
                 assert_eq!(file.exists(), taken.is_ok(), "{taken:?}");
                 taken.inspect_err(|error| eprintln!("backup {at} failed: {error}")).ok()?;
                 Some((file, counted_before))
@@ -217,13 +239,69 @@ fn a_damaged_backup_and_a_cluster_in_use_are_refused_with_nothing_changed() {
     flipped[whole.len() - 40] ^= 1;
     for bytes in [&flipped, &whole[..whole.len() - 1]] {
         fs::write(&damaged, bytes).unwrap();
-        assert!(onetrip(&new, node, ["restore", "--from"], &damaged).unwrap_err().contains("damaged"));
+        assert!(
+            onetrip(&new, node, ["restore", "--from"], &damaged).unwrap_err().contains("damaged")
+        );
         assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(0));
     }
 
     onetrip(&new, node, ["restore", "--from"], &file).unwrap();
     assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(1000));
     new.insist(node, &["SET", "key1", "new"]);
-    assert!(onetrip(&new, node, ["restore", "--from"], &file).unwrap_err().contains("already has keys"));
+    assert!(
+        onetrip(&new, node, ["restore", "--from"], &file).unwrap_err().contains("already has keys")
+    );
     assert_eq!(new.insist(node, &["GET", "key1"]).bytes().unwrap(), b"new");
+}
+
+#[test]
+fn a_backup_restores_a_token_whose_reply_is_larger_than_any_request() {
+    let [old, new] = [(); 2].map(|()| TestCluster::on("single-node"));
+    let (node, letter) = (&old.names()[0], "x".repeat(1_000_000));
+    for field in 0..8 {
+        assert!(old.insist(node, &["HSET", "mail", &field.to_string(), &letter]).int().is_some());
+    }
+    // A script would do as well, but its processor time is limited, and so it may fail on a slow
+    // machine.
+    let claim = |cluster: &TestCluster| {
+        let block = ["MULTI", "HVALS mail", "DEL mail", "ONCE claim EXEC"];
+        eventually("the mail is claimed", || {
+            pipeline(cluster, node, block.map(words).into_iter())
+                .pop()
+                .filter(|it| !is_unsettled(it))
+        })
+    };
+    let mail = claim(&old);
+    let Value::Array(replies) = &mail else { panic!("{mail}") };
+    assert!(matches!(&replies[0], Value::Array(letters) if letters.len() == 8));
+
+    let file = old.dir().join("backup");
+    onetrip(&old, node, ["backup", "--to"], &file).unwrap();
+    onetrip(&new, node, ["restore", "--from"], &file).unwrap();
+    assert!(claim(&new) == mail, "the repeat did not get the first reply");
+}
+
+/// The fixture was written by a102b47, from seven shards that took slots in turn instead of in
+/// ranges. That cluster's clock was set to the year 2127, so that its tokens and sessions never run
+/// out.
+#[test]
+fn a_backup_in_the_first_format_restores_with_its_tokens_and_scripts() {
+    let cluster = TestCluster::on("single-node");
+    let (node, fixtures) =
+        (&cluster.names()[0], Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"));
+    onetrip(&cluster, node, ["restore", "--from"], &fixtures.join("format-1.backup")).unwrap();
+    let call = |line: String| cluster.insist(node, &line.split(' ').collect::<Vec<_>>());
+    for player in 0..20 {
+        let (gold, gift) = (gold(player), 100 + player as i64);
+        assert_eq!(call(format!("ONCE gift-{player} INCRBY {gold} {gift}")).int(), Some(gift));
+        assert_eq!(
+            call(format!("EVALSHA d3c21d0c2b9ca22f82737626a27bcaf5d288f99f 1 {gold}")).int(),
+            Some(gift)
+        );
+        assert_eq!(call(format!("HGET {} sword", items(player))).int(), Some(player as i64));
+        assert!(call(format!("TTL session:{player}")).int().unwrap() > 0);
+    }
+    assert!(call("ONCE trade MSET {p0}:friend p1 {p1}:friend p0".into()).is_ok());
+    assert_eq!(call("GET {p1}:friend".into()).bytes().unwrap(), b"nobody");
+    assert_eq!(call("DBSIZE".into()).int(), Some(62));
 }

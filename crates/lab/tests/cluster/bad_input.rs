@@ -25,7 +25,7 @@ fn bad_commands_get_errors_and_change_nothing() {
     let greedy = spend_then("local s = 'x' while true do s = s .. s end");
     let trespassing = spend_then("redis.call('SET', '{a}other', 1)");
     let cases: [(&[&str], &str); 13] = [
-        (&["FLUSHALL"], "flushall"),
+        (&["SWAPDB", "0", "1"], "swapdb"),
         (&["SET", "{a}gold"], "wrong number of arguments"),
         (&["HSET", "{a}gold", "field", "1"], "wrongtype"),
         (&["INCR", "{a}gold"], "overflow"),
@@ -45,7 +45,11 @@ fn bad_commands_get_errors_and_change_nothing() {
             reply.is_error("") && reply.to_string().to_lowercase().contains(complaint),
             "case {number}: {reply}"
         );
-        assert_eq!(client.call(&["GET", "{a}gold"]).unwrap().int(), Some(i64::MAX), "case {number}");
+        assert_eq!(
+            client.call(&["GET", "{a}gold"]).unwrap().int(),
+            Some(i64::MAX),
+            "case {number}"
+        );
     }
     assert_eq!(client.call(&["EXISTS", "{a}other"]).unwrap().int(), Some(0));
 }

@@ -75,7 +75,12 @@ fn a_witness_with_a_corrupt_record_notices_and_catches_up() {
 }
 
 fn places(bytes: &[u8], of: &[u8]) -> Vec<usize> {
-    bytes.windows(of.len()).enumerate().filter(|(_, window)| *window == of).map(|(at, _)| at).collect()
+    bytes
+        .windows(of.len())
+        .enumerate()
+        .filter(|(_, window)| *window == of)
+        .map(|(at, _)| at)
+        .collect()
 }
 
 /// Flips a bit in one of the places where a short write-ahead log holds `text`.
@@ -126,7 +131,8 @@ fn tamper(store: &Path, from: &[u8], to: &[u8]) {
     let db = rust_rocksdb::DB::open_cf(&options, store, &families).unwrap();
     let mut edits = 0;
     for family in families.iter().map(|name| db.cf_handle(name).unwrap()) {
-        for (key, mut value) in db.iterator_cf(&family, rust_rocksdb::IteratorMode::Start).map(Result::unwrap)
+        for (key, mut value) in
+            db.iterator_cf(&family, rust_rocksdb::IteratorMode::Start).map(Result::unwrap)
         {
             if let Some(&at) = places(&value, from).first() {
                 value[at..at + to.len()].copy_from_slice(to);
@@ -150,11 +156,15 @@ impl BadDisks {
         let flags = tempfile::tempdir().unwrap();
         let library = flags.path().join("bad_disk.so");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_disk.c");
-        let built =
-            Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status();
+        let built = Command::new("cc")
+            .args(["-shared", "-fPIC", source, "-ldl", "-o"])
+            .arg(&library)
+            .status();
         assert!(built.unwrap().success());
-        let env =
-            vec![format!("LD_PRELOAD={}", library.display()), format!("BAD_DISK={}", flags.path().display())];
+        let env = vec![
+            format!("LD_PRELOAD={}", library.display()),
+            format!("BAD_DISK={}", flags.path().display()),
+        ];
         BadDisks { cluster: TestCluster::with(|options| UpOptions { env, ..options }), flags }
     }
 
@@ -162,7 +172,9 @@ impl BadDisks {
     fn spoil_majority(&self, fault: &str) -> Vec<PathBuf> {
         assert!(self.cluster.insist("us-east-1", &["ONCE", "1", "SET", "gold", "1"]).is_ok());
         self.cluster.assert_settles();
-        let flag = |name| self.flags.path().join(format!("{}.{fault}", self.cluster.node(name).pid.unwrap()));
+        let flag = |name| {
+            self.flags.path().join(format!("{}.{fault}", self.cluster.node(name).pid.unwrap()))
+        };
         let flags = Vec::from(SPOILED.map(flag));
         flags.iter().for_each(|flag| fs::write(flag, "").unwrap());
         flags
@@ -180,7 +192,10 @@ impl BadDisks {
 
     fn assert_recovers(&self) {
         assert_eq!(self.cluster.insist("sa-1", &["ONCE", "gold", "INCR", "gold"]).int(), Some(2));
-        assert_eq!(self.cluster.insist("sa-1", &["ONCE", "silver", "INCR", "silver"]).int(), Some(1));
+        assert_eq!(
+            self.cluster.insist("sa-1", &["ONCE", "silver", "INCR", "silver"]).int(),
+            Some(1)
+        );
         self.cluster.assert_settles();
     }
 

@@ -7,14 +7,17 @@ use onetrip_lab::Fault;
 use crate::harness::TestCluster;
 use crate::load::under_load;
 
-const BUY: &str = "if tonumber(redis.call('GET', KEYS[1])) < tonumber(ARGV[1]) then return redis.error_reply('POOR') end \
-    redis.call('HINCRBY', KEYS[2], ARGV[2], 1) \
-    return redis.call('DECRBY', KEYS[1], ARGV[1])";
+const BUY: &str = "if tonumber(redis.call('GET', KEYS[1])) < tonumber(ARGV[1]) then return \
+    redis.error_reply('POOR') end redis.call('HINCRBY', KEYS[2], ARGV[2], 1) return \
+    redis.call('DECRBY', KEYS[1], ARGV[1])";
 
 fn redis_cli(cluster: &TestCluster, node: &str, args: &[&str]) -> String {
     let url = format!("redis://{}", cluster.node(node).resp);
-    let output =
-        Command::new("redis-cli").args(["-u", &url]).args(args).output().expect("redis-cli is installed");
+    let output = Command::new("redis-cli")
+        .args(["-u", &url])
+        .args(args)
+        .output()
+        .expect("redis-cli is installed");
     String::from_utf8(output.stdout).unwrap().trim().into()
 }
 

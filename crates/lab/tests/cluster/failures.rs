@@ -8,23 +8,28 @@ use crate::load::under_load;
 
 const WRITES: i64 = 3;
 
-/// A cluster that has acknowledged writes which no log but the leader's holds, and the keys written.
-/// The log is still stalled, and the leader is us-east-1.
+/// A cluster that has acknowledged writes which no log but the leader's holds, and the keys
+/// written. The log is still stalled, and the leader is us-east-1.
 pub fn with_unordered_writes() -> (TestCluster, Vec<String>) {
-    // An election would stop the fast path until the stall ends, so a slow machine must not cause one.
+    // An election would stop the fast path until the stall ends, so a slow machine must not cause
+    // one.
     let cluster = TestCluster::with(|options| {
         options.set("leader_regions", "us-east").set("election_timeout_ms", 2000)
     });
-    cluster
-        .wait_until("us-east leads", |status| status.leaders().iter().map(|it| &it.name).eq(["us-east-1"]));
+    cluster.wait_until("us-east leads", |status| {
+        status.leaders().iter().map(|it| &it.name).eq(["us-east-1"])
+    });
     let keys = |node: &str| (0..8).map(|player| format!("{node}:{player}")).collect::<Vec<_>>();
     let count_up = |from, to| {
         for node in cluster.names() {
             let mut client = cluster.client(&node);
-            let writes: Vec<_> =
-                (from..=to).flat_map(|count| keys(&node).into_iter().map(move |key| (key, count))).collect();
+            let writes: Vec<_> = (from..=to)
+                .flat_map(|count| keys(&node).into_iter().map(move |key| (key, count)))
+                .collect();
             writes.iter().for_each(|(key, _)| client.send(&["INCR", key]));
-            writes.iter().for_each(|(_, count)| assert_eq!(client.receive().unwrap().int(), Some(*count)));
+            writes
+                .iter()
+                .for_each(|(_, count)| assert_eq!(client.receive().unwrap().int(), Some(*count)));
         }
     };
     count_up(1, 1);

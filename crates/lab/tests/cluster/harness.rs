@@ -28,7 +28,8 @@ impl TestCluster {
     pub fn with(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
         let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir().unwrap();
         dir.disable_cleanup(true);
-        let options = UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 1);
+        let options =
+            UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 1);
         TestCluster { lab: Lab::start(&change(options)).unwrap(), dir }
     }
 

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use onetrip_lab::bench::{self, Load, Report, Share};
+use onetrip_lab::bench::market::Workload;
+use onetrip_lab::bench::{self, Load, Report, Series, Share};
 use onetrip_lab::{Cluster, Fault, NodeState, local, process};
 
 use crate::harness::{TestCluster, eventually};
@@ -16,12 +17,16 @@ fn is_running(pid: u32) -> bool {
 fn nodes_die_with_a_killed_lab_even_when_paused() {
     let dir = tempfile::tempdir().unwrap();
     let mut up = Command::new(env!("CARGO_BIN_EXE_onetrip-lab"));
-    up.args(["up", "--topology=three-regions", "--base-port=0", "--set=shards=2", "--dir"]).arg(dir.path());
+    up.args(["up", "--topology=three-regions", "--base-port=0", "--set=shards=2", "--dir"])
+        .arg(dir.path());
     up.stdout(Stdio::null());
     let mut up = process::spawn_tied(up).unwrap();
     let load = |dir: &Path| Cluster::load(dir.join("cluster.json")).ok();
-    let pids: Vec<u32> =
-        eventually("it serves", || load(dir.path())).nodes.iter().flat_map(|node| node.pid).collect();
+    let pids: Vec<u32> = eventually("it serves", || load(dir.path()))
+        .nodes
+        .iter()
+        .flat_map(|node| node.pid)
+        .collect();
 
     // A wrong name changes nothing, even for the right names beside it.
     local::apply(dir.path(), Fault::kill(["eu-1", "mars-1"])).unwrap_err();
@@ -37,7 +42,8 @@ fn nodes_die_with_a_killed_lab_even_when_paused() {
 #[test]
 fn the_benchmark_finds_nothing_wrong_when_leaders_die_under_it() {
     let lab = TestCluster::start();
-    let load = Load { warmup: 0, retry: true, hot_rate: 20, hot_read_rate: 20, ..Load::reference(200, 3) };
+    let load =
+        Load { warmup: 0, retry: true, hot_rate: 20, hot_read_rate: 20, ..Load::reference(200, 3) };
     let victim = lab.leaders().remove(0);
     let (outcome, ()) = bench::run(&lab.cluster().unwrap(), &load, &Share::default(), |window| {
         window.sleep_until(1.0);
@@ -47,4 +53,41 @@ fn the_benchmark_finds_nothing_wrong_when_leaders_die_under_it() {
     let report = Report::new(&outcome);
     report.verdict().unwrap();
     assert!(report.checks.replies > 0 && report.checks.players_read_back >= 1400);
+}
+
+#[test]
+fn new_and_cold_players_are_answered_rightly_when_leaders_die_under_them() {
+    let lab = TestCluster::on("three-regions");
+    let mut load = Load { warmup: 0, ..Load::reference(200, 3) };
+    load.shape.influx = Some(bench::Span { from: 0, to: 2 });
+    (load.shape.cold_players, load.shape.cold_share) = (1000, 0.1);
+    let victim = lab.leaders().remove(0);
+    let (outcome, ()) = bench::run(&lab.cluster().unwrap(), &load, &Share::default(), |window| {
+        window.sleep_until(1.5);
+        lab.fault(Fault::kill([victim]))
+    })
+    .unwrap();
+    Report::new(&outcome).verdict().unwrap();
+    for series in [Series::SignUps, Series::ColdWrites, Series::ColdReads] {
+        assert!(outcome.count(None, |kind| kind == series) > 0, "there were no {}", series.label());
+    }
+}
+
+#[test]
+fn uneven_traffic_is_answered_rightly_when_leaders_die_under_it() {
+    let lab = TestCluster::on("three-regions");
+    let uneven = bench::UnevenShares { lobbies: 0.3, ..Workload::Uneven.uneven_shares().unwrap() };
+    let load = Load { warmup: 0, uneven, players: Some(300), ..Load::reference(300, 4) };
+    let victim = lab.leaders().remove(0);
+    let (outcome, ()) = bench::run(&lab.cluster().unwrap(), &load, &Share::default(), |window| {
+        window.sleep_until(2.0);
+        lab.fault(Fault::kill([victim]))
+    })
+    .unwrap();
+    Report::new(&outcome).verdict().unwrap();
+    for series in
+        [Series::WritesFromAbroad, Series::SecondDevices, Series::Trades, Series::PairReads]
+    {
+        assert!(outcome.count(None, |kind| kind == series) > 0, "there were no {}", series.label());
+    }
 }

@@ -32,13 +32,16 @@ pub fn under_load(cluster: &TestCluster, story: impl FnOnce(&Load)) {
     });
     let node = onetrip_lab::check::health::running(cluster).unwrap().remove(0);
     for (player, count) in load.counts.iter().enumerate() {
-        assert_eq!(cluster.insist(&node.name, &["GET", &key(player)]).int(), Some(count.load(Relaxed)));
+        assert_eq!(
+            cluster.insist(&node.name, &["GET", &key(player)]).int(),
+            Some(count.load(Relaxed))
+        );
     }
     cluster.assert_settles();
 }
 
 /// Ends the load even if the story panics.
-struct Ending<'a>(&'a AtomicBool);
+pub struct Ending<'a>(pub &'a AtomicBool);
 
 impl Drop for Ending<'_> {
     fn drop(&mut self) {
@@ -55,7 +58,11 @@ impl Load {
     pub fn wait_for_progress(&self) {
         let goals: Vec<i64> = self.counts.iter().map(|count| count.load(Relaxed) + 3).collect();
         eventually("every player's writes are acknowledged", || {
-            self.counts.iter().zip(&goals).all(|(count, goal)| count.load(Relaxed) >= *goal).then_some(())
+            self.counts
+                .iter()
+                .zip(&goals)
+                .all(|(count, goal)| count.load(Relaxed) >= *goal)
+                .then_some(())
         });
     }
 
@@ -65,7 +72,8 @@ impl Load {
         for count in (1..).take_while(|_| !self.over.load(Relaxed)) {
             let command = ["ONCE".into(), format!("{player}:{count}"), "INCR".into(), key(player)];
             let reply = eventually("a retried write is answered", || {
-                let mut line = client.take().or_else(|| Client::connect(&gateways.next()?.resp).ok())?;
+                let mut line =
+                    client.take().or_else(|| Client::connect(&gateways.next()?.resp).ok())?;
                 let reply = line.call(&command).ok().filter(|reply| !is_unsettled(reply))?;
                 client = Some(line);
                 Some(reply)

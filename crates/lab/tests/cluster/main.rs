@@ -1,13 +1,20 @@
-//! Stories told with real processes, sockets and disks. They run the `onetrip` beside the test binary, so
-//! build first: `cargo build --release && cargo test --release --test cluster`.
+//! Stories told with real processes, sockets and disks. They run the `onetrip` beside the test
+//! binary, so build first: `cargo build --release && cargo test --release --test cluster`.
 
 mod backup;
 mod bad_input;
+mod collections;
 mod disks;
 mod everyday;
 mod failures;
+mod feed;
+mod flushing;
+mod gray_failures;
 mod harness;
 mod lab;
 mod load;
 mod membership;
+mod owners;
+mod starting;
+mod tokens;
 mod transactions;

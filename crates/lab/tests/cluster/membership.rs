@@ -22,7 +22,7 @@ fn held_by(cluster: &TestCluster, name: &str) -> Option<u64> {
     status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["holds"].as_u64()
 }
 
-fn get(cluster: &TestCluster, node: &str, path: &str) -> String {
+pub fn get(cluster: &TestCluster, node: &str, path: &str) -> String {
     let mut socket = TcpStream::connect(cluster.node(node).http).unwrap();
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     let mut response = String::new();
@@ -48,10 +48,13 @@ fn a_node_is_added_another_removed_and_a_dead_one_replaced_under_load() {
 
         cluster.apply(Fault::kill(["sa-1"]));
         cluster.apply(Fault::Add { region: "sa".into() });
-        change(&cluster, &["replace", "sa-1", "--with", "sa-2", "--peer", &cluster.node("sa-2").peer]);
+        change(
+            &cluster,
+            &["replace", "sa-1", "--with", "sa-2", "--peer", &cluster.node("sa-2").peer],
+        );
         assert_eq!([held_by(&cluster, "sa-1"), held_by(&cluster, "sa-2")], [None, Some(4)]);
 
-        // A node that was no founder has to learn its id again.
+        // A node that was no bootstrap node has to learn its id again.
         cluster.apply(Fault::wipe(["eu-2"]));
         cluster.apply(Fault::start(["eu-2"]));
     });
@@ -60,7 +63,7 @@ fn a_node_is_added_another_removed_and_a_dead_one_replaced_under_load() {
 #[test]
 fn emptied_nodes_are_found_when_all_that_their_configs_name_are_gone() {
     let cluster = TestCluster::on("three-regions");
-    let founders = ["us-east-1", "us-west-1", "eu-1"];
+    let bootstrap_nodes = ["us-east-1", "us-west-1", "eu-1"];
     cluster.insist("eu-1", &["SET", "gold", "7"]);
     let replace = |region: &str| {
         let (old, new) = (format!("{region}-1"), format!("{region}-2"));
@@ -71,22 +74,27 @@ fn emptied_nodes_are_found_when_all_that_their_configs_name_are_gone() {
     ["us-west", "eu"].into_iter().for_each(replace);
     let assert_found = |name| {
         assert_eq!(cluster.insist(name, &["INCRBY", "gold", "0"]).int(), Some(7));
-        eventually("it has all its shards", || held_by(&cluster, name).filter(|&shards| shards == 4));
+        eventually("it has all its shards", || {
+            held_by(&cluster, name).filter(|&shards| shards == 4)
+        });
     };
 
-    // The last founder, alone and then with the removed ones, who would make a cluster of their own.
-    for emptied in [&founders[..1], &founders[..]] {
+    // The last bootstrap node, alone and then with the removed ones, who would make a cluster of
+    // their own.
+    for emptied in [&bootstrap_nodes[..1], &bootstrap_nodes[..]] {
         cluster.apply(Fault::wipe(emptied.iter().copied()));
         cluster.apply(Fault::start(emptied.iter().copied()));
         assert_found("us-east-1");
     }
     assert_eq!(held_by(&cluster, "eu-1"), None);
 
-    // A node that was added, with no founder left to ask for its id.
-    cluster.apply(Fault::kill(founders));
+    // A node that was added, with no bootstrap node left to ask for its id.
+    cluster.apply(Fault::kill(bootstrap_nodes));
     cluster.apply(Fault::wipe(["eu-2"]));
     cluster.apply(Fault::start(["eu-2"]));
-    eventually("it runs", || fs::exists(cluster.node("eu-2").data.join("node")).unwrap().then_some(()));
+    eventually("it runs", || {
+        fs::exists(cluster.node("eu-2").data.join("node")).unwrap().then_some(())
+    });
     cluster.apply(Fault::start(["us-east-1"]));
     assert_found("eu-2");
 }
@@ -98,37 +106,37 @@ fn start_second(cluster: &TestCluster, region: &str) -> (String, String) {
     (node.name, node.peer)
 }
 
-/// Empties the founders while the added nodes are paused. The first founder must still be a member.
-fn assert_founders_wait(cluster: &TestCluster, founders: &[&str], added: &[&str]) {
+/// Empties the bootstrap nodes while the added nodes are paused. The first bootstrap node must
+/// still be a member.
+fn assert_bootstrap_nodes_wait(cluster: &TestCluster, bootstrap_nodes: &[&str], added: &[&str]) {
     cluster.apply(Fault::pause(added.iter().copied()));
-    cluster.apply(Fault::wipe(founders.iter().copied()));
-    cluster.apply(Fault::start(founders.iter().copied()));
-    for founder in founders {
-        let reply = eventually("it replies", || cluster.connect(founder).ok()?.call(&["GET", "gold"]).ok());
-        assert!(reply.is_error("TRYAGAIN"), "{founder} answered {reply}");
+    cluster.apply(Fault::wipe(bootstrap_nodes.iter().copied()));
+    cluster.apply(Fault::start(bootstrap_nodes.iter().copied()));
+    for node in bootstrap_nodes {
+        let reply =
+            eventually("it replies", || cluster.connect(node).ok()?.call(&["GET", "gold"]).ok());
+        assert!(reply.is_error("TRYAGAIN"), "{node} answered {reply}");
     }
     cluster.apply(Fault::resume(added.iter().copied()));
-    assert_eq!(cluster.insist(founders[0], &["INCRBY", "gold", "0"]).int(), Some(7));
+    assert_eq!(cluster.insist(bootstrap_nodes[0], &["INCRBY", "gold", "0"]).int(), Some(7));
 }
 
 #[test]
-fn a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster() {
+fn a_lone_bootstrap_node_that_was_drained_and_emptied_starts_no_second_cluster() {
     let cluster = TestCluster::on("single-node");
     cluster.insist("local-1", &["SET", "gold", "7"]);
     let (new, peer) = start_second(&cluster, "local");
     let node = |args: &[&str]| cluster.onetrip("local-1", &[&["node"], args].concat()).unwrap();
     let add = ["add", &new, "--region", "local", "--peer", &peer];
 
-    // Where its note can't be kept, the cluster does not grow.
-    let note = cluster.node("local-1").config.with_extension("toml.grown");
-    std::os::unix::fs::symlink("no/such/folder", &note).unwrap();
-    assert!(String::from_utf8_lossy(&node(&add).stderr).contains("cannot write"));
-    fs::remove_file(note).unwrap();
-
-    assert!(node(&add).status.success() && node(&["remove", "local-1", "--no-wait"]).status.success());
+    assert!(
+        node(&add).status.success() && node(&["remove", "local-1", "--no-wait"]).status.success()
+    );
     let log = || fs::read_to_string(cluster.node("local-1").log).unwrap();
-    eventually("it has no replica left", || (log().matches("deleting a replica").count() == 4).then_some(()));
-    assert_founders_wait(&cluster, &["local-1"], &[&new]);
+    eventually("it has no replica left", || {
+        (log().matches("deleting a replica").count() == 4).then_some(())
+    });
+    assert_bootstrap_nodes_wait(&cluster, &["local-1"], &[&new]);
 
     // The lab knows when nothing is left, and begins anew.
     cluster.apply(Fault::wipe(["local-1", &new]));
@@ -137,14 +145,18 @@ fn a_lone_founder_that_was_drained_and_emptied_starts_no_second_cluster() {
 }
 
 #[test]
-fn emptied_founders_start_no_second_cluster_while_the_members_are_paused() {
+fn emptied_bootstrap_nodes_start_no_second_cluster_while_the_members_are_paused() {
     let cluster = TestCluster::on("three-regions");
     cluster.insist("eu-1", &["SET", "gold", "7"]);
     for region in ["us-west", "eu"] {
         let (new, peer) = start_second(&cluster, region);
         change(&cluster, &["replace", &format!("{region}-1"), "--with", &new, "--peer", &peer]);
     }
-    assert_founders_wait(&cluster, &["us-east-1", "us-west-1", "eu-1"], &["us-west-2", "eu-2"]);
+    assert_bootstrap_nodes_wait(
+        &cluster,
+        &["us-east-1", "us-west-1", "eu-1"],
+        &["us-west-2", "eu-2"],
+    );
 }
 
 #[test]
@@ -196,19 +208,30 @@ fn a_node_that_is_cut_off_is_healthy_but_not_ready() {
 fn every_metric_that_alerts_and_the_guide_name_exists() {
     let cluster = TestCluster::start();
     let metrics = get(&cluster, "eu-1", "/metrics");
-    let texts =
-        [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../docs/operating.md")];
-    let words = texts.iter().flat_map(|text| text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
+    let texts = [
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../docs/operating.md"),
+    ];
+    let words =
+        texts.iter().flat_map(|text| text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
     for name in words.filter(|word| word.starts_with("onetrip_")) {
-        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no metric {name}");
+        assert!(
+            metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)),
+            "no metric {name}"
+        );
     }
 
-    // The rules' own test must feed them what a node gives. Prometheus adds `instance`, and lab nodes have other names.
+    // The rules' own test must feed them what a node gives. Prometheus adds `instance`, and lab
+    // nodes have other names.
     let inputs = include_str!("../../../../deploy/alerts.test.yml").split('\'');
     for (name, labels) in inputs.filter_map(|text| text.strip_prefix("onetrip_")?.split_once('{')) {
-        let labels = labels.trim_end_matches('}').split(", ").filter(|label| !label.starts_with("instance="));
+        let labels = labels
+            .trim_end_matches('}')
+            .split(", ")
+            .filter(|label| !label.starts_with("instance="));
         let labels = labels.map(|label| if label.starts_with("peer=") { "peer=" } else { label });
-        let mut series = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
+        let mut series =
+            metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
         assert!(
             series.any(|line| labels.clone().all(|label| line.contains(label))),
             "{name} has other labels"

@@ -61,21 +61,83 @@ fn a_transaction_over_the_limits_changes_nothing() {
         assert!(client.call(&["SET", &key, &"v".repeat(1 << 20)]).unwrap().is_ok());
         delete.push(key);
     }
-    assert!(client.call(&delete).unwrap().to_string().contains("over the limit"));
+    let script = "for _, key in ipairs(KEYS) do redis.call('GETDEL', key) end";
+    let take = [&["EVAL", script, "12"].map(String::from), &delete[1..]].concat();
+    assert!(client.call(&take).unwrap().to_string().contains("over the limit"));
     delete.extend((0..20_000).map(|number| number.to_string()));
     assert!(client.call(&delete).unwrap().to_string().contains("over the limit"));
     assert_eq!(say(client, &["DBSIZE", "STRLEN {b}1"]), ["12", "1048576"]);
 }
 
 #[test]
+fn ten_thousand_keys_in_all_shards_are_counted_and_deleted_whatever_their_size() {
+    let cluster = TestCluster::on("three-regions");
+    let client = &mut cluster.client(&cluster.names()[0]);
+    let keys: Vec<_> = (0..10_000).map(|number| format!("key{number}")).collect();
+    for (number, key) in keys.iter().enumerate() {
+        let value = "v".repeat(if number % 100 == 0 { 500_000 } else { 1_000 });
+        client.send(&if number % 7 == 0 {
+            vec!["HSET", key, "f", &value]
+        } else {
+            vec!["SET", key, &value]
+        });
+        if number % 100 == 99 {
+            (0..100).for_each(|_| assert!(!client.receive().unwrap().is_error("")));
+        }
+    }
+    for (verb, count) in [("EXISTS", 10_000), ("DEL", 10_000), ("EXISTS", 0)] {
+        assert_eq!(
+            client.call(&[&[verb.to_string()], &keys[..]].concat()).unwrap().int(),
+            Some(count)
+        );
+    }
+}
+
+#[test]
+fn a_repeat_gets_the_first_reply_whatever_the_limits_say_by_then() {
+    let cluster = TestCluster::on("single-node");
+    let client = &mut cluster.client(&cluster.names()[0]);
+    let keys: Vec<_> =
+        (0..8).map(|number| format!("{{{}}}{number}", ["a", "b", "c", "d"][number % 4])).collect();
+    let fill = |client: &mut Client, bytes: usize| {
+        keys.iter().for_each(|key| {
+            assert!(client.call(&["SET", key, &"v".repeat(bytes)]).unwrap().is_ok())
+        });
+    };
+    let append = |client: &mut Client, token: &str, bytes: usize| {
+        client.call(&["MULTI"]).unwrap();
+        keys.iter().for_each(|key| _ = client.call(&["APPEND", key, &"w".repeat(bytes)]).unwrap());
+        client.call(&["ONCE", token, "EXEC"]).unwrap().to_string()
+    };
+
+    // The first send makes the keys too large for a second.
+    fill(client, 600_000);
+    let applied = append(client, "first", 400_000);
+    assert!(applied.contains("1000000"), "{applied}");
+    assert_eq!(append(client, "first", 400_000), applied);
+    assert!(append(client, "first", 1).contains("different command"));
+
+    // A refusal is a first reply too, so "nothing was changed" stays true.
+    let refused = append(client, "second", 1);
+    assert!(refused.contains("over the limit"), "{refused}");
+    fill(client, 10);
+    assert_eq!(append(client, "second", 1), refused);
+    assert_eq!(client.call(&["STRLEN", &keys[0]]).unwrap().int(), Some(10));
+}
+
+#[test]
 fn trades_conserve_gold_and_items_when_the_leaders_and_their_gateways_die() {
     let cluster = TestCluster::start();
     let load = Load { players: Some(200), warmup: 0, ..Load::reference(50, 5) };
-    let (outcome, ()) =
-        market::run(&cluster.cluster().unwrap(), &load, &Options::new(Workload::Trades), |window, _| {
+    let (outcome, ()) = market::run(
+        &cluster.cluster().unwrap(),
+        &load,
+        &Options::new(Workload::Trades),
+        |window, _| {
             window.sleep_until(2.0);
             cluster.fault(Fault::kill(cluster.leaders().iter().take(2)))
-        })
-        .unwrap();
+        },
+    )
+    .unwrap();
     assert!(outcome.unknown > 0 || outcome.try_again > 0, "the kill met no trade");
 }

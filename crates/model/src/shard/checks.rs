@@ -51,8 +51,13 @@ impl Shard {
         Shard { changes: changes.to_vec(), ..self }
     }
 
-    fn swapping(self) -> Shard {
-        self.changing(&[Change::Twin, Change::Swap, Change::SwapEnd, Change::Alone])
+    fn replacing(self) -> Shard {
+        self.changing(&[
+            Change::IncomingVoter,
+            Change::EnterJoint,
+            Change::LeaveJoint,
+            Change::Alone,
+        ])
     }
 
     fn reading(self) -> Shard {
@@ -66,7 +71,8 @@ impl Shard {
             _ => "",
         };
         let (regions, writes, leaders) = (self.regions, self.writes.len(), self.leader_changes + 1);
-        let name = format!("{topic}: {regions} replicas, {writes} writes, {leaders} leaders{overlap}");
+        let name =
+            format!("{topic}: {regions} replicas, {writes} writes, {leaders} leaders{overlap}");
         Check::family(&name, size, breaks, |broken| Shard { broken, ..self.clone() })
     }
 }
@@ -81,7 +87,8 @@ const CHAIN_AND_RIVAL: &[(u8, u8)] = &[(0, Y), (0, X | Y), (1, X)];
 const LONE: &[(u8, u8)] = &[(0, X)];
 
 pub fn checks() -> Vec<Check> {
-    let topics = [superquorum(), following(), serving_early(), named_witnesses(), reads(), membership()];
+    let topics =
+        [superquorum(), following(), serving_early(), named_witnesses(), reads(), membership()];
     topics.into_iter().flatten().flatten().collect()
 }
 
@@ -103,7 +110,7 @@ fn superquorum() -> Vec<Vec<Check>> {
     vec![
         shard(5, 2, RIVALS).family(topic, Quick, &breaks),
         shard(3, 2, RIVALS).overlapping().family(topic, Quick, &across_terms),
-        shard(5, 1, BRIDGED).family(topic, Quick, &[]),
+        shard(5, 1, BRIDGED).family(topic, Quick, &[OnlyFirstConflictCommits]),
         shard(5, 2, RIVALS).overlapping().family(topic, Large, &[]),
         shard(3, 3, RIVALS).family(topic, Large, &[]),
         shard(3, 2, BRIDGED).family(topic, Large, &[]),
@@ -111,12 +118,17 @@ fn superquorum() -> Vec<Vec<Check>> {
 }
 
 fn following() -> Vec<Vec<Check>> {
-    let breaks = [ExecuteBeforeFollowed, CompleteBeforeFollowed, ReplayOutOfSequence, ReplayWithoutFollowed];
+    let breaks =
+        [ExecuteBeforeFollowed, CompleteBeforeFollowed, ReplayOutOfSequence, ReplayWithoutFollowed];
     let topic = "following";
     vec![
         shard(3, 2, PIPELINE).overlapping().family(topic, Quick, &breaks),
         shard(5, 1, PIPELINE_AND_RIVAL).family(topic, Quick, &[]),
-        shard(3, 1, PIPELINE_AND_RIVAL).serving_to_the_end().family(topic, Large, &[FollowedInLaterTerm]),
+        shard(3, 1, PIPELINE_AND_RIVAL).serving_to_the_end().family(
+            topic,
+            Large,
+            &[FollowedInLaterTerm],
+        ),
         shard(3, 2, PIPELINE_AND_RIVAL).named().family(topic, Large, &[]),
         shard(5, 2, PIPELINE).family(topic, Large, &[]),
         shard(3, 2, CHAIN).family("following across keys", Large, &[]),
@@ -139,18 +151,24 @@ fn named_witnesses() -> Vec<Vec<Check>> {
     let renamed = Change::Witnesses { home: 1, regions: 0b10011 };
     let moving = |shard: Shard| shard.named().changing(&[to_other_home]);
     let renaming = |shard: Shard| shard.named().changing(&[to_other_home, renamed]);
-    let vacating =
-        |shard: Shard| shard.named().changing(&[Change::Home { tag: 0, home: None }, to_other_home]);
+    let vacating = |shard: Shard| {
+        shard.named().changing(&[Change::Home { tag: 0, home: None }, to_other_home])
+    };
     let settling = |shard: Shard| Shard { homes: [None; 2], ..moving(shard) };
     let two_tags = |shard: Shard| {
-        Shard { tag_of_key: [0, 1], ..shard.named() }.changing(&[Change::Home { tag: 1, home: Some(1) }])
+        Shard { tag_of_key: [0, 1], ..shard.named() }
+            .changing(&[Change::Home { tag: 1, home: Some(1) }])
     };
     vec![
-        moving(shard(3, 2, RIVALS)).family("move", Quick, &[FastDuringRuleChange, ChangeBeforeReplay]),
-        renaming(shard(5, 1, RIVALS)).family("move, rename", Quick, &[FastDuringRuleChange]),
+        moving(shard(3, 2, RIVALS)).family(
+            "move",
+            Quick,
+            &[FastDuringQuorumChange, ChangeBeforeReplay],
+        ),
+        renaming(shard(5, 1, RIVALS)).family("move, rename", Quick, &[FastDuringQuorumChange]),
         renaming(shard(5, 2, LONE)).family("move, rename", Quick, &[]),
-        settling(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringRuleChange]),
-        vacating(shard(5, 1, RIVALS)).family("home vacated", Quick, &[FastDuringRuleChange]),
+        settling(shard(5, 1, STRANGERS)).family("first home", Quick, &[FastDuringQuorumChange]),
+        vacating(shard(5, 1, RIVALS)).family("home vacated", Quick, &[FastDuringQuorumChange]),
         two_tags(shard(5, 1, BRIDGED)).family("two tags", Quick, &[]),
         settling(shard(5, 2, RIVALS)).family("first home", Large, &[]),
         moving(shard(5, 2, RIVALS)).family("move", Large, &[]),
@@ -165,41 +183,50 @@ fn reads() -> Vec<Vec<Check>> {
         shard(3, 1, RIVALS).named().reading().family("read", Quick, &[ReadSeesUncommitted]),
         shard(3, 2, LONE).named().reading().family("read", Large, &[]),
         shard(3, 1, RIVALS).serving_to_the_end().reading().family("read", Large, &[]),
-        shard(3, 1, LONE).changing(&[Change::Twin, Change::Swap]).serving_to_the_end().reading().family(
-            "read, twin",
-            Large,
-            &[],
-        ),
-        Shard { changes_made: 2, ..shard(3, 1, LONE).swapping() }.serving_to_the_end().reading().family(
-            "read, end of swap",
-            Large,
-            &[],
-        ),
+        shard(3, 1, LONE)
+            .changing(&[Change::IncomingVoter, Change::EnterJoint])
+            .serving_to_the_end()
+            .reading()
+            .family("read, incoming voter", Large, &[]),
+        Shard { changes_made: 2, ..shard(3, 1, LONE).replacing() }
+            .serving_to_the_end()
+            .reading()
+            .family("read, end of replacement", Large, &[]),
     ]
 }
 
 fn membership() -> Vec<Vec<Check>> {
     let breaks = [
         OldVoterCountsAlone,
-        TwinCountsAlone,
-        AloneBeforeSwapCommits,
-        RecoverFromAnyTwin,
+        IncomingVoterCountsAlone,
+        AloneBeforeJointCommits,
+        RecoverFromAnyIncomingVoter,
         AcceptsCountedByRegion,
         ForgetfulWitnessKeepsItsId,
     ];
-    let handing_over = |shard: Shard| shard.named().changing(&[Change::Bequest, Change::Bequest]);
-    let bequeathing = |shard: Shard| {
-        shard.named().changing(&[Change::Twin, Change::Swap, Change::Bequest, Change::SwapEnd, Change::Alone])
+    let handing_off = |shard: Shard| shard.named().changing(&[Change::Handoff, Change::Handoff]);
+    let handing_off_in_replacement = |shard: Shard| {
+        shard.named().changing(&[
+            Change::IncomingVoter,
+            Change::EnterJoint,
+            Change::Handoff,
+            Change::LeaveJoint,
+            Change::Alone,
+        ])
     };
     vec![
-        handing_over(shard(3, 1, RIVALS)).family("hand-overs", Quick, &[HeirSkipsBarrier]),
-        handing_over(shard(3, 2, RIVALS)).family("hand-overs", Large, &[]),
-        bequeathing(shard(3, 1, RIVALS)).family("swap, bequest", Quick, &[HeirSkipsBarrier]),
-        bequeathing(shard(3, 2, LONE)).family("swap, bequest", Large, &[]),
-        shard(3, 2, LONE).named().swapping().family("swap", Quick, &breaks),
-        shard(5, 1, RIVALS).swapping().family("swap", Quick, &[]),
-        shard(3, 2, LONE).named().swapping().overlapping().family("swap", Large, &[]),
-        shard(3, 2, RIVALS).named().swapping().family("swap", Large, &[]),
-        shard(5, 2, LONE).swapping().family("swap", Large, &[]),
+        handing_off(shard(3, 1, RIVALS)).family("handoffs", Quick, &[TransfereeSkipsBarrier]),
+        handing_off(shard(3, 2, RIVALS)).family("handoffs", Large, &[]),
+        handing_off_in_replacement(shard(3, 1, RIVALS)).family(
+            "replacement, handoff",
+            Quick,
+            &[TransfereeSkipsBarrier],
+        ),
+        handing_off_in_replacement(shard(3, 2, LONE)).family("replacement, handoff", Large, &[]),
+        shard(3, 2, LONE).named().replacing().family("replacement", Quick, &breaks),
+        shard(5, 1, RIVALS).replacing().family("replacement", Quick, &[]),
+        shard(3, 2, LONE).named().replacing().overlapping().family("replacement", Large, &[]),
+        shard(3, 2, RIVALS).named().replacing().family("replacement", Large, &[]),
+        shard(5, 2, LONE).replacing().family("replacement", Large, &[]),
     ]
 }

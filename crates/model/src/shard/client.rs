@@ -1,6 +1,6 @@
 //! Clients: what a request names, and when an answer is final.
 
-use super::log::{Rule, writes_in};
+use super::log::{Quorum, writes_in};
 use super::state::{PendingRead, Promise, Read, State};
 use super::{Break, Shard, Step, Term, Writes};
 use crate::{has, is_majority, members, set_of};
@@ -34,10 +34,9 @@ impl Shard {
 
     fn newest_incomplete(&self, state: &State, keys: u8, among: Writes) -> Writes {
         let incomplete = members(among & !state.completed());
-        set_of(
-            members(keys)
-                .filter_map(|key| incomplete.clone().filter(|it| has(self.writes[*it].keys, key)).last()),
-        )
+        set_of(members(keys).filter_map(|key| {
+            incomplete.clone().filter(|it| has(self.writes[*it].keys, key)).last()
+        }))
     }
 
     /// Notes every reply that a client could by now take as final. A write completes after those it
@@ -48,7 +47,9 @@ impl Shard {
                 let leader = &state.leaders[term];
                 let is_final = !has(state.completed_by(term) | state.returned, write)
                     && (has(writes_in(leader.committed_entries()), write)
-                        || leader.verdicts[write].is_some_and(|rule| self.is_fast(state, term, write, rule)));
+                        || leader.commit_rules[write].is_some_and(|(quorum, conflict)| {
+                            conflict <= leader.committed && self.is_fast(state, term, write, quorum)
+                        }));
                 if is_final && let Some(reply) = self.reply(&leader.log, write) {
                     state.promises[write] = Some(Promise { term: term as u8, reply });
                 }
@@ -56,26 +57,31 @@ impl Shard {
         }
     }
 
-    fn is_fast(&self, state: &State, term: Term, write: usize, rule: Rule) -> bool {
+    fn is_fast(&self, state: &State, term: Term, write: usize, quorum: Quorum) -> bool {
         let mut accepts = state.replicas_where(|replica| match self.broken {
-            Some(Break::AcceptsOfAnyTerm) => replica.accepted.iter().any(|accepted| has(*accepted, write)),
+            Some(Break::AcceptsOfAnyTerm) => {
+                replica.accepted.iter().any(|accepted| has(*accepted, write))
+            }
             _ => has(replica.accepted[term], write),
         });
-        let swapped_region = 1 | 1 << self.regions;
-        if self.breaks(Break::AcceptsCountedByRegion) && accepts & swapped_region != 0 {
-            accepts |= swapped_region;
+        let replaced_region = 1 | 1 << self.regions;
+        if self.breaks(Break::AcceptsCountedByRegion) && accepts & replaced_region != 0 {
+            accepts |= replaced_region;
         }
         let settled = match self.broken {
             Some(Break::CompleteBeforeFollowed) => Writes::MAX,
             Some(Break::FollowedInLaterTerm) => state.completed(),
             _ => state.completed_by(term),
         };
-        // A client counts by the newest view that it has heard of, from the one that it was answered in on.
+        // A client counts by the newest view that it has heard of, from the one that it was
+        // answered in on.
         let log = &state.leaders[term].log;
-        let answered_at =
-            log.iter().position(|entry| entry.write() == Some(write)).expect("it has a verdict");
-        let is_met =
-            (answered_at..=log.len()).any(|end| rule.is_met_by(self.seats(&log[..end]).regions_of(accepts)));
+        let answered_at = log
+            .iter()
+            .position(|entry| entry.write() == Some(write))
+            .expect("it has a commit rule");
+        let is_met = (answered_at..=log.len())
+            .any(|end| quorum.is_met_by(self.voters(&log[..end]).regions_of(accepts)));
         is_met && state.follows[write] & !settled == 0
     }
 
@@ -86,21 +92,25 @@ impl Shard {
         let leader = &state.leaders[term];
         let seen = &leader.log[..answer.index.into()];
         let probed = state.replicas_where(|replica| replica.probed);
-        let confirms =
-            |end| is_majority(self.seats(&leader.log[..end]).regions_of(probed), (1 << self.regions) - 1);
+        let confirms = |end| {
+            is_majority(self.voters(&leader.log[..end]).regions_of(probed), (1 << self.regions) - 1)
+        };
         let is_confirmed =
             self.breaks(Break::ReadWithoutProbes) || (seen.len()..=leader.log.len()).any(confirms);
         let is_settled =
             self.breaks(Break::ReadBeforeFollowed) || read.follows & !state.completed_by(term) == 0;
-        let is_final =
-            if answer.is_fast { is_confirmed && is_settled } else { leader.committed > answer.index };
+        let is_final = if answer.is_fast {
+            is_confirmed && is_settled
+        } else {
+            leader.committed > answer.index
+        };
         if !is_final {
             return;
         }
         // A value that has been read must stay, just as if its write had been acknowledged.
         let writers = set_of(members(request.keys).filter_map(|key| self.last_write(seen, key)));
-        let is_lasting =
-            members(writers).all(|write| state.promises[write].map(|it| it.reply) == self.reply(seen, write));
+        let is_lasting = members(writers)
+            .all(|write| state.promises[write].map(|it| it.reply) == self.reply(seen, write));
         state.read = Read::Done {
             is_right: is_lasting && read.must_see & !writes_in(seen) == 0,
             saw_uncommitted: writers & !writes_in(state.committed()) != 0,

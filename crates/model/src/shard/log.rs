@@ -33,31 +33,32 @@ pub enum Change {
         regions: Replicas,
     },
     /// The spare replica counts together with replica 0.
-    Twin,
+    IncomingVoter,
     /// The two entries of Raft's joint consensus, which is part of its contract.
-    Swap,
-    SwapEnd,
+    EnterJoint,
+    LeaveJoint,
     /// The spare replica counts alone.
     Alone,
-    /// The leader's last entry. Its heir logs the rest of the term, starting with a barrier.
-    Bequest,
+    /// The leader's last entry. Its transferee logs the rest of the term, starting with a barrier.
+    Handoff,
 }
 
 /// Which regions must accept: all of `named`, and `at_least` in all.
 #[derive(Clone, Copy, Hash, PartialEq)]
-pub struct Rule {
+pub struct Quorum {
     named: Replicas,
     at_least: u8,
 }
 
 /// The replicas whose answers count: all of `first` for region 0, and one for each other region.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
-pub struct Seats {
+pub struct Voters {
     first: Replicas,
     others: Replicas,
 }
 
-/// A value as its history: bit `earlier * MAX_WRITES + later` for each write that read another's result.
+/// A value as its history: bit `earlier * MAX_WRITES + later` for each write that read another's
+/// result.
 pub type Past = u16;
 
 impl Entry {
@@ -70,10 +71,10 @@ impl Entry {
     }
 }
 
-impl Rule {
+impl Quorum {
     /// Met only when both are.
-    pub fn and(self, other: Rule) -> Rule {
-        Rule { named: self.named | other.named, at_least: self.at_least.max(other.at_least) }
+    pub fn and(self, other: Quorum) -> Quorum {
+        Quorum { named: self.named | other.named, at_least: self.at_least.max(other.at_least) }
     }
 
     pub fn is_met_by(self, regions: Replicas) -> bool {
@@ -81,7 +82,7 @@ impl Rule {
     }
 }
 
-impl Seats {
+impl Voters {
     pub fn all(self) -> Replicas {
         self.first | self.others
     }
@@ -96,7 +97,8 @@ pub fn writes_in(log: &[Entry]) -> Writes {
 }
 
 pub fn changes_in(log: &[Entry]) -> impl DoubleEndedIterator<Item = Change> {
-    log.iter().filter_map(|entry| if let Kind::Change(change) = entry.kind { Some(change) } else { None })
+    log.iter()
+        .filter_map(|entry| if let Kind::Change(change) = entry.kind { Some(change) } else { None })
 }
 
 impl Shard {
@@ -113,35 +115,41 @@ impl Shard {
 
     pub fn reply(&self, log: &[Entry], write: usize) -> Option<Past> {
         let before = &log[..log.iter().position(|entry| entry.write() == Some(write))?];
-        let read_from = members(self.writes[write].keys).filter_map(|key| self.last_write(before, key));
+        let read_from =
+            members(self.writes[write].keys).filter_map(|key| self.last_write(before, key));
         let pasts = read_from.map(|earlier| {
             1 << (earlier * MAX_WRITES + write) | self.reply(before, earlier).unwrap_or_default()
         });
         Some(pasts.fold(0, |all, past| all | past))
     }
 
-    /// Who stands for each region at the end of `log`. Replica 0 does until its twin counts alone.
-    pub fn seats(&self, log: &[Entry]) -> Seats {
+    /// Who stands for each region at the end of `log`. Replica 0 does until its incoming voter
+    /// counts alone.
+    pub fn voters(&self, log: &[Entry]) -> Voters {
         let has_logged = |change| changes_in(log).any(|logged| logged == change);
-        let (old, twin) = (1, 1 << self.regions);
+        let (old, incoming) = (1, 1 << self.regions);
         let first = match self.broken {
-            _ if has_logged(Change::Alone) => twin,
-            _ if !has_logged(Change::Twin) => old,
+            _ if has_logged(Change::Alone) => incoming,
+            _ if !has_logged(Change::IncomingVoter) => old,
             Some(Break::OldVoterCountsAlone) => old,
-            Some(Break::TwinCountsAlone) => twin,
-            _ => old | twin,
+            Some(Break::IncomingVoterCountsAlone) => incoming,
+            _ => old | incoming,
         };
-        Seats { first, others: (1 << self.regions) - 2 }
+        Voters { first, others: (1 << self.regions) - 2 }
     }
 
-    /// Whom a new leader with `log` may ask. Raft takes up a swap when it learns that it is committed, which
-    /// is at the latest when the swap's end arrives.
-    pub fn electorates(&self, log: &[Entry]) -> impl Iterator<Item = Seats> {
+    /// Whom a new leader with `log` may ask. Raft takes up a replacement when it learns that it is
+    /// committed, which is at the latest when the replacement's end arrives.
+    pub fn electorates(&self, log: &[Entry]) -> impl Iterator<Item = Voters> {
         let has_logged = |change| changes_in(log).any(|logged| logged == change);
-        let may_ask_twin = has_logged(Change::Swap) || self.breaks(Break::RecoverFromAnyTwin);
-        let others = self.seats(log).others;
-        let firsts = [(!has_logged(Change::SwapEnd)).then_some(1), may_ask_twin.then_some(1 << self.regions)];
-        firsts.into_iter().flatten().map(move |first| Seats { first, others })
+        let may_ask_incoming =
+            has_logged(Change::EnterJoint) || self.breaks(Break::RecoverFromAnyIncomingVoter);
+        let others = self.voters(log).others;
+        let firsts = [
+            (!has_logged(Change::LeaveJoint)).then_some(1),
+            may_ask_incoming.then_some(1 << self.regions),
+        ];
+        firsts.into_iter().flatten().map(move |first| Voters { first, others })
     }
 
     fn home(&self, log: &[Entry], tag: usize) -> Option<u8> {
@@ -159,25 +167,31 @@ impl Shard {
     }
 
     /// The rules of all the request's tags, as they stand at the end of `log`.
-    pub fn rule(&self, log: &[Entry], request: Request) -> Rule {
+    pub fn quorum(&self, log: &[Entry], request: Request) -> Quorum {
         let failures = self.regions as u8 / 2;
-        let beyond_majority = if self.breaks(Break::MajorityIsEnough) { 0 } else { failures.div_ceil(2) };
-        let mut rule = Rule { named: 0, at_least: 0 };
+        let beyond_majority =
+            if self.breaks(Break::MajorityIsEnough) { 0 } else { failures.div_ceil(2) };
+        let mut quorum = Quorum { named: 0, at_least: 0 };
         for key in members(request.keys) {
             match self.home(log, self.tag_of_key[key]) {
-                Some(home) => rule.named |= self.witnesses_of(log, home),
-                None => rule.at_least = failures + 1 + beyond_majority,
+                Some(home) => quorum.named |= self.witnesses_of(log, home),
+                None => quorum.at_least = failures + 1 + beyond_majority,
             }
         }
-        rule
+        quorum
     }
 
-    /// Whether `change` renames the witnesses of a home that one of the request's tags has in `log`.
+    /// Whether `change` renames the witnesses of a home that one of the request's tags has in
+    /// `log`.
     pub fn renames_witnesses(&self, log: &[Entry], change: Change, request: Request) -> bool {
         members(request.keys).map(|key| self.tag_of_key[key]).any(|own| match change {
             Change::Witnesses { home, .. } => self.home(log, own) == Some(home),
             Change::Home { .. } => false,
-            Change::Twin | Change::Swap | Change::SwapEnd | Change::Alone | Change::Bequest => false,
+            Change::IncomingVoter
+            | Change::EnterJoint
+            | Change::LeaveJoint
+            | Change::Alone
+            | Change::Handoff => false,
         })
     }
 }

@@ -1,19 +1,21 @@
-//! One shard: the fast path, recovery, following, named witnesses, reads and the swap of a replica.
+//! One shard: the fast path, recovery, following, named witnesses, reads and the replacement of a
+//! replica.
 //!
 //! What is abstracted, and why it loses no behaviour:
-//! - **Raft** is its contract, checked in [`crate::direct_acks`]. A new leader starts from any prefix
-//!   of any earlier leader's log that holds all that is committed, so logs diverge. A leader may
-//!   commit whatever no later leader lacks.
+//! - **Raft** is its contract, checked in [`crate::direct_acks`]. A new leader starts from any
+//!   prefix of any earlier leader's log that holds all that is committed, so logs diverge. A leader
+//!   may commit whatever no later leader lacks.
 //! - **The network** is implicit. A request that was sent may reach anyone at any time, again and
-//!   again, and a client has heard every answer ever given. A crash is a process that stops stepping.
+//!   again, and a client has heard every answer ever given. A crash is a process that stops
+//!   stepping.
 //! - **Recovery** is one step, since a witness that has answered gains no more records of the term
 //!   asked about. A leader that dies midway is one whose successor inherits part of its replay.
 //! - **Clean-up** is as early as the rules allow, which lets witnesses accept the most.
 //! - **A reply** is the write's whole causal past, so any reordering of conflicting writes changes
 //!   one. Keeping every reply therefore makes writes linearizable.
 //!
-//! Without [`Shard::overlapping_terms`], a term ends before the next begins. No step depends on one of
-//! a later term, so runs can be sorted that way; what is lost is real time between terms, which
+//! Without [`Shard::overlapping_terms`], a term ends before the next begins. No step depends on one
+//! of a later term, so runs can be sorted that way; what is lost is real time between terms, which
 //! matters to reads and to what a write names. Those are checked with overlap.
 
 mod checks;
@@ -53,7 +55,8 @@ struct Request {
 /// The bounds of one check.
 #[derive(Clone)]
 struct Shard {
-    /// Replica `r` is in region `r`. One more, numbered `regions`, takes over from replica 0 in a swap.
+    /// Replica `r` is in region `r`. One more, numbered `regions`, takes over from replica 0 in a
+    /// replacement.
     regions: usize,
     leader_changes: usize,
     /// Otherwise it only recovers, which is enough to show whether anything was lost.
@@ -79,6 +82,7 @@ struct Shard {
 enum Break {
     WitnessIgnoresConflicts,
     LeaderIgnoresConflicts,
+    OnlyFirstConflictCommits,
     MajorityIsEnough,
     AcceptsOfAnyTerm,
     FastBeforeBarrierCommits,
@@ -97,16 +101,16 @@ enum Break {
     ReplayWithoutFollowed,
     ServeBeforeReplay,
     ReplayOneKeyAlone,
-    FastDuringRuleChange,
+    FastDuringQuorumChange,
     ChangeBeforeReplay,
     ReadWithoutProbes,
     ReadSeesUncommitted,
     ReadBeforeFollowed,
     OldVoterCountsAlone,
-    TwinCountsAlone,
-    AloneBeforeSwapCommits,
-    RecoverFromAnyTwin,
-    HeirSkipsBarrier,
+    IncomingVoterCountsAlone,
+    AloneBeforeJointCommits,
+    RecoverFromAnyIncomingVoter,
+    TransfereeSkipsBarrier,
     AcceptsCountedByRegion,
     ForgetfulWitnessKeepsItsId,
 }
@@ -136,12 +140,16 @@ impl Shard {
 
     /// The writes of other sessions that share a key with `request`.
     fn rivals(&self, request: Request) -> Writes {
-        self.writes_where(|other| other.session != request.session && other.keys & request.keys != 0)
+        self.writes_where(|other| {
+            other.session != request.session && other.keys & request.keys != 0
+        })
     }
 
     /// The writes of its own session that share a key with `request`.
     fn siblings(&self, request: Request) -> Writes {
-        self.writes_where(|other| other.session == request.session && other.keys & request.keys != 0)
+        self.writes_where(|other| {
+            other.session == request.session && other.keys & request.keys != 0
+        })
     }
 
     fn earlier_siblings(&self, write: usize) -> Writes {
@@ -172,7 +180,8 @@ impl Model for Shard {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        // The value that was read lasts as long as its write's promise, which runs with no read check.
+        // The value that was read lasts as long as its write's promise, which runs with no read
+        // check.
         if matches!(state.read, Read::Done { .. }) {
             return;
         }

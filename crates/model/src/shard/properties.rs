@@ -27,7 +27,8 @@ fn keeps_promises(shard: &Shard, state: &State) -> bool {
     state.promises.iter().enumerate().all(|(write, promise)| {
         let Some(promise) = promise else { return true };
         // An empty log is one that was discarded after it passed this check.
-        let mut later = state.leaders[promise.term.into()..].iter().filter(|leader| !leader.log.is_empty());
+        let mut later =
+            state.leaders[promise.term.into()..].iter().filter(|leader| !leader.log.is_empty());
         later.all(|leader| shard.reply(&leader.log, write) == Some(promise.reply))
     })
 }
@@ -35,18 +36,31 @@ fn keeps_promises(shard: &Shard, state: &State) -> bool {
 fn keeps_session_order(shard: &Shard, state: &State) -> bool {
     let log = state.committed();
     log.iter().enumerate().all(|(index, entry)| {
-        entry.write().is_none_or(|write| shard.earlier_siblings(write) & !writes_in(&log[..index]) == 0)
+        entry
+            .write()
+            .is_none_or(|write| shard.earlier_siblings(write) & !writes_in(&log[..index]) == 0)
     })
 }
 
 pub fn examples(shard: &Shard) -> Vec<Property<Shard>> {
-    let mut examples =
-        vec![Property::sometimes("the last leader replays an acknowledged write", last_leader_rescues)];
-    let mut add =
-        |applies: bool, name, test| examples.extend(applies.then(|| Property::sometimes(name, test)));
+    let mut examples = vec![Property::sometimes(
+        "the last leader replays an acknowledged write",
+        last_leader_rescues,
+    )];
+    let mut add = |applies: bool, name, test| {
+        examples.extend(applies.then(|| Property::sometimes(name, test)))
+    };
     add(shard.leader_changes > 1, "a leader inherits half a recovery", inherits_half_a_recovery);
-    add(shard.leader_changes > 1, "a leader has an old write but nothing of its predecessor", skips_a_term);
-    add(!shard.changes.is_empty(), "a write after all the changes is rescued", rescues_after_changes);
+    add(
+        shard.leader_changes > 1,
+        "a leader has an old write but nothing of its predecessor",
+        skips_a_term,
+    );
+    add(
+        !shard.changes.is_empty(),
+        "a write after all the changes is rescued",
+        rescues_after_changes,
+    );
     let has_siblings = (0..shard.writes.len()).any(|write| shard.earlier_siblings(write) != 0);
     add(has_siblings, "a write and one that it names are both fast", follows_on_fast_path);
     add(shard.read.is_some(), "a read sees its session's uncommitted write", |_, state| {
@@ -55,12 +69,14 @@ pub fn examples(shard: &Shard) -> Vec<Property<Shard>> {
     examples
 }
 
-/// For each acknowledged write that the last leader had to take from the witnesses, the log before it.
+/// For each acknowledged write that the last leader had to take from the witnesses, the log before
+/// it.
 fn rescued<'a>(shard: &Shard, state: &'a State) -> impl Iterator<Item = &'a [Entry]> {
     let last = shard.leader_changes;
     let log = state.leaders.get(last).map_or(&[][..], |leader| &leader.log);
     let is_rescued = move |entry: &Entry| {
-        usize::from(entry.term) == last && entry.write().is_some_and(|write| has(state.completed(), write))
+        usize::from(entry.term) == last
+            && entry.write().is_some_and(|write| has(state.completed(), write))
     };
     (0..log.len()).filter(move |index| is_rescued(&log[*index])).map(|index| &log[..index])
 }

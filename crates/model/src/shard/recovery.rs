@@ -1,6 +1,6 @@
 //! A new leader: the log that it inherits, and what it replays from the witnesses.
 
-use super::log::{Entry, Kind, Log, Seats, writes_in};
+use super::log::{Entry, Kind, Log, Voters, writes_in};
 use super::state::{Leader, State};
 use super::{Break, Replicas, Shard, Step, Term, Writes};
 use crate::{has, majorities, members, set_of};
@@ -30,20 +30,23 @@ impl Shard {
                 continue;
             }
             // A prefix that ends in an older term's entry is met under that term.
-            let is_own = |entries: &usize| usize::from(leader.log[entries - 1].term) == inherits_from;
+            let is_own =
+                |entries: &usize| usize::from(leader.log[entries - 1].term) == inherits_from;
             for entries in (committed.len()..=leader.log.len()).filter(is_own) {
                 let log = &leader.log[..entries];
                 let mut choices_seen = 0;
-                let majorities_of =
-                    |seats: Seats| majorities(seats.all()).map(move |answered| (seats, answered));
-                for (seats, answered) in self.electorates(log).flat_map(majorities_of) {
-                    let chosen = self.choose(state, log, seats, answered);
+                let majorities_of = |voters: Voters| {
+                    majorities(voters.all()).map(move |answered| (voters, answered))
+                };
+                for (voters, answered) in self.electorates(log).flat_map(majorities_of) {
+                    let chosen = self.choose(state, log, voters, answered);
                     // Without overlap, who answered matters only through what is chosen.
                     if !self.overlapping_terms && has(choices_seen, chosen.into()) {
                         continue;
                     }
                     choices_seen |= 1 << chosen;
-                    let unchosen = if self.serves_early { state.sent & !chosen & !writes_in(log) } else { 0 };
+                    let unchosen =
+                        if self.serves_early { state.sent & !chosen & !writes_in(log) } else { 0 };
                     for early in members(unchosen).map(Some).chain([None]) {
                         let election = Election {
                             inherits_from,
@@ -55,7 +58,10 @@ impl Shard {
                         };
                         steps.push(Step::Elect(election));
                         if chosen.count_ones() > 1 {
-                            steps.push(Step::Elect(Election { last_session_first: true, ..election }));
+                            steps.push(Step::Elect(Election {
+                                last_session_first: true,
+                                ..election
+                            }));
                         }
                     }
                 }
@@ -64,22 +70,31 @@ impl Shard {
     }
 
     /// The writes, not in `log`, whose rules could have been met.
-    fn choose(&self, state: &State, log: &[Entry], seats: Seats, answered: Replicas) -> Writes {
+    fn choose(&self, state: &State, log: &[Entry], voters: Voters, answered: Replicas) -> Writes {
         let new_term = state.leaders.len();
         let barrier = self.last_barrier(log);
-        let terms =
-            if self.breaks(Break::RecoverRecordsOfAnyTerm) { 0..new_term } else { barrier..barrier + 1 };
+        let terms = if self.breaks(Break::RecoverRecordsOfAnyTerm) {
+            0..new_term
+        } else {
+            barrier..barrier + 1
+        };
         let mut holders = [0; super::MAX_WRITES];
         for replica in members(answered) {
-            for write in terms.clone().flat_map(|term| members(self.held(state, replica, term, new_term))) {
+            for write in
+                terms.clone().flat_map(|term| members(self.held(state, replica, term, new_term)))
+            {
                 holders[write] |= 1 << replica;
             }
         }
         let logged = if self.breaks(Break::ReplayWhatIsLogged) { 0 } else { writes_in(log) };
-        set_of(members(state.sent & !logged).filter(|write| match self.broken {
-            Some(Break::ReplayWhatAnyHolds) => holders[*write] != 0,
-            Some(Break::ReplayWhatAllHold) => holders[*write] == answered,
-            _ => self.rule(log, self.writes[*write]).is_met_by(seats.regions_of(holders[*write] | !answered)),
+        set_of(members(state.sent & !logged).filter(|write| {
+            match self.broken {
+                Some(Break::ReplayWhatAnyHolds) => holders[*write] != 0,
+                Some(Break::ReplayWhatAllHold) => holders[*write] == answered,
+                _ => self
+                    .quorum(log, self.writes[*write])
+                    .is_met_by(voters.regions_of(holders[*write] | !answered)),
+            }
         }))
     }
 
@@ -88,7 +103,8 @@ impl Shard {
         if !self.overlapping_terms {
             state.replicas.iter_mut().for_each(|replica| replica.term = term as u8);
         } else if !self.breaks(Break::AnswerBeforeTermIsSaved) {
-            members(election.answered).for_each(|replica| state.replicas[replica].term = term as u8);
+            members(election.answered)
+                .for_each(|replica| state.replicas[replica].term = term as u8);
         }
         let mut log = Log::from(&state.leaders[election.inherits_from].log[..election.entries]);
         log.push(Entry::new(term, Kind::Empty));
@@ -96,7 +112,9 @@ impl Shard {
             self.log_next_change(&mut log, term);
         }
         for write in self.replay_order(election) {
-            if state.follows[write] & !writes_in(&log) == 0 || self.breaks(Break::ReplayWithoutFollowed) {
+            if state.follows[write] & !writes_in(&log) == 0
+                || self.breaks(Break::ReplayWithoutFollowed)
+            {
                 log.push(Entry::new(term, Kind::Write(write as u8)));
             }
         }
@@ -118,10 +136,12 @@ impl Shard {
         for &write in order.iter().rev() {
             if self.writes[write].keys & keys != 0 && !self.breaks(Break::ServeBeforeReplay) {
                 needed |= 1 << write;
-                keys |= if self.breaks(Break::ReplayOneKeyAlone) { 0 } else { self.writes[write].keys };
+                keys |=
+                    if self.breaks(Break::ReplayOneKeyAlone) { 0 } else { self.writes[write].keys };
             }
         }
-        let (before, after): (Vec<_>, Vec<_>) = order.into_iter().partition(|&write| has(needed, write));
+        let (before, after): (Vec<_>, Vec<_>) =
+            order.into_iter().partition(|&write| has(needed, write));
         [before, vec![early], after].concat()
     }
 }

@@ -2,7 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::log::{Change, Entry, Kind, Log, Past, Rule};
+use super::log::{Change, Entry, Kind, Log, Past, Quorum};
 use super::{MAX_TERMS, MAX_WRITES, Replicas, Shard, Term, Writes};
 use crate::{has, set_of};
 
@@ -26,13 +26,14 @@ pub struct Leader {
     pub log: Log,
     /// How much of the log was committed in this term.
     pub committed: u8,
-    /// By write: the rule that its reply named, if the verdict was fast.
-    pub verdicts: [Option<Rule>; MAX_WRITES],
+    /// By write: if the commit rule was fast, the quorum that it named, and how much of the log
+    /// must be committed first.
+    pub commit_rules: [Option<(Quorum, u8)>; MAX_WRITES],
 }
 
 #[derive(Clone, Copy, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Replica {
-    /// Equal for replicas that no rule and no swap tells apart.
+    /// Equal for replicas that no quorum and no replacement tells apart.
     role: u8,
     pub term: u8,
     /// By term: every write that it has told a client it recorded, dropped since or not.
@@ -119,17 +120,17 @@ impl State {
 
 impl Shard {
     pub fn first_state(&self) -> State {
-        let has_swap = self.changes.contains(&Change::Swap);
+        let has_replacement = self.changes.contains(&Change::EnterJoint);
         let mut special = self.witnesses.to_vec();
         special.extend(self.changes.iter().filter_map(|change| match change {
             Change::Witnesses { regions, .. } => Some(*regions),
             _ => None,
         }));
-        if has_swap {
+        if has_replacement {
             special.extend([1, 1 << self.regions]);
         }
         let role = |replica| set_of((0..special.len()).filter(|set| has(special[*set], replica)));
-        let replicas = (0..self.regions + usize::from(has_swap))
+        let replicas = (0..self.regions + usize::from(has_replacement))
             .map(|replica| Replica { role: role(replica), ..Replica::default() });
         let mut log = smallvec![Entry::new(0, Kind::Barrier)];
         (0..self.changes_made).for_each(|_| self.log_next_change(&mut log, 0));
@@ -162,8 +163,10 @@ impl Shard {
             if term < newest && (is_over || state.leaders[newest].committed > 0) {
                 state.leaders[term] = Leader::default();
             }
-            for (write, verdict) in state.leaders[term].verdicts.iter_mut().enumerate() {
-                verdict.take_if(|_| term < newest || has(gone, write));
+            let committed = state.leaders[term].committed;
+            for (write, commit_rule) in state.leaders[term].commit_rules.iter_mut().enumerate() {
+                commit_rule.take_if(|_| term < newest || has(gone, write));
+                commit_rule.iter_mut().filter(|it| it.1 <= committed).for_each(|it| it.1 = 0);
             }
         }
     }

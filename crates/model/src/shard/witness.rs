@@ -16,21 +16,24 @@ impl Replica {
         self.probed = true;
     }
 
-    /// Only a broken rule takes this step. Otherwise such a replica never speaks under its old id again.
+    /// Only a broken rule takes this step. Otherwise such a replica never speaks under its old id
+    /// again.
     pub fn lose_disk(&mut self) {
         self.lost_with_disk = self.accepted;
     }
 }
 
 impl Shard {
-    /// Any replica may record, a learner or a removed one too: it is for clients not to count those.
+    /// Any replica may record, a learner or a removed one too: it is for clients not to count
+    /// those.
     pub(super) fn witness_steps(&self, state: &State, term: Term, steps: &mut Vec<Step>) {
         let wanted = state.sent & !self.obsolete(state.committed_by(term), term);
         let is_reading = matches!(state.read, Read::Begun(read) if read.term == term);
         for replica in members(state.replicas_where(|replica| usize::from(replica.term) <= term)) {
             let held = self.held(state, replica, term, term);
             for write in members(wanted & !state.replicas[replica].accepted[term]) {
-                if held & self.rivals(self.writes[write]) == 0 || self.breaks(Break::WitnessIgnoresConflicts)
+                if held & self.rivals(self.writes[write]) == 0
+                    || self.breaks(Break::WitnessIgnoresConflicts)
                 {
                     steps.push(Step::Record { replica, term, write });
                 }
@@ -45,7 +48,13 @@ impl Shard {
     }
 
     /// The records of `of_term` that the replica still has once it is in `in_term`.
-    pub(super) fn held(&self, state: &State, replica: usize, of_term: Term, in_term: Term) -> Writes {
+    pub(super) fn held(
+        &self,
+        state: &State,
+        replica: usize,
+        of_term: Term,
+        in_term: Term,
+    ) -> Writes {
         let dropped = match self.broken {
             Some(Break::DropOnAppend) => writes_in(&state.leaders[of_term].log),
             Some(Break::DropOnNewTerm) if in_term > of_term => Writes::MAX,

@@ -21,8 +21,11 @@ fn retried(transaction: Transaction) -> Transaction {
 }
 
 fn family(name: &str, size: Size, transactions: &[Transaction], breaks: &[Break]) -> Vec<Check> {
-    let model =
-        |broken| Transactions { transactions: transactions.to_vec(), aborts_expire: size == Quick, broken };
+    let model = |broken| Transactions {
+        transactions: transactions.to_vec(),
+        aborts_expire: size == Quick,
+        broken,
+    };
     Check::family(&format!("transactions: {name}"), size, breaks, model)
 }
 
@@ -44,7 +47,8 @@ pub fn checks() -> Vec<Check> {
     let audited = [trade(0b11, 0), trade(0b11, 1), audit(0b11, 1)];
     let repeated = [once(trade(0b111, 0)), once(trade(0b111, 1)), trade(0b101, 2)];
     let ring = [trade(0b011, 1), trade(0b110, 2), trade(0b101, 0)];
-    let everything = [retried(once(trade(0b111, 0))), retried(once(trade(0b111, 1))), audit(0b111, 2)];
+    let everything =
+        [retried(once(trade(0b111, 0))), retried(once(trade(0b111, 1))), audit(0b111, 2)];
     let families = [
         family("opposing trades", Quick, &opposing, &opposing_breaks),
         family("read-only", Quick, &audited, &[ReadOnlyIgnoresAbort]),
@@ -52,5 +56,10 @@ pub fn checks() -> Vec<Check> {
         family("ring of three", Quick, &ring, &[AlwaysWait]),
         family("ONCE, retries and a read-only", Large, &everything, &[]),
     ];
-    families.into_iter().flatten().collect()
+    families
+        .into_iter()
+        .chain([super::early::checks(), super::staged::checks(), super::snapshot::checks()])
+        .chain([super::snapshot::pipelined::checks()])
+        .flatten()
+        .collect()
 }

@@ -5,13 +5,16 @@
 //!
 //! - A key stands for a shard, and holds a counter that each writing transaction raises.
 //! - A dead coordinator is one that takes no more steps, so every prefix of a run covers a death.
-//! - Resolvers are not processes. Once an attempt has held a lock, its abort may be asked for at any
-//!   time; once an outcome has been read, its release may arrive at any time, any number of times.
-//!   That covers any number of resolvers, however slow, and older transactions that wound.
-//! - `truth` is the store as if each transaction ran whole at its decision. That moment lies between
-//!   request and reply, so agreeing with `truth` is strict serializability.
+//! - Resolvers are not processes. Once an attempt has held a lock, its abort may be asked for at
+//!   any time; once an outcome has been read, its release may arrive at any time, any number of
+//!   times. That covers any number of resolvers, however slow, and older transactions that wound.
+//! - `truth` is the store as if each transaction ran whole at its decision. That moment lies
+//!   between request and reply, so agreeing with `truth` is strict serializability.
 
 mod checks;
+mod early;
+mod snapshot;
+mod staged;
 mod steps;
 
 use stateright::{Model, Property};
@@ -133,7 +136,8 @@ enum Step {
         outcome: Outcome,
     },
     Forget(AttemptId),
-    /// At any time, an abort's record may give way to a horizon that forbids all attempts as old or older.
+    /// At any time, an abort's record may give way to a horizon that forbids all attempts as old or
+    /// older.
     Expire(AttemptId),
 }
 
@@ -151,7 +155,8 @@ impl Transactions {
     }
 
     fn keys_on(&self, attempt: AttemptId, shard: usize) -> impl Iterator<Item = usize> + use<> {
-        let has_token = shard == 0 && self.of(attempt).once && !self.breaks(Break::TokenOnDecidingShard);
+        let has_token =
+            shard == 0 && self.of(attempt).once && !self.breaks(Break::TokenOnDecidingShard);
         std::iter::once(shard).chain(has_token.then_some(TOKEN))
     }
 
@@ -180,7 +185,9 @@ impl Transactions {
 
     fn has_deadlock(&self, state: &State) -> bool {
         let mut stuck = (1u8 << state.attempts.len()) - 1;
-        while let Some(free) = members(stuck).find(|attempt| self.waits_for(state, *attempt) & stuck == 0) {
+        while let Some(free) =
+            members(stuck).find(|attempt| self.waits_for(state, *attempt) & stuck == 0)
+        {
             stuck &= !(1 << free);
         }
         stuck != 0
@@ -199,7 +206,8 @@ impl Model for Transactions {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (coordinator, transaction) in self.transactions.iter().enumerate() {
-            (0..transaction.tries).for_each(|try_| self.steps_of(state, coordinator * TRIES + try_, steps));
+            (0..transaction.tries)
+                .for_each(|try_| self.steps_of(state, coordinator * TRIES + try_, steps));
         }
     }
 
@@ -215,11 +223,16 @@ impl Model for Transactions {
                 !state.decided_on_stale_values
             }),
             Property::<Self>::always("an unlocked key is up to date", |_, state| {
-                (0..3).all(|key| state.locks[key].is_some() || state.values[key] == state.truth[key])
+                (0..3)
+                    .all(|key| state.locks[key].is_some() || state.values[key] == state.truth[key])
             }),
-            Property::<Self>::always("every lock resolves, all or nothing", Self::resolves_to_truth),
+            Property::<Self>::always(
+                "every lock resolves, all or nothing",
+                Self::resolves_to_truth,
+            ),
             Property::<Self>::always("a token applies once", |model, state| {
-                members(state.applied).filter(|applied| model.transactions[*applied].once).count() <= 1
+                members(state.applied).filter(|applied| model.transactions[*applied].once).count()
+                    <= 1
             }),
             Property::<Self>::always("only a failed attempt is retried", |_, state| {
                 state
@@ -237,9 +250,10 @@ impl Model for Transactions {
             Property::<Self>::sometimes("an abort overtakes a decision", |_, state| {
                 state.attempts.iter().any(|it| it.phase == Phase::Deciding && it.known_aborted)
             }),
-            Property::<Self>::sometimes("a late resolver takes a commit for an abort", |_, state| {
-                state.attempts.iter().any(|it| it.known_committed && it.known_aborted)
-            }),
+            Property::<Self>::sometimes(
+                "a late resolver takes a commit for an abort",
+                |_, state| state.attempts.iter().any(|it| it.known_committed && it.known_aborted),
+            ),
         ]
     }
 }

@@ -18,7 +18,8 @@ impl Transactions {
         let to_lock = self.shards_to_lock(id);
         let has_failed = |it: &Attempt| {
             it.phase == Phase::Over
-                && (!it.known_committed || it.known_aborted && self.breaks(Break::RetryAfterUnknown))
+                && (!it.known_committed
+                    || it.known_aborted && self.breaks(Break::RetryAfterUnknown))
         };
         match attempt.phase {
             Phase::Unborn if id.is_multiple_of(TRIES) || has_failed(&state.attempts[id - 1]) => {
@@ -49,13 +50,15 @@ impl Transactions {
                 steps.push(Step::Release { attempt: id, shard, outcome: Outcome::Aborted });
             }
         }
-        // Anyone may forget a commit that is written back. Only the coordinator knows that a decision
-        // can no longer arrive, so only it may forget an abort.
+        // Anyone may forget a commit that is written back. Only the coordinator knows that a
+        // decision can no longer arrive, so only it may forget an abort.
         let may_forget = match attempt.record {
             Some(Outcome::Committed) => {
                 attempt.written_back == to_lock || self.breaks(Break::CommitRecordExpires)
             }
-            Some(Outcome::Aborted) => attempt.phase == Phase::Over || self.breaks(Break::AbortRecordExpires),
+            Some(Outcome::Aborted) => {
+                attempt.phase == Phase::Over || self.breaks(Break::AbortRecordExpires)
+            }
             None => false,
         };
         if may_forget {
@@ -76,7 +79,9 @@ impl Transactions {
             Step::Decide(id) => self.decide(state, id),
             Step::GiveUp(id) => state.attempts[id].fail(),
             Step::AbortUnlessDecided(id) => drop(state.abort_unless_decided(id)),
-            Step::Release { attempt, shard, outcome } => self.release(state, attempt, shard, outcome),
+            Step::Release { attempt, shard, outcome } => {
+                self.release(state, attempt, shard, outcome)
+            }
             Step::Forget(id) => state.attempts[id].record = None,
             Step::Expire(id) => {
                 state.attempts[id].record = None;
@@ -104,7 +109,8 @@ impl Transactions {
         let attempt = &mut state.attempts[id];
         let ignores_abort = self.breaks(Break::DecideIgnoresAbort)
             || !transaction.writes && self.breaks(Break::ReadOnlyIgnoresAbort);
-        let is_aborted = (attempt.record.is_some() || id < state.horizons[here].into()) && !ignores_abort;
+        let is_aborted =
+            (attempt.record.is_some() || id < state.horizons[here].into()) && !ignores_abort;
         // A coordinator that waits and decides again is the same as a decision that arrives later.
         let is_busy = state.locks[here].is_some() && !self.breaks(Break::DecideIgnoresLocks);
         if is_aborted || is_busy {
@@ -116,7 +122,8 @@ impl Transactions {
         let keys = || members(transaction.shards).flat_map(|shard| self.keys_on(id, shard));
         state.decided_on_stale_values |= keys().any(|key| attempt.values[key] != state.truth[key]);
 
-        let is_repeat = transaction.once && (attempt.values[TOKEN] != 0 || has(state.stray_tokens, here));
+        let is_repeat =
+            transaction.once && (attempt.values[TOKEN] != 0 || has(state.stray_tokens, here));
         if !transaction.writes || is_repeat {
             // There is nothing to write back, so no record is needed: an abort will do as well.
             return;

@@ -1,58 +1,71 @@
 //! Counts the replicas' answers, and decides when a reply may be believed.
 //!
-//! Everything counted belongs to the current view's term and comes from its voters; a new term starts
-//! every count afresh. So terms are never mixed, and whatever a request follows completed in its term or
-//! an earlier one.
+//! Everything counted belongs to the current view's term and comes from its voters; a new term
+//! starts every count afresh. So terms are never mixed, and whatever a request follows completed in
+//! its term or an earlier one.
 
 use std::sync::Arc;
 
-use super::pending::{Id, Kind};
-use super::seats::BySeat;
-use super::sending::LastAnswer;
+use super::pending::{Id, Kind, Waiter};
+use super::voters::ByVoter;
 use super::{Completion, Failure, Outbox, Path, ShardClient};
+use crate::forwarding::Ending;
 use crate::ids::{Index, Now, ReplicaId, Term};
-use crate::message::{ClientBody, Place, ToClient, Verdict, View, WriteResult};
+use crate::message::{ClientBody, CommitRule, FastPath, Position, ToClient, View, WriteResult};
 use crate::sabotage::{Break, broken};
+
+/// What a leader's reads of long values come to in a long round trip.
+const MIN_HELD_REPLY_BYTES: usize = 32 << 20;
 
 /// How far the current term's log is known to have got.
 #[derive(Default)]
 pub struct Progress {
-    matched: BySeat<Index>,
+    matched: ByVoter<Index>,
     /// A majority of the voters have this entry on disk.
     by_majority: Index,
+    /// The leader has said that this entry is committed.
     by_leader: Index,
 }
 
 impl<T> ShardClient<T> {
+    /// Takes a message from one of the shard's replicas.
     pub fn handle(&mut self, now: Now, message: ToClient, out: &mut Outbox<T>) {
         let from = message.from;
+        if let ClientBody::Executed { .. } | ClientBody::ReadValue { .. } | ClientBody::View(_) =
+            message.body
+        {
+            self.leader_heard_us = now.mono_us;
+        }
         match message.body {
             ClientBody::View(view) => self.adopt(now, view, out),
-            ClientBody::Executed { id, result, place, advice } => {
+            ClientBody::Executed { id, result, position, advice } => {
                 let Some(Kind::Write { session, keys, .. }) =
                     self.pending.get(Id::Write(id.seq)).map(|p| &p.kind)
                 else {
                     return;
                 };
-                if *session == id.session {
+                if session.born_ms == id.born_ms {
                     self.hints.learn(keys, advice);
                     self.admission.note_room();
-                    self.take_answer(now, Id::Write(id.seq), result, place, out);
+                    self.take_answer(now, Id::Write(id.seq), result, position, out);
                     if !advice.hot {
                         self.ask_missing_witnesses(Id::Write(id.seq), out);
                     }
                 }
             }
-            ClientBody::ReadValue { ticket, reply, place, logged_up_to } => {
-                let Some(Kind::Read { read, shadow, .. }) =
+            ClientBody::ReadValue { ticket, result, position, logged_up_to } => {
+                let Some(Kind::Read { read, logged_as, .. }) =
                     self.pending.get(Id::Read(ticket)).map(|p| &p.kind)
                 else {
                     return;
                 };
-                // Once the shadow is logged, so may be the commands that were pipelined behind the read.
-                if shadow.is_none_or(|shadow| read.session == self.session.id && logged_up_to < shadow) {
-                    self.take_answer(now, Id::Read(ticket), WriteResult::Reply(reply), place, out);
-                    self.confirm(Id::Read(ticket), from, place.view.term, out);
+                // Once the copy of the read is logged, so may be the commands that were pipelined
+                // behind the read.
+                if logged_as.is_none_or(|logged_as| {
+                    read.session == self.session.id() && logged_up_to < logged_as
+                }) {
+                    self.take_answer(now, Id::Read(ticket), result, position, out);
+                    self.confirm(Id::Read(ticket), from, position.view.term, out);
                 }
             }
             ClientBody::Recorded { id, term } => {
@@ -65,8 +78,8 @@ impl<T> ShardClient<T> {
             }
             ClientBody::Matched { term, index } => {
                 let term = if broken(Break::DirectAckAnyTerm) { self.term() } else { term };
-                if let Some(seat) = self.seat(from, term) {
-                    self.progress.matched[seat] = index.max(self.progress.matched[seat]);
+                if let Some(voter) = self.voter_index(from, term) {
+                    self.progress.matched[voter] = index.max(self.progress.matched[voter]);
                     self.recount_matched(out);
                 }
             }
@@ -88,34 +101,36 @@ impl<T> ShardClient<T> {
     }
 
     /// None if the answer does not count.
-    fn seat(&self, from: ReplicaId, term: Term) -> Option<usize> {
-        self.view.as_ref().filter(|view| view.version.term == term)?.seat_of(from)
+    fn voter_index(&self, from: ReplicaId, term: Term) -> Option<usize> {
+        self.view.as_ref().filter(|view| view.version.term == term)?.voter_index(from)
     }
 
+    /// Takes up a view, if it is newer. Within a term, what each replica has said still counts.
     fn adopt(&mut self, now: Now, view: Arc<View>, out: &mut Outbox<T>) {
         if self.view.as_ref().is_some_and(|known| known.version >= view.version) {
             return;
         }
-        let Some(old) = self.view.replace(view.clone()).filter(|old| old.version.term == view.version.term)
+        let Some(old) =
+            self.view.replace(view.clone()).filter(|old| old.version.term == view.version.term)
         else {
             return self.begin_term(now, out);
         };
-        // An heir in another region is at another distance.
+        // A transferee in another region is at another distance.
         if view.leader.region() != old.leader.region() {
-            let unanswered =
-                self.pending.iter().map(|(_, pending)| pending).filter(|pending| pending.answer.is_none());
-            self.admission.restart(unanswered.map(|pending| pending.stream()));
+            self.admission.note_new_leader();
         }
-        self.progress.matched = view.reseat(&old, self.progress.matched);
+        self.progress.matched = view.reindex(&old, self.progress.matched);
         self.pending
             .values_mut()
-            .for_each(|pending| pending.confirmed = view.reseat(&old, pending.confirmed));
+            .for_each(|pending| pending.confirmed = view.reindex(&old, pending.confirmed));
         self.recount_matched(out);
-        if view.voters.iter().any(|&voter| old.seat_of(voter).is_none()) {
+        if view.voters.iter().any(|&voter| old.voter_index(voter).is_none()) {
             self.send_again(now, out, |id, _| matches!(id, Id::Read(_)));
         }
     }
 
+    /// Forgets every answer and sends every request again. The new leader may have lost the old
+    /// one's entries, so the old one's replies prove nothing.
     fn begin_term(&mut self, now: Now, out: &mut Outbox<T>) {
         if !broken(Break::DirectAckAnyTerm) {
             self.progress = Progress::default();
@@ -125,52 +140,78 @@ impl<T> ShardClient<T> {
         }
         self.progress.by_leader = 0;
         self.awaiting_order.clear();
+        self.held_reply_bytes = 0;
         self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream()));
         self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
         self.send_again(now, out, |_, _| true);
     }
 
-    fn take_answer(&mut self, now: Now, id: Id, result: WriteResult, mut place: Place, out: &mut Outbox<T>) {
+    /// Holds the leader's reply until its commit rule is met.
+    fn take_answer(
+        &mut self,
+        now: Now,
+        id: Id,
+        result: WriteResult,
+        mut position: Position,
+        out: &mut Outbox<T>,
+    ) {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else { return };
-        if place.view.term != view.version.term || pending.answer.is_some() {
+        if position.view.term != view.version.term || pending.answer.is_some() {
             return;
         }
-        // We missed a view, so we may be counting the wrong voters. Older views are no such risk: if a
-        // voter has ceased to count since, this entry was committed first.
-        if place.view > view.version {
-            if place.index == 0 {
+        // A leader answers reads even while nobody confirms them. A dropped answer is asked for
+        // again.
+        let is_long_read = matches!(id, Id::Read(_)) && result.reply_bytes() > pending.bytes;
+        if is_long_read
+            && self.held_reply_bytes > self.settings.max_pending_bytes.max(MIN_HELD_REPLY_BYTES)
+        {
+            return;
+        }
+        // We missed a view, so we may be counting the wrong voters. Older views are no such risk:
+        // if a voter has ceased to count since, this entry was committed first.
+        if position.view > view.version {
+            if position.index.is_none() {
                 return;
             }
-            place.verdict = Verdict::LeaderOnly;
+            position.commit_rule = CommitRule::LeaderOnly;
         }
-        if place.index > 0 {
-            self.awaiting_order.insert((place.index, id));
+        self.awaiting_order.extend(position.awaited().map(|index| (index, id)));
+        self.held_reply_bytes += result.reply_bytes();
+        pending.answer = Some((result, position));
+        // Admission judges overload by how long answers take, so it must not see misleading times.
+        // A new leader may answer from its own witness just as we send again, which would look like
+        // no distance at all. A wait for its recovery or for other shards is long, but ends by
+        // itself.
+        let is_measure = pending.sent_us == pending.began_us
+            && !position.view.is_recovering()
+            && !pending.needs_other_shards;
+        if pending.retries > 0 {
+            self.admission.note_retry_answered();
         }
-        pending.answer = Some((result, place));
-        // A new leader may answer from its own witness just as we send again, which would look like no distance.
-        // Nor is a queue behind its recovery a sign of overload: that ends by itself.
-        let is_measure = pending.sent_us == pending.began_us && !place.view.is_recovering();
-        self.admission
-            .note_answer(pending.stream(), is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)));
-        // A retry's answer may be its first copy's. Taken for the second's, it would make the whole queue
-        // behind it look lost, and each of those retries would do the same.
-        let sent_us = if pending.retries == 0 { pending.sent_us } else { 0 };
-        self.last_answer = LastAnswer { at_us: now.mono_us, sent_us: self.last_answer.sent_us.max(sent_us) };
+        self.admission.note_answer(
+            pending.stream(),
+            is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)),
+        );
+        let sent_us = (pending.retries == 0).then_some(pending.sent_us);
+        self.answers.note(now.mono_us, sent_us, self.settings.retry_after_us);
         self.try_complete(id, out);
     }
 
+    /// Notes that a witness has recorded the write, or that a voter has confirmed the read's term.
     fn confirm(&mut self, id: Id, from: ReplicaId, term: Term, out: &mut Outbox<T>) {
-        if let Some(seat) = self.seat(from, term)
+        if let Some(voter) = self.voter_index(from, term)
             && let Some(pending) = self.pending.get_mut(id)
         {
-            pending.confirmed[seat] = true;
+            pending.confirmed[voter] = true;
             self.try_complete(id, out);
         }
     }
 
-    /// The count can fall: a follower's word on a later entry may arrive before the view that has a twin count.
+    /// The count can fall: a follower's word on a later entry may arrive before the view in which
+    /// an incoming voter counts.
     fn recount_matched(&mut self, out: &mut Outbox<T>) {
-        let reached = self.view.as_ref().map_or(0, |view| view.reached_by_majority(self.progress.matched));
+        let reached =
+            self.view.as_ref().map_or(0, |view| view.reached_by_majority(self.progress.matched));
         if std::mem::replace(&mut self.progress.by_majority, reached) < reached {
             self.complete_ordered(out);
         }
@@ -187,17 +228,24 @@ impl<T> ShardClient<T> {
     /// By which path the request is complete, if by any.
     fn path(&self, id: Id) -> Option<Path> {
         let pending = self.pending.get(id)?;
-        let (_, place) = pending.answer.as_ref()?;
-        if let Verdict::Fast(rule) = place.verdict
-            && (rule.is_met_by(self.view.as_ref()?.regions_that(pending.confirmed))
-                || place.index == 0 && broken(Break::ReadWithoutQuorum))
+        let (_, position) = pending.answer.as_ref()?;
+        assert_eq!(position.view.term, self.term(), "a reply is dropped with its term");
+        let committed = match position.commit_rule {
+            CommitRule::LeaderOnly => self.progress.by_leader,
+            _ => self.progress.by_majority.max(self.progress.by_leader),
+        };
+        let is_committed = |index| index <= committed;
+        if let Some(FastPath { quorum, conflict }) = position.commit_rule.fast_path()
+            && (conflict.is_none_or(is_committed) || broken(Break::ConflictNeedNotCommit))
+            && (quorum.is_met_by(self.view.as_ref()?.regions_that(pending.confirmed))
+                || position.index.is_none() && broken(Break::ReadWithoutQuorum))
             && (!pending.follows.iter().any(|&seq| self.pending.get(Id::Write(seq)).is_some())
                 || broken(Break::CompleteBeforeFollowed))
         {
             return Some(Path::Fast);
         }
-        let by_majority = if place.verdict == Verdict::LeaderOnly { 0 } else { self.progress.by_majority };
-        (1..=by_majority.max(self.progress.by_leader)).contains(&place.index).then_some(Path::Ordered)
+        // A fast read has no log entry, so it has no ordered path to fall back on.
+        is_committed(position.index?).then_some(Path::Ordered)
     }
 
     /// Completes `first` if it can, and then whatever was waiting only for it.
@@ -207,24 +255,51 @@ impl<T> ShardClient<T> {
             let Some(path) = self.path(id) else { continue };
             let pending = self.remove(id).expect("it has a path");
             candidates.extend(pending.followers);
-            let mut token = pending.token;
-            let mut outcome = match pending.answer.expect("it has a path").0 {
-                WriteResult::Reply(reply) => Ok(Completion { reply, path }),
-                WriteResult::SessionClosed => Err((0, Failure::TryAgain("an earlier write never arrived"))),
-                WriteResult::SessionExpired { horizon_ms } => {
-                    Err((horizon_ms, Failure::Unknown("the shard has forgotten this client's session")))
-                }
-            };
-            if let Kind::Write { session, shadow_of, .. } = pending.kind {
-                if let Err((horizon_ms, _)) = outcome {
-                    self.end_session(session, horizon_ms);
-                }
-                if let Some(ticket) = shadow_of {
-                    token = self.remove(Id::Read(ticket)).and_then(|read| read.token);
-                    outcome = outcome.map_err(|_| (0, Failure::TryAgain("the client's session ended")));
+            let (result, _) = pending.answer.expect("it has a path");
+            if let Kind::Write { session, .. } = pending.kind {
+                match result {
+                    WriteResult::SessionClosed => self.end_session(session, None),
+                    WriteResult::SessionExpired { horizon_ms } => {
+                        self.end_session(session, Some(horizon_ms))
+                    }
+                    _ => {}
                 }
             }
-            out.done.extend(token.map(|token| (token, outcome.map_err(|(_, failure)| failure))));
+            self.finish(pending.waiter, result, path, out);
+        }
+    }
+
+    fn finish(&mut self, waiter: Waiter<T>, result: WriteResult, path: Path, out: &mut Outbox<T>) {
+        match (waiter, result) {
+            (Waiter::Caller(token), WriteResult::Reply(reply)) => {
+                out.done.push((token, Ok(Completion { reply, path })));
+            }
+            (Waiter::Gateway(gateway, id), WriteResult::Reply(reply)) => {
+                self.end_forwarded(gateway, id, Ending::Done { reply, path }, out);
+            }
+            (Waiter::Gateway(gateway, id), WriteResult::OriginExpired { horizon_ms }) => {
+                self.end_forwarded(gateway, id, Ending::OriginExpired { horizon_ms }, out);
+            }
+            (Waiter::Read(ticket), result) => match self.remove(Id::Read(ticket)) {
+                Some(read) if matches!(result, WriteResult::Reply(_)) => {
+                    self.finish(read.waiter, result, path, out)
+                }
+                Some(read) => self.fail(read.waiter, Failure::READ_SESSION_ENDED, out),
+                None => {}
+            },
+            (waiter, WriteResult::SessionClosed) => {
+                self.fail(waiter, Failure::TryAgain("an earlier write never arrived"), out);
+            }
+            (waiter, _) => self.fail(waiter, Failure::FORGOTTEN, out),
+        }
+    }
+
+    pub(super) fn fail(&mut self, waiter: Waiter<T>, failure: Failure, out: &mut Outbox<T>) {
+        match waiter {
+            Waiter::Caller(token) => out.done.push((token, Err(failure))),
+            // Its origin makes another copy safe, whatever became of this one.
+            Waiter::Gateway(gateway, id) => self.end_forwarded(gateway, id, Ending::NotRun, out),
+            Waiter::Read(_) | Waiter::Nobody => {}
         }
     }
 }

@@ -1,5 +1,8 @@
-//! What the leader last said about each tag. A wrong hint costs one write its fast path, nothing more,
-//! so the table is fixed in size and newcomers simply overwrite.
+//! Remembers what the leader last said about each tag, so that a write goes only to the witnesses
+//! that can complete it.
+//!
+//! A wrong hint costs one write its fast path and nothing more. So the table is fixed in size, and
+//! a new tag simply overwrites whatever has its slot.
 
 use std::hash::BuildHasher;
 
@@ -8,15 +11,26 @@ use onetrip_commands::Key;
 
 use crate::message::Advice;
 
+/// Which witnesses a write should be sent to. They are in order of rising caution.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hint {
+    /// The tag's home is our region, so that region's named witnesses are enough.
     AtHome = 1,
+    /// The leader may name any quorum, so all the witnesses are asked.
     Unknown = 2,
+    /// Other sessions are writing the tag too. Witnesses would refuse, so none is asked.
     Hot = 3,
 }
 
+/// A hint, and fourteen bits of its tag's hash to tell that tag from others with the same slot. The
+/// two share 16 bits because each shard's table has a quarter of a million slots.
+fn slot(tag_hash: u64, hint: Hint) -> u16 {
+    tag_hash as u16 & !0b11 | hint as u16
+}
+
+/// A hash table from tags to hints, with one slot for each hash.
 pub struct Hints {
-    /// Fourteen bits of the tag's hash, and two of its hint.
+    /// Each is a [`slot`], or zero if it is empty. Zeroed memory costs nothing until it is written.
     slots: Vec<u16>,
 }
 
@@ -25,32 +39,34 @@ impl Hints {
         Hints { slots: vec![0; slots.max(1)] }
     }
 
-    fn place(&self, key: &Key) -> (usize, u16) {
+    /// Returns the index of the slot for the key's tag, and the tag's hash.
+    fn locate(&self, key: &Key) -> (usize, u64) {
         let hash = FixedState::default().hash_one(key.tag());
-        ((hash >> 16) as usize % self.slots.len(), hash as u16 & !3)
+        ((hash >> 16) as usize % self.slots.len(), hash)
     }
 
     /// The most cautious hint among the keys' tags.
     pub fn get(&self, keys: &[Key]) -> Hint {
         let hint_for = |key| {
-            let (slot, mark) = self.place(key);
+            let (at, hash) = self.locate(key);
             let mut known = [Hint::AtHome, Hint::Hot].into_iter();
-            known.find(|&hint| self.slots[slot] == mark | hint as u16).unwrap_or(Hint::Unknown)
+            known.find(|&hint| self.slots[at] == slot(hash, hint)).unwrap_or(Hint::Unknown)
         };
         keys.iter().map(hint_for).max().unwrap_or(Hint::Unknown)
     }
 
     pub fn learn(&mut self, keys: &[Key], advice: Advice) {
         let hint = match advice {
-            // With several tags we cannot tell which is the hot one, and the others must not suffer.
+            // With several tags we cannot tell which is the hot one, and the others must not
+            // suffer.
             Advice { hot: true, .. } if keys.iter().any(|key| key.tag() != keys[0].tag()) => return,
             Advice { hot: true, .. } => Hint::Hot,
             Advice { at_home: true, .. } => Hint::AtHome,
             _ => Hint::Unknown,
         };
         for key in keys {
-            let (slot, mark) = self.place(key);
-            self.slots[slot] = mark | hint as u16;
+            let (at, hash) = self.locate(key);
+            self.slots[at] = slot(hash, hint);
         }
     }
 }

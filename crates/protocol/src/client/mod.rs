@@ -1,103 +1,94 @@
-//! One client's dealings with one shard.
+//! Sends one client's requests to one shard, and decides when their replies are final.
 //!
-//! A write goes to the leader and the witnesses at once ([`sending`]), and is complete by whichever comes
-//! first: its witnesses have recorded it, or a majority has its log entry ([`completing`]).
+//! A write goes to the leader and the witnesses at once (`sending`). It is complete by whichever
+//! comes first: its witnesses have recorded it, or a majority has its log entry (`completing`). A
+//! read takes the leader's value while a majority confirms that the leader's term is still current.
 //!
-//! Invariant: a session's writes to one key take effect in the order of their sequence numbers. Each names
-//! the newest incomplete one before it, and none is ever abandoned, even after its caller has been told
-//! that the outcome is unknown. Witnesses and recovery rely on this.
+//! Witnesses refuse a write whose key another session has pending, but accept any number from one
+//! session. That is safe because of this invariant: a session's writes to one key take effect in
+//! the order of their sequence numbers. Each write names the newest incomplete one before it on
+//! each of its keys (`following`), and the leader runs it only after those. None is ever abandoned,
+//! even after its caller has been told that the outcome is unknown.
+//!
+//! A write that any witness has seen may be replayed, so it can never be reported as not applied.
+//! Load is therefore shed only before sending (`admission`).
+//!
+//! A *stream* is one connection of the caller's. Its commands on one key take effect in order.
 
 mod admission;
+mod answers;
 mod completing;
 mod following;
 mod hints;
+mod outcome;
+mod owning;
 mod pending;
 mod requests;
-mod seats;
+mod role;
 mod sending;
+mod session;
+mod voters;
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use foldhash::HashMap;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
+use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use self::admission::Admission;
+use self::answers::Answers;
 use self::completing::Progress;
 use self::hints::Hints;
-use self::pending::{Id, Kind, Pending};
+pub use self::outcome::{Completion, Failure, Path, Refusal};
+use self::pending::{Id, Kind, Pending, Waiter};
+pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
-use self::sending::LastAnswer;
+pub use self::role::Role;
+pub(crate) use self::session::Session;
 use crate::codec;
+use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
-use crate::message::{Read, Request, ToReplica, View};
+use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
 
 /// What a pending request is charged beyond its command.
 const PENDING_OVERHEAD: usize = 384;
 
+/// What the host must do after a call: send these messages, and give these results to their
+/// callers.
 pub struct Outbox<T> {
+    /// For the shard's replica on each node.
     pub to_nodes: Vec<(NodeId, ToReplica)>,
+    /// For the gateway of the node that owns the shard in this region.
+    pub to_owners: Vec<(NodeId, ToOwner)>,
+    /// For gateways that have forwarded requests to this one.
+    pub to_gateways: Vec<(ClientId, ToGateway)>,
+    /// Requests that have ended, each with the token that it was submitted with.
     pub done: Vec<(T, Result<Completion, Failure>)>,
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        Outbox { to_nodes: Vec::new(), done: Vec::new() }
+        Outbox {
+            to_nodes: Vec::new(),
+            to_owners: Vec::new(),
+            to_gateways: Vec::new(),
+            done: Vec::new(),
+        }
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub struct Completion {
-    /// An encoded `Reply`.
-    pub reply: Bytes,
-    pub path: Path,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Path {
-    Fast,
-    Ordered,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Failure {
-    /// Not applied, and it never will be.
-    TryAgain(&'static str),
-    /// Applied or not, now or later.
-    Unknown(&'static str),
-}
-
-/// A client has one of each for a shard (see [`crate::transaction::Sessions`]). They share its id, so their
-/// sessions are born in even and odd milliseconds, and their reads are numbered apart.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    Plain = 0,
-    Steps = 1,
-}
-
-impl Role {
-    const FIRST_STEP_TICKET: u64 = 1 << 48;
-
-    pub fn of_session(session: SessionId) -> Role {
-        if session.born_ms.is_multiple_of(2) { Role::Plain } else { Role::Steps }
-    }
-
-    pub fn of_ticket(ticket: u64) -> Role {
-        if ticket < Role::FIRST_STEP_TICKET { Role::Plain } else { Role::Steps }
-    }
-}
-
-/// `T` is whatever the caller wants back with each result.
+/// One session with one shard. `T` is a token that the caller gets back with each result.
 pub struct ShardClient<T> {
     settings: ClientSettings,
     region: Region,
     owners: Vec<NodeId>,
+    /// The newest view heard of. Nothing is sent until there is one.
     view: Option<Arc<View>>,
     ask_for_view_at_us: u64,
     session: Session,
@@ -106,28 +97,29 @@ pub struct ShardClient<T> {
     next_ticket: u64,
     pending: Requests<T>,
     pending_bytes: usize,
+    /// The replies that have come for pending requests, and wait to be confirmed.
+    held_reply_bytes: usize,
     /// The current session's newest incomplete write on each key.
     newest_writes: HashMap<Key, Seq>,
-    /// The incomplete read with no shadow, by a hash of stream and key. A collision costs a needless shadow.
+    /// The tickets of the incomplete reads that have no logged copy, by a hash of stream and key. A
+    /// collision only makes us log a read needlessly.
     open_reads: HashMap<u64, u64>,
     /// Answered requests, by the index that completes them.
     awaiting_order: BTreeSet<(Index, Id)>,
     progress: Progress,
     hints: Hints,
     admission: Admission,
-    last_answer: LastAnswer,
-}
-
-struct Session {
-    id: SessionId,
-    /// None until it is first written in, and again once the shard has refused it.
-    last_write_us: Option<u64>,
-    /// The shard refuses new sessions born before this. Once known it runs on with the ticks, as the shard's
-    /// does, or a client whose clock is far behind would be refused again and again.
-    horizon_ms: u64,
+    answers: Answers,
+    /// When the leader last said anything, or the pending requests began to wait for it.
+    leader_heard_us: u64,
+    /// The pending requests that gateways have forwarded.
+    forwarded: HashSet<(ClientId, ForwardId)>,
+    /// How many gateways share this session.
+    gateways: usize,
 }
 
 impl<T> ShardClient<T> {
+    /// A client in `region`. `owners` are the nodes that should hold the shard, by region.
     pub fn new(
         client: ClientId,
         role: Role,
@@ -142,21 +134,21 @@ impl<T> ShardClient<T> {
             owners,
             view: None,
             ask_for_view_at_us: 0,
-            session: Session {
-                id: SessionId { client, born_ms: role as u64 },
-                last_write_us: None,
-                horizon_ms: 0,
-            },
+            session: Session::new(client, role),
             next_seq: 1,
-            next_ticket: 1 + role as u64 * Role::FIRST_STEP_TICKET,
+            next_ticket: role.first_ticket(),
             pending: Requests::default(),
             pending_bytes: 0,
+            held_reply_bytes: 0,
             newest_writes: HashMap::default(),
             open_reads: HashMap::default(),
             awaiting_order: BTreeSet::new(),
             progress: Progress::default(),
             admission: Admission::default(),
-            last_answer: LastAnswer::default(),
+            answers: Answers::default(),
+            leader_heard_us: 0,
+            forwarded: HashSet::default(),
+            gateways: 1,
         }
     }
 
@@ -165,29 +157,44 @@ impl<T> ShardClient<T> {
         self.owners = owners;
     }
 
+    /// How many requests are incomplete, including writes that their callers have given up on.
     pub fn pending(&self) -> usize {
         self.pending.len()
     }
 
+    /// How many of those are reads.
     pub fn pending_reads(&self) -> usize {
         self.pending.read_count()
     }
 
+    /// The node that leads the shard, as far as this client knows.
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().map(|view| view.leader.node())
     }
 
-    /// Commands of one `stream` that share a key take effect in the order in which they are submitted.
-    pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
-        if let Some(reason) =
-            self.admission.refusal(&self.settings, now, stream, self.pending.len(), self.pending_bytes)
-        {
-            return out.done.push((token, Err(Failure::TryAgain(reason))));
+    /// Sends a command, or refuses it at once if the shard is overloaded. Commands of one `stream`
+    /// that share a key take effect in the order in which they are submitted.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        stream: u64,
+        command: Command,
+        token: T,
+        out: &mut Outbox<T>,
+    ) {
+        match self.refusal(now, stream) {
+            Some(why) => out.done.push((token, Err(why.into()))),
+            None => self.submit_unrefused(now, stream, command, token, out),
         }
-        self.submit_unrefused(now, stream, command, token, out);
     }
 
-    /// For a caller that bounds its requests by itself.
+    fn refusal(&mut self, now: Now, stream: u64) -> Option<Refusal> {
+        let (pending, bytes) =
+            (self.pending.len().div_ceil(self.gateways), self.pending_bytes / self.gateways);
+        self.admission.refusal(&self.settings, now, stream, pending, bytes)
+    }
+
+    /// As [`ShardClient::submit`], but never refuses. The caller must bound its requests by itself.
     pub fn submit_unrefused(
         &mut self,
         now: Now,
@@ -196,87 +203,111 @@ impl<T> ShardClient<T> {
         token: T,
         out: &mut Outbox<T>,
     ) {
-        if !self.open_reads.is_empty() && !broken(Break::NoShadowRead) {
-            for key in &command.keys {
-                if let Some(&ticket) = self.open_reads.get(&stream_key(stream, key)) {
-                    self.shadow(now, ticket, out);
-                }
-            }
-        }
+        self.log_open_reads(now, stream, &command, out);
         if command.read_only {
-            self.begin_read(now, stream, command, token, out);
+            self.begin_read(now, (stream, command), None, Waiter::Caller(token), out);
         } else {
-            self.begin_write(now, stream, command, Some(token), None, out);
+            self.begin_write(now, (stream, command), None, Waiter::Caller(token), out);
         }
     }
 
-    /// A read leaves no trace, so if it had to be sent again it could see what was pipelined behind it. We
-    /// log a copy of it for those commands to follow. Usually the plain read still answers first.
-    fn shadow(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
+    /// Logs the stream's incomplete reads of the command's keys, since the command must not
+    /// overtake them.
+    fn log_open_reads(&mut self, now: Now, stream: u64, command: &Command, out: &mut Outbox<T>) {
+        if !self.open_reads.is_empty() && !broken(Break::PipelinedReadNotLogged) {
+            for key in &command.keys {
+                if let Some(&ticket) = self.open_reads.get(&stream_key(stream, key)) {
+                    self.log_read(now, ticket, out);
+                }
+            }
+        }
+    }
+
+    /// A read leaves no trace, so if it had to be sent again it could see what was pipelined behind
+    /// it. We log a copy of it for those commands to follow. Usually the plain read still answers
+    /// first.
+    fn log_read(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
         let pending = self.pending.get_mut(Id::Read(ticket)).expect("an open read is pending");
-        let Kind::Read { read, stream, shadow } = &mut pending.kind else {
+        let Kind::Read { read, stream, logged_as } = &mut pending.kind else {
             unreachable!("tickets name reads")
         };
-        *shadow = Some(self.next_seq);
+        assert!(logged_as.replace(self.next_seq).is_none(), "a read is logged once");
         for key in &read.command.keys {
             self.open_reads.remove(&stream_key(*stream, key));
         }
         let (stream, command) = (*stream, read.command.clone());
-        self.begin_write(now, stream, command, None, Some(ticket), out);
+        self.begin_write(now, (stream, command), None, Waiter::Read(ticket), out);
     }
 
-    fn begin_read(&mut self, now: Now, stream: u64, command: Command, token: T, out: &mut Outbox<T>) {
+    fn begin_read(
+        &mut self,
+        now: Now,
+        (stream, command): (u64, Command),
+        origin: Option<Origin>,
+        waiter: Waiter<T>,
+        out: &mut Outbox<T>,
+    ) {
         let ticket = self.next_ticket;
         self.next_ticket += 1;
-        self.open_reads.extend(command.keys.iter().map(|key| (stream_key(stream, key), ticket)));
-        let ((follows, began_at), bytes) = (self.read_follows(stream, &command), command.program.len());
-        let read = Read { session: self.session.id, ticket, began_at, follows: follows.clone(), command };
-        self.begin(
-            now,
-            Id::Read(ticket),
-            (Kind::Read { read, stream, shadow: None }, bytes),
-            follows,
-            Some(token),
-            out,
-        );
+        // A gateway logs its own reads when it must, since its next command may not come this way.
+        if matches!(waiter, Waiter::Caller(_)) {
+            self.open_reads
+                .extend(command.keys.iter().map(|key| (stream_key(stream, key), ticket)));
+        }
+        let ((follows, began_at), bytes) =
+            (self.read_follows(stream, &command), command.program.len());
+        let (session, needs_other_shards) = (self.session.id(), Step::needs_other_shards(&command));
+        let read = Read { session, ticket, began_at, follows: follows.clone(), origin, command };
+        let kind = Kind::Read { read, stream, logged_as: None };
+        self.begin(now, Id::Read(ticket), (kind, bytes, needs_other_shards), follows, waiter, out);
     }
 
     fn begin_write(
         &mut self,
         now: Now,
-        stream: u64,
-        command: Command,
-        token: Option<T>,
-        shadow_of: Option<u64>,
+        (stream, command): (u64, Command),
+        origin: Option<Origin>,
+        waiter: Waiter<T>,
         out: &mut Outbox<T>,
     ) {
-        let id = RequestId { session: self.session_for_write(now), seq: self.next_seq };
+        let (oldest, seq) = (self.oldest_write(), self.next_seq);
+        let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
         let follows = self.follows(&command);
-        self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), id.seq)));
-        let completed_below = self.oldest_write().unwrap_or(id.seq);
-        let request = Request { id, completed_below, follows, region: self.region, command };
+        // Recovery replays a session in the order of its numbers.
+        assert!(follows.iter().all(|&earlier| earlier < seq));
+        self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), seq)));
+        let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
+        let needs_other_shards = Step::needs_other_shards(&command);
+        let request =
+            Request { id, completed_below, follows, region: self.region, origin, command };
         let encoded = codec::encode(&request);
-        let bytes = encoded.len();
-        let kind = Kind::Write {
-            session: id.session,
-            stream,
-            keys: request.command.keys,
-            request: encoded,
-            shadow_of,
-        };
-        self.begin(now, Id::Write(id.seq), (kind, bytes), request.follows, token, out);
+        let (bytes, is_read) = (encoded.len(), request.command.read_only);
+        let is_unwitnessed = Step::is_unwitnessed(&request.command);
+        let keys = request.command.keys;
+        let kind = Kind::Write { session, stream, keys, request: encoded, is_read, is_unwitnessed };
+        self.begin(
+            now,
+            Id::Write(seq),
+            (kind, bytes, needs_other_shards),
+            request.follows,
+            waiter,
+            out,
+        );
     }
 
     fn begin(
         &mut self,
         now: Now,
         id: Id,
-        (kind, bytes): (Kind, usize),
+        (kind, bytes, needs_other_shards): (Kind, usize, bool),
         follows: SmallVec<[Seq; 2]>,
-        token: Option<T>,
+        waiter: Waiter<T>,
         out: &mut Outbox<T>,
     ) {
+        if self.pending.is_empty() {
+            self.leader_heard_us = now.mono_us;
+        }
         for &seq in &follows {
             self.pending
                 .get_mut(Id::Write(seq))
@@ -286,7 +317,7 @@ impl<T> ShardClient<T> {
         }
         let pending = Pending {
             kind,
-            token,
+            waiter,
             follows,
             followers: SmallVec::new(),
             answer: None,
@@ -295,6 +326,7 @@ impl<T> ShardClient<T> {
             sent_us: now.mono_us,
             asked: Regions::NONE,
             retries: 0,
+            needs_other_shards,
             bytes: bytes + PENDING_OVERHEAD,
         };
         self.pending_bytes += pending.bytes;
@@ -310,34 +342,24 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// Starts a new session if the shard has refused the old one, or might soon forget it.
-    fn session_for_write(&mut self, now: Now) -> SessionId {
-        let is_idle =
-            |last_us| now.mono_us > last_us + self.settings.rotate_idle_us && self.oldest_write().is_none();
-        if self.session.last_write_us.is_none_or(is_idle) {
-            let id = &mut self.session.id;
-            let earliest_ms = now.wall_ms.max(self.session.horizon_ms).max(id.born_ms + 1);
-            id.born_ms = earliest_ms + (earliest_ms ^ id.born_ms) % 2;
-        }
-        self.session.last_write_us = Some(now.mono_us);
-        self.session.id
-    }
-
-    /// The refusal is committed, so each of the session's writes is either committed too or never will be.
-    /// New writes need follow none of them.
-    fn end_session(&mut self, session: SessionId, horizon_ms: u64) {
-        self.session.horizon_ms = self.session.horizon_ms.max(horizon_ms);
-        if session == self.session.id {
-            self.session.last_write_us = None;
+    /// The refusal is committed, so each of the session's writes is either committed too or never
+    /// will be. New writes need follow none of them.
+    fn end_session(&mut self, session: SessionId, horizon_ms: Option<u64>) {
+        if self.session.end(session, horizon_ms) {
             self.newest_writes.clear();
         }
     }
 
+    /// Takes a request out of every table that has it.
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
         let pending = self.pending.remove(id)?;
         self.pending_bytes -= pending.bytes;
+        self.held_reply_bytes -=
+            pending.answer.as_ref().map_or(0, |(result, _)| result.reply_bytes());
         match &pending.answer {
-            Some((_, place)) => _ = self.awaiting_order.remove(&(place.index, id)),
+            Some((_, position)) => {
+                position.awaited().for_each(|index| _ = self.awaiting_order.remove(&(index, id)))
+            }
             None => self.admission.note_ended_unanswered(pending.stream()),
         }
         match &pending.kind {
@@ -348,17 +370,30 @@ impl<T> ShardClient<T> {
                     }
                 }
             }
-            Kind::Read { read, stream, shadow: None } => {
+            Kind::Read { read, stream, logged_as: None }
+                if matches!(pending.waiter, Waiter::Caller(_)) =>
+            {
                 for key in &read.command.keys {
                     self.open_reads.remove(&stream_key(*stream, key));
                 }
             }
             Kind::Read { .. } => {}
         }
+        if self.pending.is_empty() {
+            self.assert_idle();
+        }
         Some(pending)
+    }
+
+    /// A leak in the counts would in time refuse every request, and one in the tables would make a
+    /// new request wait for one that is gone.
+    fn assert_idle(&self) {
+        assert_eq!((self.pending_bytes, self.held_reply_bytes), (0, 0));
+        assert!(self.newest_writes.is_empty() && self.open_reads.is_empty());
+        assert!(self.awaiting_order.is_empty());
     }
 }
 
-fn stream_key(stream: u64, key: &Key) -> u64 {
+pub(crate) fn stream_key(stream: u64, key: &Key) -> u64 {
     FixedState::default().hash_one((stream, key))
 }

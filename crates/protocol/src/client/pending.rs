@@ -4,31 +4,50 @@ use bytes::Bytes;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
-use super::seats::BySeat;
-use crate::ids::{Regions, Seq, SessionId};
-use crate::message::{Place, Read, WriteResult};
+use super::voters::ByVoter;
+use crate::forwarding::ForwardId;
+use crate::ids::{ClientId, Regions, Seq, SessionId};
+use crate::message::{Position, Read, WriteResult};
 
+/// A write by its sequence number, or a read by its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Id {
     Write(Seq),
     Read(u64),
 }
 
+/// Who is told of a request's end.
+pub enum Waiter<T> {
+    Caller(T),
+    /// The gateway that forwarded it.
+    Gateway(ClientId, ForwardId),
+    /// The read with this ticket, which the request is a logged copy of.
+    Read(u64),
+    /// Its caller has given up on it.
+    Nobody,
+}
+
+/// A request that has begun and is not complete.
 pub struct Pending<T> {
     pub kind: Kind,
-    /// None once the caller has been answered, and for a shadow.
-    pub token: Option<T>,
+    pub waiter: Waiter<T>,
+    /// The writes that it must stay behind.
     pub follows: SmallVec<[Seq; 2]>,
+    /// The requests that follow it. They may be waiting only for it to complete.
     pub followers: SmallVec<[Id; 2]>,
     /// The leader's reply. Invariant: it is of the current view's term.
-    pub answer: Option<(WriteResult, Place)>,
+    pub answer: Option<(WriteResult, Position)>,
     /// Who has recorded the write, or confirmed the read, in the current view's term.
-    pub confirmed: BySeat<bool>,
+    pub confirmed: ByVoter<bool>,
     /// The witnesses that a write was sent to.
     pub asked: Regions,
     pub began_us: u64,
+    /// When it was last sent.
     pub sent_us: u64,
     pub retries: u32,
+    /// The leader answers it only once other shards have committed something.
+    pub needs_other_shards: bool,
+    /// What it counts against the bound on pending bytes.
     pub bytes: usize,
 }
 
@@ -46,12 +65,15 @@ pub enum Kind {
         keys: Vec<Key>,
         /// An encoded `Request`.
         request: Bytes,
-        /// The ticket of the read that this is a logged copy of.
-        shadow_of: Option<u64>,
+        /// It is the logged copy of a read.
+        is_read: bool,
+        /// It is a step of a transaction that the leader never lets complete by the fast path.
+        is_unwitnessed: bool,
     },
     Read {
         read: Read,
         stream: u64,
-        shadow: Option<Seq>,
+        /// The sequence number of its logged copy, once a command is pipelined behind it.
+        logged_as: Option<Seq>,
     },
 }

@@ -1,86 +1,116 @@
 //! The incomplete requests of one shard, by id.
-//!
-//! Each is looked up once for every replica's answer. Ids rise by one, so a position in a queue finds it.
 
 use std::collections::VecDeque;
 
 use super::pending::{Id, Pending};
 
-pub struct Requests<T> {
-    writes: Run<T>,
-    reads: Run<T>,
-}
-
-/// Invariant: it starts with an incomplete request, if it has any.
-struct Run<T> {
+/// Values under numbers that rise by one, so that a position in a queue finds each.
+///
+/// Invariant: the queue starts with a value, if it has any.
+pub struct Numbered<V> {
     first: u64,
-    places: VecDeque<Option<Box<Pending<T>>>>,
+    places: VecDeque<Option<Box<V>>>,
     len: usize,
 }
 
-impl<T> Default for Requests<T> {
-    fn default() -> Requests<T> {
-        let run = || Run { first: 0, places: VecDeque::new(), len: 0 };
-        Requests { writes: run(), reads: run() }
+impl<V> Default for Numbered<V> {
+    fn default() -> Numbered<V> {
+        Numbered { first: 0, places: VecDeque::new(), len: 0 }
     }
 }
 
-impl<T> Run<T> {
+impl<V> Numbered<V> {
     fn place(&self, number: u64) -> usize {
         number.wrapping_sub(self.first) as usize
     }
 
-    fn iter(&self, id: fn(u64) -> Id) -> impl Iterator<Item = (Id, &Pending<T>)> {
+    /// `number` must be one more than the last.
+    pub fn insert(&mut self, number: u64, value: V) {
+        if self.places.is_empty() {
+            self.first = number;
+        }
+        assert_eq!(self.place(number), self.places.len());
+        self.places.push_back(Some(Box::new(value)));
+        self.len += 1;
+    }
+
+    pub fn get(&self, number: u64) -> Option<&V> {
+        self.places.get(self.place(number))?.as_deref()
+    }
+
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut V> {
+        self.places.get_mut(self.place(number))?.as_deref_mut()
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<Box<V>> {
+        let value = self.places.get_mut(self.place(number))?.take()?;
+        self.len -= 1;
+        while self.places.pop_front_if(|place| place.is_none()).is_some() {
+            self.first += 1;
+        }
+        Some(value)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Lowest number first.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
         (self.first..)
             .zip(&self.places)
-            .filter_map(move |(number, place)| Some((id(number), place.as_deref()?)))
+            .filter_map(|(number, place)| Some((number, place.as_deref()?)))
+    }
+
+    fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.places.iter_mut().filter_map(Option::as_deref_mut)
+    }
+}
+
+/// Writes and reads are numbered apart, so each kind has a queue of its own.
+pub struct Requests<T> {
+    writes: Numbered<Pending<T>>,
+    reads: Numbered<Pending<T>>,
+}
+
+impl<T> Default for Requests<T> {
+    fn default() -> Requests<T> {
+        Requests { writes: Numbered::default(), reads: Numbered::default() }
     }
 }
 
 impl<T> Requests<T> {
-    fn run_of(&mut self, id: Id) -> (&mut Run<T>, u64) {
-        match id {
-            Id::Write(seq) => (&mut self.writes, seq),
-            Id::Read(ticket) => (&mut self.reads, ticket),
-        }
-    }
-
     /// `id` must be the next of its kind.
     pub fn insert(&mut self, id: Id, pending: Pending<T>) {
-        let (run, number) = self.run_of(id);
-        if run.places.is_empty() {
-            run.first = number;
+        match id {
+            Id::Write(seq) => self.writes.insert(seq, pending),
+            Id::Read(ticket) => self.reads.insert(ticket, pending),
         }
-        assert_eq!(run.place(number), run.places.len());
-        run.places.push_back(Some(Box::new(pending)));
-        run.len += 1;
     }
 
     pub fn get(&self, id: Id) -> Option<&Pending<T>> {
-        let (run, number) = match id {
-            Id::Write(seq) => (&self.writes, seq),
-            Id::Read(ticket) => (&self.reads, ticket),
-        };
-        run.places.get(run.place(number))?.as_deref()
+        match id {
+            Id::Write(seq) => self.writes.get(seq),
+            Id::Read(ticket) => self.reads.get(ticket),
+        }
     }
 
     pub fn get_mut(&mut self, id: Id) -> Option<&mut Pending<T>> {
-        let (run, number) = self.run_of(id);
-        run.places.get_mut(run.place(number))?.as_deref_mut()
+        match id {
+            Id::Write(seq) => self.writes.get_mut(seq),
+            Id::Read(ticket) => self.reads.get_mut(ticket),
+        }
     }
 
     pub fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
-        let (run, number) = self.run_of(id);
-        let pending = run.places.get_mut(run.place(number))?.take()?;
-        run.len -= 1;
-        while run.places.pop_front_if(|place| place.is_none()).is_some() {
-            run.first += 1;
+        match id {
+            Id::Write(seq) => self.writes.remove(seq),
+            Id::Read(ticket) => self.reads.remove(ticket),
         }
-        Some(pending)
     }
 
     pub fn len(&self) -> usize {
-        self.writes.len + self.reads.len
+        self.writes.len() + self.reads.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -88,16 +118,16 @@ impl<T> Requests<T> {
     }
 
     pub fn read_count(&self) -> usize {
-        self.reads.len
+        self.reads.len()
     }
 
     /// Oldest first, as are [`Requests::reads`].
     pub fn writes(&self) -> impl Iterator<Item = (Id, &Pending<T>)> {
-        self.writes.iter(Id::Write)
+        self.writes.iter().map(|(seq, pending)| (Id::Write(seq), pending))
     }
 
     pub fn reads(&self) -> impl Iterator<Item = (Id, &Pending<T>)> {
-        self.reads.iter(Id::Read)
+        self.reads.iter().map(|(ticket, pending)| (Id::Read(ticket), pending))
     }
 
     /// Writes first, in the order in which they must take effect.
@@ -106,6 +136,6 @@ impl<T> Requests<T> {
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Pending<T>> {
-        self.writes.places.iter_mut().chain(&mut self.reads.places).filter_map(Option::as_deref_mut)
+        self.writes.values_mut().chain(self.reads.values_mut())
     }
 }

@@ -3,8 +3,8 @@
 use crate::geography::{Geography, noise_us};
 use crate::ids::{MAX_REGIONS, Region};
 
-/// A route that got longer shows after two to four of these: one or two in each node's own figure, and as
-/// many again among the reports.
+/// A route that got longer shows after two to four of these: one or two in each node's own figure,
+/// and as many again among the reports.
 const WINDOW_US: u64 = 10_000_000;
 
 /// The least sample of this window and the last, so that queueing does not look like distance.
@@ -53,13 +53,16 @@ impl Distances {
     }
 
     pub fn hear(&mut self, now_us: u64, from: Region, rtts_us: &[u32]) {
-        for (to, &rtt_us) in rtts_us.iter().enumerate().take(MAX_REGIONS).filter(|(_, rtt_us)| **rtt_us > 0) {
+        for (to, &rtt_us) in
+            rtts_us.iter().enumerate().take(MAX_REGIONS).filter(|(_, rtt_us)| **rtt_us > 0)
+        {
             self.report(now_us, from, to as Region, rtt_us);
         }
     }
 
-    /// Counts this node's figures as its peers do each time they hear them. By its samples alone it would
-    /// forget a short round trip before they did, and leaders that disagree hand a shard back and forth.
+    /// Counts this node's figures as its peers do each time they hear them. By its samples alone it
+    /// would forget a short round trip before they did, and leaders that disagree hand a shard back
+    /// and forth.
     pub fn hear_own(&mut self, now_us: u64, here: Region) {
         let own_us = self.own_us;
         self.hear(now_us, here, &own_us);

@@ -2,33 +2,38 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
-use super::founding::{Charter, Genesis};
+use super::bootstrap::{BootstrapConfig, BootstrapRecord};
+use super::disks::{Boot, BootId, DiskId, LastRun, Marks, Opinion};
+use super::load::Lag;
 use super::map::{ClusterId, ClusterMap};
+use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
 
+/// What a node is told when it starts.
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
+    /// This node.
     pub id: NodeId,
+    /// Its region.
     pub region: Region,
-    pub charter: Charter,
-    /// It has set data aside, so a cluster exists. Even if every node did that at once, they must not
-    /// found an empty one and answer from it.
+    /// What the cluster was, or is to be, created with.
+    pub bootstrap_config: BootstrapConfig,
+    /// It has set data aside, so a cluster exists. Even if every node did that at once, they must
+    /// not create an empty one and answer from it.
     pub has_lost_data: bool,
-    /// It has carried out [`Action::NoteGrowth`], on this disk or an earlier one, so it founds no cluster.
-    pub has_seen_growth: bool,
-    /// The operator has said that there is a cluster, so it founds none.
-    pub only_joins: bool,
+    /// The shards of which the disk had a replica when the process started.
+    pub shards_on_disk: Vec<ShardId>,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
-    /// The least time between two heartbeats that are sent because the log advanced, and between two
-    /// saves of what peers have said.
+    /// The least time between two heartbeats that are sent because the log advanced, and between
+    /// two saves of what peers have said.
     pub news_gap_us: u64,
     /// A peer that is silent for this long is taken for down.
     pub down_after_us: u64,
-    /// How long a starting node waits for silent peers before it makes do with those that vouch for it.
+    /// How long a starting node waits for silent peers before it makes do with those that vouch for
+    /// it.
     pub grace_us: u64,
-    /// How long an empty founder listens for a cluster before it agrees to a new one.
+    /// How long an empty bootstrap node listens for a cluster before it agrees to a new one.
     pub listen_us: u64,
     /// How many shards it takes over from live nodes at a time.
     pub moves_at_once: usize,
@@ -37,14 +42,14 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
-    pub fn new(id: NodeId, region: Region, charter: Charter) -> NodeSettings {
+    /// The usual settings, for a node with nothing on its disk.
+    pub fn new(id: NodeId, region: Region, bootstrap_config: BootstrapConfig) -> NodeSettings {
         NodeSettings {
             id,
             region,
-            charter,
+            bootstrap_config,
             has_lost_data: false,
-            has_seen_growth: false,
-            only_joins: false,
+            shards_on_disk: Vec::new(),
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
@@ -56,56 +61,102 @@ impl NodeSettings {
     }
 }
 
-/// What a node keeps on its disk. Saving it must not advance the log's stamp, or idle nodes would
+/// What a node keeps on its disk. Saving it must not advance the log's LSN, or idle nodes would
 /// report each other's reports for ever.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub(super) disk: DiskId,
     pub(super) formed: Option<Formed>,
-    /// This disk's founding replicas have been created.
-    pub(super) founded: bool,
+    /// This disk's initial replicas have been created.
+    pub(super) has_bootstrapped: bool,
     pub(super) marks: Marks,
+    pub(super) last_run: LastRun,
 }
 
 impl Record {
+    /// The newest cluster map that was saved, if the node belongs to a cluster.
     pub fn map(&self) -> Option<&ClusterMap> {
         self.formed.as_ref().map(|formed| &formed.map)
     }
 }
 
+/// What a node knows once it belongs to a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Formed {
-    pub genesis: Genesis,
+    pub bootstrap_record: BootstrapRecord,
     pub map: ClusterMap,
 }
 
 /// A replica that this node has.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Holding {
+    /// The replica's shard.
     pub shard: ShardId,
+    /// False while it is joining, or is a learner.
     pub is_voter: bool,
 }
 
+/// What the host measures of its own machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// The longest that any write, sync or worker's round now under way has taken.
+    pub stuck_us: u64,
+}
+
+/// What the host measured since the last sample.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// The share of the node's capacity that was in use, from 0 to 1.
+    pub busy: f32,
+    /// How many replicas it has now.
+    pub replicas: usize,
+    /// How many of them lead.
+    pub leaders: usize,
+    /// How long work waited for want of a core.
+    pub core_wait_us: u64,
+    /// The longest that a thread with next to no work woke late, as when a host stops the whole
+    /// machine.
+    pub stop_us: u64,
+    /// How many commands its gateway was asked for, refused ones included.
+    pub offered: u64,
+    /// Those of them whose keys are in several shards.
+    pub across_shards: u64,
+    /// How long a synced write took.
+    pub sync_us: u64,
+    /// Some replica [is behind](crate::replica::Status::is_behind).
+    pub is_behind: bool,
+}
+
+impl Sample {
+    /// How often the host takes one.
+    pub const EVERY_US: u64 = 200_000;
+}
+
+/// What a node asks its host to do. The host finishes each before it starts the next.
 #[derive(Debug)]
 pub enum Action {
+    /// Send a heartbeat to that node.
     Send(NodeId, Heartbeat),
     /// Make this durable in place of the last one, atomically.
     Save(Record),
-    /// Make `has_seen_growth` true for every later start, somewhere that outlasts the disk's contents.
-    NoteGrowth,
-    /// The disk is fit for use: open the replicas on it. Until now the log's stamp must not advance.
+    /// The same, but later actions do not wait for it, so heartbeats go on while the disk hangs.
+    SaveInBackground(Record),
+    /// The disk is fit for use: open the replicas on it. Until now the log's LSN must not
+    /// advance.
     Run,
-    /// Create these replicas from `State::founding(voters)`. This node's id is the one of its region.
-    /// Either none of them survives a crash and the stamp is still zero, or all do.
-    Found(Vec<(ShardId, Vec<ReplicaId>)>),
+    /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
+    /// region. Either none of them survives a crash and the LSN is still zero, or all do.
+    Bootstrap(Vec<(ShardId, Vec<ReplicaId>)>),
     /// Create an empty replica of this shard, under a fresh id.
     Join(ShardId),
-    /// The disk has forgotten things. Stop, put its contents aside, and start again as an empty node.
+    /// The disk has forgotten things. Stop, put its contents aside, and start again as an empty
+    /// node.
     SetAside(String),
     /// The disk is not this node's. Stop, and leave it as it is.
     Refuse(String),
 }
 
+/// How far a node has got with starting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
@@ -113,12 +164,13 @@ pub enum Phase {
     Unformed,
     /// It waits for its peers to vouch for its disk.
     Checking,
+    /// Its replicas are open.
     Running,
     /// It has asked for [`Action::SetAside`] or [`Action::Refuse`], and does nothing more.
     Stopped,
 }
 
-/// May be lost, repeated or reordered.
+/// The only message between nodes as such. It may be lost, repeated or reordered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub(super) from: NodeId,
@@ -126,24 +178,31 @@ pub struct Heartbeat {
     pub(super) boot: Boot,
     pub(super) phase: Phase,
     /// For all it knows, there has never been a cluster.
-    pub(super) may_found: bool,
+    pub(super) may_bootstrap: bool,
+    /// The operator is asking it for a new cluster.
+    pub(super) wants_bootstrap: bool,
     /// How far its log is synced.
-    pub(super) stamp: u64,
-    pub(super) leaving: bool,
+    pub(super) lsn: u64,
+    pub(super) health: NodeHealth,
+    /// Peers compare their own with it.
+    pub(super) lag: Lag,
     /// By the sender's clock.
     pub(super) sent_us: u64,
     pub(super) echo: Option<Echo>,
     pub(super) wants_answer: bool,
-    /// A hash of its [`Charter`].
-    pub(super) charter: u64,
+    /// A hash of its [`BootstrapConfig`].
+    pub(super) config_hash: u64,
     /// Its cluster, and the version of its map.
     pub(super) knows: Option<(ClusterId, u64)>,
     /// Only for a receiver that is behind, or silent.
     pub(super) formed: Option<Box<Formed>>,
     /// From its region to each; zero if unknown.
     pub(super) rtts_us: Vec<u32>,
-    /// The shards that it is a voter of. Only for receivers in its region.
+    /// The shards that it is a voter of, or was when it last ran. Only for receivers that are in
+    /// its region, or are starting.
     pub(super) voter_of: Vec<ShardId>,
+    /// How far it knows the other nodes' logs to have got.
+    pub(super) marks: Marks,
 }
 
 impl Heartbeat {

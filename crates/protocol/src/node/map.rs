@@ -5,14 +5,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::dealing;
+use crate::assignment;
 use crate::ids::{NodeId, Region, ShardId};
 
-/// Drawn at random when a cluster is founded.
+/// Drawn at random when a cluster is created.
 pub type ClusterId = u64;
 
+/// The cluster's nodes, and the owner of each shard in each region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
+    /// Maps of different clusters are never compared.
     pub cluster: ClusterId,
     /// Rises by one with each change, which is a compare-and-set in the store itself.
     pub version: u64,
@@ -24,19 +26,26 @@ pub struct ClusterMap {
     owners: Vec<Vec<NodeId>>,
 }
 
+/// One node of the cluster, present or past.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// Its position in the map's list.
     pub id: NodeId,
+    /// What the operator calls it.
     pub name: String,
+    /// Where it is. That never changes.
     pub region: Region,
     /// The advertised peer address, as `host:port`.
     pub address: String,
+    /// Whether it is in use.
     pub state: MemberState,
 }
 
+/// How far a node is on its way out of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum MemberState {
+    /// It has its share of its region's shards.
     Active,
     /// Owns no shard, but may still be a voter of some.
     Draining,
@@ -47,58 +56,81 @@ pub enum MemberState {
 /// What an operator can ask for. Asking again for what is already so changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MapChange {
+    /// Adds a node, and gives it its share of its region's shards.
     Add {
+        /// The new node's name.
         name: String,
+        /// The name of its region.
         region: String,
+        /// Its peer address.
         address: String,
     },
     /// Gives the node's shards to the others of its region.
     Drain {
+        /// The node to drain.
         name: String,
     },
     /// Gives all the shards of `old` to a new node in its region, and drains `old`.
     Replace {
+        /// The node to drain.
         old: String,
+        /// The new node's name.
         name: String,
+        /// Its peer address.
         address: String,
     },
     /// Follows a drain, once the node is a voter of nothing.
     Remove {
+        /// The node to remove.
         name: String,
     },
 }
 
+/// Why a [`MapChange`] was refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MapError {
+    /// No node has this name.
     #[error("there is no node named {0}; `onetrip status` lists them")]
     UnknownNode(String),
+    /// No region has the first name. The second lists those that exist.
     #[error("there is no region named {0}; this cluster has {1}")]
     UnknownRegion(String, String),
+    /// A node with another region or address has this name.
     #[error("the name {0} belongs to another node, present or past; choose a new one")]
     NameTaken(String),
+    /// The address, and the node that has it.
     #[error("{0} is already the address of {1}")]
     AddressTaken(String, String),
+    /// Draining this node would leave its region's shards with no owner.
     #[error("{0} is the last node of its region; add another first, or use `onetrip node replace`")]
     LastOfRegion(String),
+    /// This node is still active.
     #[error("{0} still owns shards; drain it first")]
     NotDrained(String),
+    /// The old and the new name are the same.
     #[error("a node cannot replace itself; to renew its disk, start it with an empty data folder")]
     ReplacesItself,
+    /// Every [`NodeId`] has been used.
     #[error("this cluster has used up its node ids")]
     OutOfIds,
 }
 
 impl ClusterMap {
-    /// Version 1. Each node gets a run of neighbouring shards, so that whatever is dealt out by shard
-    /// number (leader regions, worker threads) is also even within each node.
-    pub fn founding(cluster: ClusterId, regions: Vec<String>, shards: u16, nodes: Vec<Member>) -> ClusterMap {
+    /// Version 1. Each node gets a run of neighbouring shards, so that whatever is assigned by
+    /// shard number (leader regions, worker threads) is also even within each node.
+    pub fn initial(
+        cluster: ClusterId,
+        regions: Vec<String>,
+        shards: u16,
+        nodes: Vec<Member>,
+    ) -> ClusterMap {
         assert!(nodes.iter().enumerate().all(|(position, node)| usize::from(node.id) == position));
         let mut map = ClusterMap { cluster, version: 1, regions, nodes, owners: Vec::new() };
         let by_region: Vec<_> =
             (0..map.regions.len()).map(|region| map.active_in(region as Region)).collect();
         let owners_of = |shard| {
             let deal = |(region, nodes): (usize, &Vec<NodeId>)| {
-                nodes[dealing::founder(shard, shards.into(), region, nodes.len())]
+                nodes[assignment::bootstrap_node(shard, shards.into(), region, nodes.len())]
             };
             by_region.iter().enumerate().map(deal).collect()
         };
@@ -106,23 +138,27 @@ impl ClusterMap {
         map
     }
 
+    /// How many shards the cluster has.
     pub fn shards(&self) -> u16 {
         self.owners.len() as u16
     }
 
-    /// By region.
+    /// The nodes that should hold the shard, by region.
     pub fn owners(&self, shard: ShardId) -> &[NodeId] {
         &self.owners[usize::from(shard)]
     }
 
+    /// The shards that the node should hold.
     pub fn shards_of(&self, node: NodeId) -> impl Iterator<Item = ShardId> + '_ {
         (0..self.shards()).filter(move |&shard| self.owners(shard).contains(&node))
     }
 
+    /// The node with this id, even if it has been removed.
     pub fn node(&self, id: NodeId) -> Option<&Member> {
         self.nodes.get(usize::from(id))
     }
 
+    /// The node with this name, even if it has been removed.
     pub fn node_named(&self, name: &str) -> Option<&Member> {
         self.nodes.iter().find(|node| node.name == name)
     }
@@ -132,6 +168,7 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
     }
 
+    /// The region with this name.
     pub fn region_named(&self, name: &str) -> Option<Region> {
         self.regions.iter().position(|region| region == name).map(|position| position as Region)
     }
@@ -169,7 +206,9 @@ impl ClusterMap {
                 next.even_out(old.region);
             }
             MapChange::Remove { name } => match self.known(name)? {
-                Member { state: MemberState::Active, .. } => return Err(MapError::NotDrained(name.clone())),
+                Member { state: MemberState::Active, .. } => {
+                    return Err(MapError::NotDrained(name.clone()));
+                }
                 node => next.nodes[usize::from(node.id)].state = MemberState::Removed,
             },
         }
@@ -182,14 +221,18 @@ impl ClusterMap {
     }
 
     fn active_in(&self, region: Region) -> Vec<NodeId> {
-        let active =
-            self.nodes.iter().filter(|node| node.region == region && node.state == MemberState::Active);
+        let active = self
+            .nodes
+            .iter()
+            .filter(|node| node.region == region && node.state == MemberState::Active);
         active.map(|node| node.id).collect()
     }
 
     /// A node that was drained or removed may come back, as it was.
     fn admit(&mut self, name: &str, region: Region, address: &str) -> Result<NodeId, MapError> {
-        if let Some(other) = self.present().find(|node| node.address == address && node.name != name) {
+        if let Some(other) =
+            self.present().find(|node| node.address == address && node.name != name)
+        {
             return Err(MapError::AddressTaken(address.into(), other.name.clone()));
         }
         if let Some(node) = self.nodes.iter_mut().find(|node| node.name == name) {
@@ -219,8 +262,11 @@ impl ClusterMap {
 
     /// Moves the fewest shards that leave the region's active nodes within one of each other.
     fn even_out(&mut self, region: Region) {
-        let mut holdings: Vec<(NodeId, Vec<ShardId>)> =
-            self.active_in(region).into_iter().map(|node| (node, self.shards_of(node).collect())).collect();
+        let mut holdings: Vec<(NodeId, Vec<ShardId>)> = self
+            .active_in(region)
+            .into_iter()
+            .map(|node| (node, self.shards_of(node).collect()))
+            .collect();
         // The shards that don't divide evenly stay with the nodes that have the most.
         holdings.sort_by_key(|(_, shards)| std::cmp::Reverse(shards.len()));
         let (total, count) = (self.owners.len(), holdings.len());

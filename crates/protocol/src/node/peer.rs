@@ -2,6 +2,8 @@
 
 use super::disks::{Boot, Opinion};
 use super::io::{Echo, Heartbeat, Phase};
+use super::load::Lag;
+use crate::health::NodeHealth;
 use crate::ids::ShardId;
 
 #[derive(Debug)]
@@ -9,11 +11,13 @@ pub(super) struct Peer {
     pub boot: Boot,
     pub opinion: Opinion,
     pub phase: Phase,
-    pub may_found: bool,
-    pub leaving: bool,
-    pub charter: u64,
-    /// Zero if it has no map.
-    pub map_version: u64,
+    pub may_bootstrap: bool,
+    pub wants_bootstrap: bool,
+    pub health: NodeHealth,
+    pub lag: Lag,
+    pub config_hash: u64,
+    /// `None` if it has no map.
+    pub map_version: Option<u64>,
     pub voter_of: Vec<ShardId>,
     /// It has answered this process, so what it said is no leftover from before.
     pub has_answered: bool,
@@ -28,10 +32,12 @@ impl Peer {
             boot: heartbeat.boot,
             opinion,
             phase: heartbeat.phase,
-            may_found: heartbeat.may_found,
-            leaving: heartbeat.leaving,
-            charter: heartbeat.charter,
-            map_version: heartbeat.knows.map_or(0, |(_, version)| version),
+            may_bootstrap: heartbeat.may_bootstrap,
+            wants_bootstrap: heartbeat.wants_bootstrap,
+            health: heartbeat.health.clone(),
+            lag: heartbeat.lag,
+            config_hash: heartbeat.config_hash,
+            map_version: heartbeat.knows.map(|(_, version)| version),
             voter_of: heartbeat.voter_of.clone(),
             has_answered,
             heard_us,

@@ -1,7 +1,7 @@
 //! Choosing which replicas to create, so that the node comes to hold what the map gives it.
 //!
-//! Nothing about a move is saved here. A joining replica is on the disk and knocks at its shard by
-//! itself, so an interrupted move resumes, and the replica that it replaces retires by itself.
+//! Nothing about a move is saved here. A joining replica is on the disk and asks to join its shard
+//! by itself, so an interrupted move resumes, and the replica that it replaces retires by itself.
 
 use std::collections::BTreeMap;
 
@@ -11,8 +11,8 @@ use crate::ids::ShardId;
 
 /// The shards to join now. `held` says of each local replica whether it is a voter.
 ///
-/// A move loads two disks and may leave a leader with a cold cache, so shards that a live neighbour still
-/// serves go few at a time. The others are short of a copy, and go many at a time.
+/// A move loads two disks and may leave a leader with a cold cache, so shards that a live neighbour
+/// still serves go few at a time. The others are short of a copy, and go many at a time.
 pub(super) fn shards_to_join(
     settings: &NodeSettings,
     map: &ClusterMap,

@@ -1,60 +1,58 @@
-//! When to stand for election, and what to do while there is no leader.
+//! When to campaign, and what to do while there is no leader.
 //!
 //! Followers time out in order of how good a leader each would be. So the first election after a
-//! leader's death is usually unopposed, and won by the replica that placement would have chosen anyway.
-
-use raft::StateRole;
-use raft::eraftpb::MessageType;
+//! leader's death is usually unopposed, and won by the replica that can recover soonest.
+//! With the default timeout of 500 ms, the first campaigns 550 ms after the leader's last
+//! message, or at its next tick if the leader's link closes, and each next one 170 ms later.
+//!
+//! Nothing here bears on safety. `journal/failover.md` says what each rule gains.
 
 use super::leader::placement;
+use super::raft::{MessageType, Role};
 use super::{Context, Core, Milestone};
-use crate::ids::{Index, NodeId, Now, Regions, ReplicaId};
+use crate::ids::{NodeId, Now, Regions, ReplicaId};
 use crate::message::{PeerBody, PeerMessage, Recipient};
-use crate::settings::{ReplicaSettings, TICK_US};
+use crate::settings::TICK_US;
 
-const HEARTBEAT_TICKS: usize = 2;
 /// Timeouts double with each election that ends without a leader, in case disks or links are slow.
 const MAX_DOUBLINGS: u32 = 2;
+/// A replica that is cut off campaigns for as long as that lasts, so only this many are reported.
 const REPORTED_CAMPAIGNS: u32 = 3;
 
-fn timeout_ticks(settings: &ReplicaSettings) -> usize {
-    ((settings.election_timeout_us / TICK_US) as usize).max(2 * HEARTBEAT_TICKS)
-}
-
-pub fn raft_config(id: ReplicaId, settings: &ReplicaSettings, applied: Index) -> raft::Config {
-    raft::Config {
-        id: id.0,
-        applied,
-        election_tick: timeout_ticks(settings),
-        max_election_tick: 64 * timeout_ticks(settings),
-        heartbeat_tick: HEARTBEAT_TICKS,
-        max_size_per_msg: settings.batch_bytes as u64,
-        // The leader shuts even this window, and sends entries by its own.
-        max_inflight_msgs: 1,
-        check_quorum: true,
-        pre_vote: true,
-        // The next entry carries the commit index. The leader sends it alone only when there is none.
-        skip_bcast_commit: true,
-        ..raft::Config::default()
-    }
-}
-
+/// What a replica goes by when it decides whether to campaign.
 pub struct Election {
+    /// The state of a seeded generator, which spreads out repeated campaigns.
     random: u64,
-    /// Who led last, and when we last heard from it.
-    last_leader: Option<(ReplicaId, u64)>,
+
+    last_leader: Option<LastLeader>,
     /// The leader's node closed its link, and has sent no heartbeat since.
     hang_up: Option<HangUp>,
-    /// We have sent a candidate what it needs to win, so our own first campaign can wait.
-    defers: bool,
+    /// We have refused our vote to a candidate whose log is shorter, and have not campaigned since.
+    has_longer_log: bool,
+    /// Our rank in the order of campaigning, once the leader is overdue. It is kept until we
+    /// campaign: if news of other deaths moved several of us forward, all would campaign at once
+    /// and split the vote.
+    rank: Option<usize>,
+    /// We have granted a pre-vote, and do not campaign against that candidate before this.
+    yields_until_us: Option<u64>,
+    /// How often we have campaigned since we last knew a leader.
     campaigns: u32,
+    /// How many of those got as far as real votes, and ended without a leader.
     lost_elections: u32,
-    /// When next to knock or, as a leader, to invite.
+    /// When next to ask to join or, as a leader, to invite.
     call_at_us: u64,
+}
+
+/// The other replica that led last.
+#[derive(Clone, Copy)]
+struct LastLeader {
+    id: ReplicaId,
+    heard_us: u64,
 }
 
 #[derive(Clone, Copy)]
 struct HangUp {
+    /// When the link closed.
     at_us: u64,
     /// When the last of the leader's entries arrived, if that was later.
     quiet_from_us: u64,
@@ -66,124 +64,171 @@ impl Election {
             random: seed,
             last_leader: None,
             hang_up: None,
-            defers: false,
+            has_longer_log: false,
+            rank: None,
+            yields_until_us: None,
             campaigns: 0,
             lost_elections: 0,
             call_at_us: now.mono_us,
         }
     }
 
+    /// Who led before us, and when it was last known to be alive. If its link has closed, that time
+    /// is the clock's beginning, so that it counts as long silent.
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
-        self.last_leader.map(|(leader, heard_us)| (leader, if self.hang_up.is_some() { 0 } else { heard_us }))
+        let LastLeader { id, heard_us } = self.last_leader?;
+        Some((id, if self.hang_up.is_some() { 0 } else { heard_us }))
     }
 
-    /// A process that dies closes its links, so there is no need to sit out its silence. If the leader is
-    /// alive after all, the others still hear it and refuse our pre-vote.
+    /// A process that dies closes its links, so there is no need to sit out its silence. If the
+    /// leader is alive after all, the others still hear it and refuse our pre-vote.
     pub fn note_hang_up(&mut self, core: &mut Core, node: NodeId, now: Now) {
         if core.known_leader().is_some_and(|leader| leader != core.id && leader.node() == node) {
             self.hang_up = Some(HangUp { at_us: now.mono_us, quiet_from_us: now.mono_us });
-            core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
+            core.raft.expire_lease();
         }
     }
 
-    pub fn defer(&mut self) {
-        self.defers = true;
+    /// We must refuse our vote to a candidate whose log is shorter than ours.
+    ///
+    /// If it loses, it needed our vote, and so will the others with short logs. Nobody can [catch
+    /// them up](super::raft::Raft::offer_catch_up) now that the term has moved on. So we campaign
+    /// next, whatever our rank.
+    pub fn note_shorter_candidate(&mut self, core: &Core, cx: &Context) {
+        self.has_longer_log = cx.surroundings.health.can_work(core.id.node());
     }
 
+    /// We have granted a pre-vote to `to`, or sent it the entries that it lacks.
+    ///
+    /// Its request for our vote should follow within a round trip. If we campaigned meanwhile, we
+    /// might split the vote. We yield only once for each campaign of our own, since a candidate
+    /// that hears nobody would ask for ever.
+    pub fn note_pre_vote_granted(&mut self, core: &mut Core, cx: &Context, to: ReplicaId) {
+        self.yields_until_us
+            .get_or_insert(cx.now.mono_us + core.settings.election_timeout_us * 2 / 3);
+        // If two campaign at the same moment, each grants the other's pre-vote, and they split the
+        // vote. So one withdraws, by an order that both agree on, unless the other cannot hear it.
+        let is_heard = cx.surroundings.health.reaches(core.id.node(), to.node());
+        if core.raft.role() == Role::PreCandidate && to.region() < core.id.region() && is_heard {
+            core.raft.withdraw_candidacy();
+        }
+    }
+
+    /// Call after Raft has seen a message of this `kind`. Only the leader's matter.
     pub fn heard(&mut self, core: &mut Core, from: ReplicaId, kind: MessageType, now: Now) {
         if core.known_leader() == Some(from) {
-            // Its last heartbeats may have been waiting in the host's queue.
-            let is_same = self.last_leader.is_some_and(|(leader, _)| leader == from);
+            // A heartbeat after a hang-up shows that the leader is alive, unless it comes within a
+            // tick: that one may have been waiting in our host's queue.
+            let is_same = self.last_leader.is_some_and(|leader| leader.id == from);
             let is_entries = kind == MessageType::MsgAppend;
-            self.hang_up.take_if(|hang_up| !is_same || !is_entries && now.mono_us > hang_up.at_us + TICK_US);
-            // Entries that were held up on the way are no sign of life. But each would end our
-            // campaign, so that waits for the last of them.
+            self.hang_up.take_if(|hang_up| {
+                !is_same || !is_entries && now.mono_us > hang_up.at_us + TICK_US
+            });
+            // Entries travel on another link, so they may arrive long after their sender has died.
+            // But each would end a campaign of ours, so we count the wait from the last of them.
             if let Some(hang_up) = self.hang_up.as_mut().filter(|_| is_entries) {
                 hang_up.quiet_from_us = now.mono_us;
-                core.raft.raft.election_elapsed = timeout_ticks(&core.settings);
+                core.raft.expire_lease();
             }
-            self.last_leader = Some((from, now.mono_us));
-            (self.campaigns, self.lost_elections, self.defers) = (0, 0, false);
+            self.last_leader = Some(LastLeader { id: from, heard_us: now.mono_us });
+            self.yields_until_us = None;
+            (self.campaigns, self.lost_elections) = (0, 0);
+            self.has_longer_log = false;
             self.call_at_us = now.mono_us + core.settings.election_timeout_us;
         }
     }
 
+    /// Lets one tick pass in Raft, in any role.
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
-        let role = core.raft.raft.state;
-        if role == StateRole::Leader {
-            (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
-            (self.hang_up, self.defers) = (None, false);
-            core.raft.tick();
-            let is_owner = cx.surroundings.owners.contains(&core.id.node());
-            if !is_owner && self.is_time_to_call(core, cx.now) {
-                call(core, cx, PeerBody::Invite);
-            }
-            return;
-        }
         let members = &core.committed.members;
-        if members.voters == [core.id] && members.outgoing.is_empty() && !core.raft.has_ready() {
-            let log = &core.raft.raft.raft_log;
-            if log.persisted == log.last_index() {
-                core.raft.campaign().expect("campaigning has no errors");
+        let is_alone = members.voters == [core.id] && members.outgoing.is_empty();
+        if core.raft.role() == Role::Leader {
+            (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
+            (self.hang_up, self.has_longer_log) = (None, false);
+            core.raft.tick_leader();
+            // The map has given our place to another node, whose replica may not know whom to ask.
+            if !cx.surroundings.owners.contains(&core.id.node()) {
+                self.call_if_due(core, cx, PeerBody::JoinInvitation);
             }
-            return;
+        } else if is_alone && !core.raft.has_ready() {
+            if core.raft.persisted_index() == core.raft.last_index() {
+                core.raft.campaign_alone();
+            }
+        } else {
+            self.campaign_if_due(core, cx);
+            // A replica that hears from no leader may be new, or may have been replaced. Only a
+            // leader can say which.
+            self.call_if_due(core, cx, PeerBody::JoinRequest);
         }
-        // Raft draws its own timeout from an unseeded source whenever it likes, so ours is set each tick.
-        let base = timeout_ticks(&core.settings);
-        if let Some(HangUp { quiet_from_us, .. }) = self.hang_up.filter(|_| core.known_leader().is_some()) {
-            let elapsed = &mut core.raft.raft.election_elapsed;
-            *elapsed =
-                (*elapsed).max(base + (cx.now.mono_us.saturating_sub(quiet_from_us) / TICK_US) as usize);
+    }
+
+    fn campaign_if_due(&mut self, core: &mut Core, cx: &mut Context) {
+        let was_candidate = core.raft.role() == Role::Candidate;
+        let base = core.raft.timeout_ticks();
+        if let Some(HangUp { quiet_from_us, .. }) =
+            self.hang_up.filter(|_| core.known_leader().is_some())
+        {
+            let quiet_us = cx.now.mono_us.saturating_sub(quiet_from_us);
+            core.raft.backdate_lease((quiet_us / TICK_US) as usize);
         }
-        let overdue = core.raft.raft.election_elapsed + 1 >= base;
-        let timeout = if overdue { self.timeout_ticks(core, cx, base) } else { base };
-        core.raft.raft.set_randomized_election_timeout(timeout);
-        if core.raft.tick() {
-            // One that is cut off goes on standing for as long as that lasts.
+        let overdue = core.raft.elapsed_ticks() + 1 >= base;
+        self.rank = overdue.then(|| self.rank.unwrap_or_else(|| self.choose_rank(core, cx)));
+        let timeout = self.rank.map_or(base, |rank| self.timeout_ticks(rank, base));
+        let is_yielding = self.yields_until_us.is_some_and(|until_us| cx.now.mono_us < until_us);
+        // This tick adds one to what has elapsed, so a timeout of two more is not reached.
+        let not_yet = if is_yielding { core.raft.elapsed_ticks() + 2 } else { 0 };
+        if core.raft.tick_follower(timeout.max(not_yet)) {
+            (self.yields_until_us, self.has_longer_log) = (None, false);
             if self.campaigns < REPORTED_CAMPAIGNS {
-                core.report(cx, Milestone::Standing { last_index: core.raft.raft.raft_log.last_index() });
+                core.report(cx, Milestone::Campaigning { last_index: core.raft.last_index() });
             }
             self.campaigns = self.campaigns.saturating_add(1);
-            self.lost_elections += u32::from(role == StateRole::Candidate);
-            self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        }
-        // A replica that hears from no leader may be new, or may have been replaced. Only a leader can say.
-        if self.is_time_to_call(core, cx.now) {
-            call(core, cx, PeerBody::Knock);
+            self.lost_elections += u32::from(was_candidate);
+            self.random =
+                self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         }
     }
 
-    fn is_time_to_call(&mut self, core: &Core, now: Now) -> bool {
-        let is_time = now.mono_us >= self.call_at_us;
-        if is_time {
-            self.call_at_us = now.mono_us + core.settings.election_timeout_us;
+    /// Sends `body` to every other node that has, or should have, a replica of the shard, at most
+    /// once in an election timeout.
+    fn call_if_due(&mut self, core: &Core, cx: &mut Context, body: PeerBody) {
+        if cx.now.mono_us < self.call_at_us {
+            return;
         }
-        is_time
+        self.call_at_us = cx.now.mono_us + core.settings.election_timeout_us;
+        let members = core.committed.members.all().map(ReplicaId::node);
+        let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|&node| node != core.id.node()) {
+            cx.out.to_peers.push(PeerMessage {
+                from: core.id,
+                to: Recipient::Node(node),
+                body: body.clone(),
+            });
+        }
     }
 
-    fn timeout_ticks(&self, core: &Core, cx: &Context, base: usize) -> usize {
-        let gone = self.last_leader.map_or(Regions::NONE, |(leader, _)| Regions::NONE.with(leader.region()));
+    /// How many others should campaign before us. A node that cannot work comes after all that can.
+    fn choose_rank(&self, core: &Core, cx: &Context) -> usize {
+        let gone =
+            self.last_leader.map_or(Regions::NONE, |leader| Regions::NONE.with(leader.id.region()));
         let up = Regions::all(core.settings.regions).without(gone).with(core.id.region());
-        let ranking = placement::rank(core, cx, up, |_| 1.0 / up.len() as f64);
+        let ranking = placement::rank_candidates(core, cx, up);
         let rank = ranking.iter().position(|&(region, _)| region == core.id.region()).unwrap_or(0);
-        let leaving = cx.surroundings.leaving.contains(&core.id.node());
-        let turn = rank + if leaving { core.settings.regions } else { 0 };
+        let can_work = cx.surroundings.health.can_work(core.id.node());
+        rank + if can_work { 0 } else { core.settings.regions }
+    }
+
+    /// How long to wait for a leader, if `base` is the election timeout.
+    fn timeout_ticks(&self, rank: usize, base: usize) -> usize {
+        // The order of ranks has failed once if we campaign again, so chance decides too.
         let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
-        let has_late_entries = self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us);
-        let deference = if self.defers && self.campaigns == 0 { base } else { 0 };
-        let wait = turn * base / 3 + usize::from(has_late_entries) + deference;
+        let has_late_entries =
+            self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us);
+        let by_rank = rank * base / 3 + usize::from(has_late_entries);
+        let wait = if self.has_longer_log { 0 } else { by_rank };
         // A tick more than the others' leases, so that theirs have run out when we ask.
         (base + 1 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
-    }
-}
-
-/// Sends `body` to every node that has, or should have, a replica of the shard.
-fn call(core: &Core, cx: &mut Context, body: PeerBody) {
-    let members = core.committed.members.all().map(ReplicaId::node);
-    let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
-    nodes.sort_unstable();
-    nodes.dedup();
-    for node in nodes.into_iter().filter(|&node| node != core.id.node()) {
-        cx.out.to_peers.push(PeerMessage { from: core.id, to: Recipient::Node(node), body: body.clone() });
     }
 }

@@ -3,15 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::{Cell, Cells, Command, Executor, Outcome};
-use raft::eraftpb::{Entry, HardState};
+use onetrip_commands::flush::Flush;
+use onetrip_commands::token::is_about_a_token;
+use onetrip_commands::{Cell, Cells, Command, Deadlines, Effects, Executor, Outcome, VisitOrPause};
+
 use serde::Serialize;
 
+use super::raft::{Entry, HardState};
+use crate::entry::Marker;
 use crate::geography::Geography;
-use crate::ids::{ClientId, Index, NodeId, Now, ReplicaId, Term};
-use crate::message::{PeerMessage, ToClient, View};
+use crate::health::Health;
+use crate::ids::{ClientId, Index, NodeId, Now, ReplicaId, ShardId, Term};
+use crate::message::{CommitRule, PeerMessage, Request, ToClient, View};
+use crate::tokens::SavedTokens;
 
-/// One shard's cells, as of the last checkpoint reported stored or any later one.
+/// One shard's cells, as of the last apply batch reported stored or any later one.
 pub trait Store: Cells {
     /// While off, a read that would wait for the disk finds nothing and counts as a miss.
     fn allow_disk_reads(&self, allow: bool);
@@ -24,59 +30,104 @@ pub trait LogReader: Send {
     /// Entries from `from`, short of `until`, up to about `max_bytes` but at least one.
     fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry>;
 
-    /// The same for committed entries, but without waiting for the disk: none, until they have been fetched.
-    /// Those that follow are then fetched unasked.
+    /// The same for committed entries, but without waiting for the disk: none, until they have been
+    /// fetched. Those that follow are then fetched unasked.
     fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry>;
 }
 
 /// What every step of a replica is handed.
 pub struct Context<'a> {
+    /// The clocks, which stand still during a step.
     pub now: Now,
+    /// The shard's cells.
     pub store: &'a dyn Store,
+    /// Runs commands. One serves all the replicas of a thread.
     pub executor: &'a mut Executor,
+    /// What the node knows of the world.
     pub surroundings: &'a Surroundings,
+    /// Where the step puts what the host must do.
     pub out: &'a mut Outbox,
 }
 
 /// What the node knows of the world. Stale or wrong values cost time, never safety.
 #[derive(Clone, Debug, Default)]
 pub struct Surroundings {
+    /// The round trips between regions.
     pub geography: Geography,
     /// By region: the node that the cluster map gives this shard to.
     pub owners: Vec<NodeId>,
-    /// Nodes that are shutting down, perhaps this one. They should neither lead nor witness.
-    pub leaving: Vec<NodeId>,
+    /// The same for every shard. Empty until the map is known.
+    pub owners_by_shard: Arc<[Vec<NodeId>]>,
+    /// Which nodes can work, and which reach each other.
+    pub health: Arc<Health>,
+    /// Only a leader keeps a cache of cells, so the host's followers leave their memory for one
+    /// unused. This is how much of that this replica may add to its own, if it leads.
+    pub spare_cache_bytes: usize,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.
 #[derive(Default)]
 pub struct Outbox {
+    /// For other replicas of this shard. Any message may be lost, repeated or late.
     pub to_peers: Vec<PeerMessage>,
+    /// For replicas of other shards, perhaps on this node. Like answers to clients, they tell of
+    /// what has run here.
+    pub to_shards: Vec<(ShardId, PeerMessage)>,
+    /// Answers and news for clients.
     pub to_clients: Vec<(ClientId, ToClient)>,
     /// To be done in order.
     pub tasks: Vec<Task>,
+    /// If the host has put a list here, the leader adds to it each write that it runs. The
+    /// simulator does.
+    pub runs: Option<Vec<Run>>,
 }
 
+/// What one run of a write came to, before the leader added anything of its own.
+#[derive(Debug)]
+pub struct Run {
+    /// The write.
+    pub request: Request,
+    /// The leader's view when it ran.
+    pub view: Arc<View>,
+    /// `None` for a replay.
+    pub commit_rule: Option<CommitRule>,
+    /// The encoded reply.
+    pub reply: Bytes,
+    /// What it wrote.
+    pub effects: Effects,
+}
+
+/// Work for the host, other than sending a message.
 #[derive(Debug)]
 pub enum Task {
-    /// Append to the write-ahead log, atomically and after all earlier ones. Once it is fsynced, call
-    /// `handle_synced` with its number. One call with the newest number covers several.
+    /// Append to the write-ahead log, atomically and after all earlier ones. Once it is fsynced,
+    /// call `handle_synced` with its number. One call with the newest number covers several.
     Save(Save),
-    /// Apply to the store, atomically and after all earlier ones, then call `handle_stored`. When it
-    /// would also survive a power loss, call `handle_durable`. There is no hurry about that.
-    Checkpoint(Checkpoint),
+    /// Apply to the store, atomically and after all earlier ones, then call `handle_stored`. When
+    /// it would also survive a power loss, call `handle_durable`. There is no hurry about that.
+    ApplyBatch(ApplyBatch),
     /// Send `ClientBody::View` to every connected client.
     Announce(Arc<View>),
     /// Off this thread, call [`Warm::run`] with disk reads allowed, then `handle_warmed`.
     Warm(Warm),
-    /// Stream a consistent copy of all the store's cells to `to`, whose host makes it durable beside its
-    /// own cells and calls `handle_snapshot`. Then, or on failure, call `handle_snapshot_sent`.
-    SendSnapshot { to: ReplicaId, term: Term },
+    /// Stream a consistent copy of all the store's cells to `to`, whose host makes it durable
+    /// beside its own cells and calls `handle_snapshot`. Then, or on failure, call
+    /// `handle_snapshot_sent`.
+    SendSnapshot {
+        /// The replica that needs it.
+        to: ReplicaId,
+        /// The term in which we lead.
+        term: Term,
+    },
     /// This replica is no longer a member: delete it. Its id must never be used again.
     Retire,
-    /// The leader knows of entries that this replica confirmed and no longer has. The node's disk is
-    /// old: stop, and start again as an empty node.
+    /// The leader knows of entries that this replica confirmed and no longer has. The node's disk
+    /// is old: stop, and start again as an empty node.
     DiskIsStale,
+    /// The leader has committed another entry at this index than this replica has. Acknowledged
+    /// writes are at stake, and this disk may hold their last copy: stop, leave it as it is, and
+    /// tell the operator.
+    Diverged(Index),
     /// Tell the operator.
     Report(Term, Milestone),
 }
@@ -84,106 +135,183 @@ pub enum Task {
 /// The steps of a change of leader, in their order. The time between two shows what was slow.
 #[derive(Clone, Copy, Debug)]
 pub enum Milestone {
-    HandingOver {
+    /// The leader has logged its handoff entry.
+    HandingOff {
+        /// The transferee's node.
         to: NodeId,
     },
-    Standing {
+    /// The leader cannot commit or hand off, and has stepped down.
+    Resigned,
+    /// A follower is asking for pre-votes.
+    Campaigning {
+        /// The last index of its log.
         last_index: Index,
     },
+    /// It has won.
     Elected {
+        /// The last index of its log.
         last_index: Index,
     },
-    /// In place of the two above, and of the three below.
-    Inherited,
-    /// A majority of witnesses hold `records` that the log lacks, and we hold all but `missing`.
+    /// A transferee leads. It needs no election and no recovery, so [`Milestone::Serving`] is next.
+    HandoffAccepted,
+    /// A majority of witnesses have listed their records.
     Listed {
+        /// How many of those the log lacks.
         records: usize,
+        /// How many of those we must fetch.
         missing: usize,
     },
+    /// The missing records have arrived.
     Fetched,
+    /// They have all been run, and the barrier is logged.
     Replayed {
+        /// How many were run.
         writes: usize,
     },
     /// The barrier is committed.
     Serving,
 }
 
-/// The parts take effect in the order of the fields.
+/// One atomic write to the write-ahead log. The parts take effect in the order of the fields.
 #[derive(Debug, Default)]
 pub struct Save {
+    /// For [`super::Replica::handle_synced`]. Each save's is one more than the last's.
     pub number: u64,
-    /// The staged snapshot replaces the cells, and the log is emptied and continues after this index.
-    /// Checkpoints issued earlier belong to the old cells, and later ones to the new.
+    /// The staged snapshot replaces the cells, and the log is emptied and continues after this
+    /// index. Apply batches issued earlier belong to the old cells, and later ones to the new.
     pub install_snapshot: Option<Index>,
     /// These replace any entries from the first one's index on.
     pub entries: Vec<Entry>,
+    /// Raft's term, vote and commit index.
     pub hard_state: Option<HardState>,
     /// Entries below this index may go.
     pub compact_log_below: Option<Index>,
-    /// A batch of witness records, opaque, with its number. Numbers rise by one, also across restarts
-    /// unless no batch was left.
+    /// A batch of witness records, opaque, with its number. Numbers rise by one, also across
+    /// restarts unless no batch was left.
     pub records: Option<(u64, Bytes)>,
     /// Record batches below this number may go.
     pub drop_records_below: Option<u64>,
 }
 
-#[derive(Debug)]
-pub struct Checkpoint {
+/// The effects of some committed entries, for the store.
+#[derive(Debug, Default)]
+pub struct ApplyBatch {
+    /// The last entry that the store has once this is applied.
     pub index: Index,
-    /// The data of committed entries, oldest first; [`Checkpoint::writes`] reads them.
+    /// The data of committed entries, oldest first; [`ApplyBatch::writes`] reads them.
     pub entries: Vec<Bytes>,
+    /// The writes to packs of tokens, which each replica makes from the entries.
+    pub packs: Effects,
     /// The new value of [`crate::state::STATE_CELL`].
     pub state: Bytes,
-    /// If set, hash all the cells exactly as of this checkpoint, for the `verify` with this id.
-    pub digest: Option<u64>,
+    /// If set, the host acts on it with the cells exactly as of this apply batch.
+    pub marker: Option<Marker>,
 }
 
-impl Checkpoint {
+impl ApplyBatch {
     /// Every write, in order, the state cell included. `None` deletes.
     pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let effects = self.entries.iter().flat_map(|data| crate::entry::effects(data));
-        effects.chain([(crate::state::STATE_CELL, Some(&self.state[..]))])
+        let packs = self.packs.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
+        effects.chain(packs).chain([(crate::state::STATE_CELL, Some(&self.state[..]))])
     }
+}
+
+/// Names a [`Warm`], so that the leader knows what was waiting for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WarmId {
+    pub(super) term: Term,
+    pub(super) number: u64,
 }
 
 /// A dry run that pulls what a step needs into the store's cache.
 #[derive(Debug)]
 pub struct Warm {
-    pub token: u64,
+    /// What to pass to `handle_warmed`.
+    pub id: WarmId,
     pub(super) work: WarmWork,
 }
 
 #[derive(Debug)]
 pub(super) enum WarmWork {
-    Command { command: Command, now_ms: u64 },
+    /// With the cells in which its tokens may be.
+    Command {
+        command: Command,
+        now_ms: u64,
+        is_long: bool,
+        token_cells: Vec<Cell>,
+    },
     Tag(Box<[u8]>),
-    Sweep { now_ms: u64, from: Cell, limit: usize },
+    Flush {
+        flush: Flush,
+        limit: usize,
+    },
+    Sweep {
+        deadlines: Deadlines,
+        now_ms: u64,
+        from: Cell,
+        limit: usize,
+    },
 }
 
 impl Warm {
+    /// Does the reads, and discards what comes of them.
     pub fn run(&self, executor: &mut Executor, cells: &dyn Cells) {
         match &self.work {
-            WarmWork::Command { command, now_ms } => {
+            WarmWork::Command { command, now_ms, is_long, token_cells } => {
+                token_cells.iter().for_each(|cell| drop(cells.get(cell)));
+                let cells = &WithoutTokens(cells);
                 for key in &command.keys {
                     cells.get(&onetrip_commands::tag_cell(key.tag()));
                 }
-                let outcome = executor.execute_briefly(command, Default::default(), *now_ms, cells);
+                let outcome = if *is_long {
+                    Ok(executor.execute(command, Default::default(), *now_ms, cells))
+                } else {
+                    executor.execute_briefly(command, Default::default(), *now_ms, cells)
+                };
                 if let Ok(Outcome::Overdue(key)) = outcome {
-                    executor.expire(&key, cells);
+                    _ = executor.expire(&key, cells);
                 }
             }
-            WarmWork::Tag(tag) => _ = super::leader::vacancies::vacant_home(tag, cells),
-            WarmWork::Sweep { now_ms, from, limit } => drop(executor.sweep(*now_ms, from, *limit, cells)),
+            WarmWork::Flush { flush, limit } => drop(flush.advance(executor, *limit, cells)),
+            WarmWork::Tag(tag) => _ = super::leader::home_of_empty_tag(tag, cells),
+            WarmWork::Sweep { deadlines, now_ms, from, limit } => {
+                drop(executor.sweep(*deadlines, *now_ms, from, *limit, cells))
+            }
         }
+    }
+}
+
+/// Takes every token for fresh, so that a dry run does not search the disk for one that is nowhere.
+struct WithoutTokens<'a>(&'a dyn Cells);
+
+impl Cells for WithoutTokens<'_> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        if is_about_a_token(cell) { None } else { self.0.get(cell) }
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.scan(from, until, visit);
+    }
+
+    fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {
+        self.0.scan_resumably(from, until, visit);
+    }
+
+    fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
+        self.0.scan_names(from, until, visit);
     }
 }
 
 /// What a replica finds on its disk. All empty for one that is about to join.
 #[derive(Default)]
 pub struct Saved {
-    /// The store's [`crate::state::STATE_CELL`]. A founding replica's host first makes
-    /// [`crate::state::State::founding`] durable there.
+    /// The store's [`crate::state::STATE_CELL`]. At bootstrap, a replica's host first makes
+    /// [`crate::state::State::initial`] durable there.
     pub state: Option<Bytes>,
+    /// Read from the same cells as `state`.
+    pub tokens: SavedTokens,
+    /// Raft's term, vote and commit index, from the last synced [`Save`].
     pub hard_state: HardState,
     /// The first and last index in the log, if it has entries.
     pub log: Option<(Index, Index)>,
@@ -199,49 +327,88 @@ pub struct Damaged(pub String);
 /// A replica's condition, for operators and tests.
 #[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Status {
+    /// Its current term.
     pub term: Term,
+    /// That term's leader, if it knows of one.
     pub leader: Option<ReplicaId>,
+    /// False while it is joining, or is a learner.
     pub is_voter: bool,
+    /// It votes, and its log ends short of what its leader last said was committed.
+    pub is_behind: bool,
+    /// It leads, but may still be recovering.
     pub is_leader: bool,
     /// It leads, and its barrier is committed.
     pub serving: bool,
     /// It serves, and has no wish to move, to rename witnesses or to change members.
     pub settled: bool,
+    /// The shard's voters, as far as it knows.
     pub voters: Vec<ReplicaId>,
+    /// The shard's learners, as far as it knows.
     pub learners: Vec<ReplicaId>,
+    /// The last entry in its log, on disk or not.
     pub last_index: Index,
+    /// The last entry that it has applied to its state.
     pub committed: Index,
+    /// The last entry whose effects are in its store.
     pub stored: Index,
+    /// The memory taken by the entries after that.
     pub tail_bytes: usize,
     /// Writes that this leader has logged and not yet committed.
     pub unordered_writes: usize,
+    /// How many records its witness holds.
     pub witness_records: usize,
+    /// About how much memory those take.
     pub witness_bytes: usize,
+    /// The memory that its index of ONCE tokens takes.
+    pub token_index_bytes: usize,
     /// A user's key that was found hot in the last few seconds, lossily as text.
     pub hot_key: Option<String>,
+    /// What it has done since it was opened.
     pub counters: Counters,
 }
 
 /// Totals since the replica was opened.
 #[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Counters {
+    /// Accepted handoffs are not counted here.
     pub elections_won: u64,
-    pub terms_inherited: u64,
+    /// How often it became the leader by a handoff.
+    pub handoffs_accepted: u64,
+    /// Writes that were replayed from witnesses' records.
     pub recovered_writes: u64,
+    /// How often a replay had to wait for a transaction's lock.
+    pub stalled_replays: u64,
+    /// Writes that ran beneath a lock whose values had not been sent yet.
+    pub writes_beneath_locks: u64,
+    /// Writes that it ran as the leader.
     pub executed_writes: u64,
+    /// Writes that arrived again after they had run.
     pub repeated_writes: u64,
+    /// Reads that it answered as the leader.
     pub reads: u64,
+    /// Requests that had to wait for the disk.
     pub cold_requests: u64,
+    /// Requests that the leader refused for want of room.
     pub refused_full: u64,
     /// Writes of a bulk load that waited for a slow follower.
     pub held_for_followers: u64,
-    /// Why the leader denied a fast verdict.
+    /// Why the leader denied a write the fast path.
     pub slow_conflict: u64,
-    pub slow_rule_changing: u64,
+    /// Writes denied the fast path because their witnesses were changing.
+    pub slow_quorum_changing: u64,
+    /// Writes denied the fast path because the leader's barrier was not committed yet.
     pub slow_new_leader: u64,
+    /// Writes to a key that several sessions were writing.
     pub hot_writes: u64,
+    /// ONCE tokens that this leader gave a cell of their own, for want of memory or because of
+    /// their long life.
+    pub loose_tokens: u64,
+    /// Writes that its witness recorded, repeats included.
     pub witness_accepts: u64,
+    /// Writes that its witness refused because another session had a record on their keys.
     pub witness_conflicts: u64,
+    /// Writes that its witness refused for want of memory.
     pub witness_full: u64,
+    /// How often it replaced its cells with a snapshot.
     pub snapshots_installed: u64,
 }

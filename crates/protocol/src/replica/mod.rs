@@ -1,53 +1,67 @@
 //! One copy of one shard: a Raft member, a witness and, at times, the leader.
 //!
-//! A write reaches the [`witness`], which records it unless another session's write to the same key is
-//! pending, and the [`leader`], which runs it and logs its effects. From there it takes the same road on
-//! every replica: [`saving`] puts entries on disk and tells Raft and the clients; [`applying`] folds
-//! committed entries into the [`State`], frees their witness records, and hands them to the store.
+//! A write reaches the [`witness`], which records it unless another session's write to the same key
+//! is pending, and the [`leader`], which runs it and logs its effects. From there it takes the same
+//! road on every replica: [`saving`] puts entries on disk and tells Raft and the clients;
+//! [`applying`] folds committed entries into the [`State`], frees their witness records, and hands
+//! them to the store.
+//!
+//! [`raft`] owns raft-rs, and lists our departures from Raft. The lead moves by an [`election`] or
+//! a [`handoff`]. [`io`] is the contract with the host, which is the server or the simulator.
 
 mod applying;
 mod election;
-mod head_start;
+mod feed;
+mod handoff;
 mod io;
 mod leader;
-mod log;
 mod peers;
+pub mod raft;
+mod retention;
 mod saving;
 mod snapshot;
-mod sponsoring;
-mod succession;
-mod terms;
+mod vote_piggyback;
 mod witness;
 
 use std::sync::Arc;
 
-use raft::RawNode;
-
-use self::applying::Checkpoints;
+use self::applying::Applier;
 use self::election::Election;
-use self::head_start::HeadStart;
+use self::handoff::Handoff;
 pub use self::io::*;
 use self::leader::Leader;
-use self::log::Log;
+use self::raft::{Log, Raft, Role};
+use self::retention::Retention;
 use self::saving::{Reply, Saves};
-use self::succession::Succession;
+use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
 use crate::codec;
-use crate::ids::{ClientId, Now, ReplicaId, ShardId, Term};
-use crate::message::{ClientBody, PeerBody, PeerMessage, Recipient, Request, ToClient, ToReplica, View};
+use crate::entry::Marker;
+use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId, ShardId, Term};
+use crate::message::{
+    ClientBody, PeerBody, PeerMessage, Recipient, Request, ToClient, ToReplica, View,
+};
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::State;
+use crate::tokens::Tokens;
 
+/// A state machine with no IO. Its host calls the `handle_*` methods and [`Replica::tick`], then
+/// [`Replica::flush`], and does what they have put in the [`Outbox`].
 pub struct Replica {
     core: Core,
-    /// Invariant: present exactly while Raft says that we lead and that term is on disk; new for each term.
+    /// Invariant: it is present exactly while Raft says that we lead and that term is on disk. Each
+    /// [`LeaderEpoch`] gets a new one.
     leader: Option<Leader>,
     election: Election,
-    head_start: HeadStart,
-    succession: Succession,
+    vote_piggyback: VotePiggyback,
+    handoff: Handoff,
     saves: Saves,
-    checkpoints: Checkpoints,
+    applier: Applier,
+    retention: Retention,
+    /// The highest commit index that a leader has told us. It may be beyond our log, and only tells
+    /// how far behind we are.
+    leader_commit: Index,
 }
 
 /// The parts that a replica has in every role.
@@ -55,16 +69,19 @@ struct Core {
     id: ReplicaId,
     shard: ShardId,
     settings: ReplicaSettings,
-    raft: RawNode<Log>,
-    /// As of the last committed entry that is on our disk.
+    raft: Raft,
+    /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
+    tokens: Tokens,
     counters: Counters,
+    /// See [`Surroundings::spare_cache_bytes`]. It is as of the last tick.
+    spare_cache_bytes: usize,
 }
 
 impl Core {
     fn term(&self) -> Term {
-        self.raft.raft.term
+        self.raft.term()
     }
 
     fn tell_client(&self, cx: &mut Context, client: ClientId, body: ClientBody) {
@@ -79,17 +96,24 @@ impl Core {
         cx.out.tasks.push(Task::Report(self.term(), milestone));
     }
 
-    /// False for a joiner until its first snapshot. Until then it serves no client.
+    /// False for a joining replica until its first snapshot. Until then it serves no client.
     fn has_state(&self) -> bool {
         self.committed.index > 0
     }
 
+    /// Whether Raft still has us as the leader of `epoch`'s term.
+    fn leads(&self, epoch: LeaderEpoch) -> bool {
+        self.raft.role() == Role::Leader && self.term() == epoch.term
+    }
+
     fn known_leader(&self) -> Option<ReplicaId> {
-        Some(self.raft.raft.leader_id).filter(|&id| id != raft::INVALID_ID).map(ReplicaId)
+        self.raft.known_leader()
     }
 }
 
 impl Replica {
+    /// Starts as a follower, from what the host found on disk. `seed` is the replica's only source
+    /// of randomness.
     pub fn open(
         id: ReplicaId,
         shard: ShardId,
@@ -104,31 +128,50 @@ impl Replica {
             None => State::default(),
         };
         let log = Log::open(&committed, saved.hard_state, saved.log, log, &settings)?;
-        let config = election::raft_config(id, &settings, committed.index);
-        let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-            .map_err(|error| Damaged(error.to_string()))?;
-        let witness = Witness::open(saved.records, &committed, settings.witness_bytes, now)?;
-        let core = Core { id, shard, settings, raft, committed, witness, counters: Counters::default() };
+        let raft = Raft::open(id, &settings, log)?;
+        let witness = Witness::open(saved.records, &committed, &settings, now)?;
+        let tokens = Tokens::new(saved.tokens, &committed.tokens);
+        let core = Core {
+            id,
+            shard,
+            settings,
+            raft,
+            committed,
+            witness,
+            tokens,
+            counters: Counters::default(),
+            spare_cache_bytes: 0,
+        };
         Ok(Replica {
             election: Election::new(seed, now),
-            head_start: HeadStart::default(),
-            succession: Succession::open(&core),
+            vote_piggyback: VotePiggyback::default(),
+            handoff: Handoff::open(&core),
             saves: Saves::new(core.term()),
-            checkpoints: Checkpoints::default(),
+            applier: Applier::default(),
+            retention: Retention::default(),
+            leader_commit: 0,
             leader: None,
             core,
         })
     }
 
+    /// This replica's Raft id.
     pub fn id(&self) -> ReplicaId {
         self.core.id
     }
 
-    /// Only the leader has one.
+    /// What clients need to know of the shard. `None` unless this replica leads.
     pub fn view(&self) -> Option<Arc<View>> {
         self.leader.as_ref().map(|leader| leader.view().clone())
     }
 
+    /// `None` unless this replica leads. If two calls give the same epoch, it led all the time in
+    /// between.
+    pub fn leader_epoch(&self) -> Option<LeaderEpoch> {
+        self.leader.as_ref().map(Leader::epoch)
+    }
+
+    /// Acts on a client's message. One that is malformed, or speaks for another client, is dropped.
     pub fn handle_client(&mut self, cx: &mut Context, from: ClientId, message: ToReplica) {
         let core = &mut self.core;
         if !core.has_state() {
@@ -137,7 +180,9 @@ impl Replica {
         match message {
             ToReplica::Write { request: bytes, record, execute } => {
                 let Ok(request) = codec::decode::<Request>(&bytes) else { return };
-                if request.id.session.client != from || !request.is_well_formed(core.settings.regions) {
+                if request.id.session.client != from
+                    || !request.is_well_formed(core.settings.regions)
+                {
                     return;
                 }
                 if record {
@@ -147,7 +192,7 @@ impl Replica {
                     (Some(execute), Some(leader)) => {
                         leader.handle_write(&mut self.core, cx, request, execute)
                     }
-                    (Some(_), None) => self.forward_to_heir(
+                    (Some(_), None) => self.forward_to_transferee(
                         cx,
                         from,
                         ToReplica::Write { request: bytes, record: false, execute },
@@ -158,7 +203,7 @@ impl Replica {
             ToReplica::Read { read, .. } if read.session.client != from => {}
             ToReplica::Read { read, view } => match &mut self.leader {
                 Some(leader) => leader.handle_read(core, cx, read, view),
-                None => self.forward_to_heir(cx, from, ToReplica::Read { read, view }),
+                None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }),
             },
             ToReplica::Probe { ticket } => {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
@@ -171,6 +216,8 @@ impl Replica {
         }
     }
 
+    /// The witness's part in a write. A refusal is not sent: the write then completes by the
+    /// ordered path, for which the client is waiting anyway.
     fn record(&mut self, cx: &mut Context, request: &Request, bytes: &[u8]) {
         let core = &mut self.core;
         let (id, term) = (request.id, core.term());
@@ -178,11 +225,12 @@ impl Replica {
         if !core.committed.is_new(id) {
             return;
         }
-        let is_hasty = broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
+        let is_hasty =
+            broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
         match core.witness.record(term, request, bytes) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;
-                let accepted = ClientBody::Recorded { id, term };
+                let accepted = ClientBody::Recorded { id: id.into(), term };
                 if is_hasty || broken(Break::AcceptBeforeSync) {
                     return core.tell_client(cx, id.session.client, accepted);
                 }
@@ -194,25 +242,35 @@ impl Replica {
         }
     }
 
+    /// Runs the timers. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, cx: &mut Context) {
-        self.core.raft.mut_store().refill_read_budget();
+        self.core.spare_cache_bytes = cx.surroundings.spare_cache_bytes;
         self.election.tick(&mut self.core, cx);
         self.follow_raft_role(cx);
-        if self.leader.as_ref().is_some_and(|leader| leader.has_waited_for_heir(cx.now)) {
-            self.yield_to_heir(cx);
+        if self.leader.as_ref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now)) {
+            self.yield_to_transferee(cx);
         }
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.core, cx);
         }
+        if self.leader.take_if(|leader| leader.must_resign(&self.core, cx)).is_some() {
+            self.core.report(cx, Milestone::Resigned);
+            self.core.raft.step_down();
+        }
         self.offer_orphans(cx);
+        self.tick_retention(cx);
     }
 
+    /// Tells the leader of our witness's old records, so that it runs their writes.
+    ///
     /// A record whose client died before reaching the leader would block its keys for ever.
     fn offer_orphans(&mut self, cx: &mut Context) {
         let core = &mut self.core;
         let mut ids = core.witness.orphans(core.term(), cx.now, core.settings.orphan_after_us);
-        // A lying client can declare a write complete that was never logged. No entry will free that record.
-        ids.extract_if(.., |id| !core.committed.is_new(*id)).for_each(|id| core.witness.drop_request(id));
+        // A lying client can declare a write complete that was never logged. No entry will free
+        // that record.
+        ids.extract_if(.., |id| !core.committed.is_new(*id))
+            .for_each(|id| core.witness.drop_request(id));
         if broken(Break::DropOnTimer) {
             return ids.into_iter().for_each(|id| core.witness.drop_request(id));
         }
@@ -224,22 +282,27 @@ impl Replica {
         }
     }
 
-    pub fn handle_warmed(&mut self, cx: &mut Context, token: u64) {
+    /// The [`Task::Warm`] with this id is done.
+    pub fn handle_warmed(&mut self, cx: &mut Context, id: WarmId) {
         if let Some(leader) = &mut self.leader {
-            leader.handle_warmed(&mut self.core, cx, token);
+            leader.handle_warmed(&mut self.core, cx, id);
         }
     }
 
-    /// Has every replica hash its cells at one index. False unless this one leads and can log.
-    pub fn request_digest(&mut self, cx: &mut Context, id: u64) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.request_digest(&mut self.core, cx, id))
+    /// Logs `marker`, which every replica then passes to its host. False unless this one leads and
+    /// can log.
+    pub fn log_marker(&mut self, cx: &mut Context, marker: Marker) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.log_marker(&mut self.core, cx, marker))
     }
 
     /// Turns all that the steps since the last call have set in motion into messages and tasks.
     pub fn flush(&mut self, cx: &mut Context) {
+        // A deposed leader must log nothing and answer nobody.
+        assert!(self.leader_epoch().is_none_or(|epoch| self.core.leads(epoch)));
         if let Some(leader) = &mut self.leader {
             leader.work(&mut self.core, cx);
         }
+        // Applying entries may make the leader log more, so this goes on until Raft has no work.
         loop {
             if let Some(leader) = &mut self.leader {
                 leader.flush(&mut self.core, cx);
@@ -248,7 +311,7 @@ impl Replica {
                 break;
             }
         }
-        self.checkpoints.flush(&self.core, cx);
+        self.applier.flush(&mut self.core, cx);
     }
 
     /// When `flush` has work to do even without further input.
@@ -256,20 +319,23 @@ impl Replica {
         self.leader.as_ref().and_then(|leader| leader.flush_due_us(&self.core))
     }
 
+    /// The replica's condition now.
     pub fn status(&self) -> Status {
         let core = &self.core;
         let mut status = Status {
             term: core.term(),
             leader: core.known_leader(),
-            is_voter: core.raft.raft.promotable(),
+            is_voter: core.raft.is_voter(),
+            is_behind: core.raft.is_voter() && core.raft.last_index() < self.leader_commit,
             voters: core.committed.members.voters.clone(),
             learners: core.committed.members.learners.clone(),
-            last_index: core.raft.raft.raft_log.last_index(),
+            last_index: core.raft.last_index(),
             committed: core.committed.index,
-            stored: core.raft.store().stored(),
-            tail_bytes: core.raft.store().tail_bytes(),
+            stored: core.raft.log().stored(),
+            tail_bytes: core.raft.log().tail_bytes(),
             witness_records: core.witness.len(),
             witness_bytes: core.witness.bytes(),
+            token_index_bytes: core.tokens.index.bytes(),
             counters: core.counters,
             ..Status::default()
         };

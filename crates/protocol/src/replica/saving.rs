@@ -1,24 +1,27 @@
-//! Puts Raft's entries and the witness's records on disk, and holds back every promise until they are.
+//! Puts Raft's entries and the witness's records on disk, and holds back every promise until they
+//! are.
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{Message, MessageType};
-use raft::{Ready, StateRole};
-
-use super::{Context, Core, Replica, Save, Task, head_start};
+use super::raft::{Entry, Message, MessageType, Raft, Ready, Role};
+use super::{Context, Core, Replica, Save, Task, vote_piggyback};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
+/// A message that may have to wait for the disk.
 pub enum Reply {
     Client(ClientId, ClientBody),
     Peer(ReplicaId, PeerBody),
 }
 
+/// The saves that the host has been given, and the replies that wait for them.
 pub struct Saves {
+    /// The number of the last [`Save`]. The first is 1.
     last_number: u64,
+    /// The term that a restart would find on disk.
     synced_term: Term,
     /// Replies that depend on the next save.
     unsaved: Vec<Reply>,
@@ -26,11 +29,13 @@ pub struct Saves {
     in_flight: VecDeque<InFlight>,
 }
 
+/// What is to be done once a save is synced.
 struct InFlight {
     /// The save that must be synced first.
     number: u64,
-    /// Raft's number for what it holds.
+    /// The number of the [`Ready`] that is then on disk, if there was one.
     ready: Option<u64>,
+    /// The term that is then on disk.
     term: Term,
     replies: Vec<Reply>,
 }
@@ -45,21 +50,25 @@ impl Saves {
         self.unsaved.push(reply);
     }
 
+    /// The term that a restart would find on disk.
     pub fn synced_term(&self) -> Term {
         self.synced_term
     }
 
-    pub fn in_progress(&self) -> bool {
+    fn in_progress(&self) -> bool {
         !self.in_flight.is_empty()
     }
 }
 
 impl Replica {
+    /// The [`Save`] with this number is synced, and so are all before it.
     pub fn handle_synced(&mut self, cx: &mut Context, number: u64) {
+        assert!(number <= self.saves.last_number, "a save is synced that was never made");
         while let Some(synced) = self.saves.in_flight.pop_front_if(|save| save.number <= number) {
+            assert!(synced.term >= self.saves.synced_term);
             self.saves.synced_term = synced.term;
             if let Some(ready) = synced.ready {
-                self.core.raft.on_persist_ready(ready);
+                self.core.raft.handle_synced(ready);
             }
             synced.replies.into_iter().for_each(|reply| send(&self.core, cx, reply));
         }
@@ -71,19 +80,12 @@ impl Replica {
         let mut save = Save::default();
         let mut ready_number = None;
         let mut must_save = false;
-        if self.core.raft.has_ready() {
-            let mut ready = self.core.raft.ready();
-            (ready_number, must_save) = (Some(ready.number()), ready.must_sync());
-            if !ready.snapshot().is_empty() {
-                save.install_snapshot = Some(ready.snapshot().get_metadata().index);
-            }
-            save.entries = ready.take_entries();
-            self.core.raft.mut_store().append(&save.entries);
-            self.succession.note_saving(&self.core, save.entries.last());
-            self.route_messages(cx, &mut ready, &save);
-            let committed = ready.take_committed_entries();
-            self.core.raft.advance_append_async(ready);
-            self.apply(cx, committed);
+        if let Some(mut ready) = self.core.raft.take_ready() {
+            (ready_number, must_save) = (Some(ready.number), ready.must_sync);
+            self.handoff.note_saving(&self.core, ready.entries.last());
+            self.route_messages(cx, &mut ready);
+            (save.install_snapshot, save.entries) = (ready.snapshot, ready.entries);
+            self.apply(cx, ready.committed);
         }
         if broken(Break::DropOnAppend) {
             for op in save.entries.iter().flat_map(|entry| entry::ops(entry::data_of(entry))) {
@@ -93,9 +95,10 @@ impl Replica {
             }
         }
         save.records = self.core.witness.take_unsaved(cx.now);
-        save.compact_log_below = self.checkpoints.take_compaction();
+        save.compact_log_below = self.applier.take_compaction();
         must_save |= save.records.is_some() || save.compact_log_below.is_some();
-        // Freed records ride along with other saves. Alone they are worth one only when they are the last.
+        // Dropping old records from disk is not worth a sync, so it rides along with other saves.
+        // But an empty witness may mean an idle shard, which makes no others.
         if must_save || self.core.witness.len() == 0 {
             save.drop_records_below = self.core.witness.take_freed();
             must_save |= save.drop_records_below.is_some();
@@ -106,9 +109,10 @@ impl Replica {
         if must_save {
             saves.last_number += 1;
             save.number = saves.last_number;
-            save.hard_state = Some(self.core.raft.raft.hard_state());
+            save.hard_state = Some(self.core.raft.hard_state());
             cx.out.tasks.push(Task::Save(save));
         }
+        // With nothing new to save, replies still wait for the saves that are under way.
         if must_save || ready_number.is_some() || !saves.unsaved.is_empty() {
             let (number, replies) = (saves.last_number, std::mem::take(&mut saves.unsaved));
             saves.in_flight.push_back(InFlight {
@@ -124,31 +128,36 @@ impl Replica {
         ready_number.is_some()
     }
 
-    fn route_messages(&mut self, cx: &mut Context, ready: &mut Ready, save: &Save) {
+    /// Sends each of Raft's messages, or queues it behind the next save.
+    fn route_messages(&mut self, cx: &mut Context, ready: &mut Ready) {
         let core = &self.core;
-        for message in ready.take_messages() {
+        for message in ready.send_now.drain(..) {
             send(core, cx, to_peer(message));
         }
-        let leads = core.raft.raft.state == StateRole::Leader;
-        let mut matched = save.entries.last().filter(|_| leads).map(|entry| (core.term(), entry.index));
-        for mut message in ready.take_persisted_messages() {
-            head_start::add_log_end(core, &mut message);
+        let leads = core.raft.role() == Role::Leader;
+        // How far our disk will match the log of which term's leader, once `ready` is saved.
+        let mut matched =
+            ready.entries.last().filter(|_| leads).map(|entry| (core.term(), entry.index));
+        for message in ready.send_when_synced.drain(..) {
             if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
                 matched = matched.max(Some((message.term, message.index)));
             }
-            if broken(Break::DirectAckLastIndex) && message.msg_type == MessageType::MsgHeartbeatResponse {
-                let matched =
-                    ClientBody::Matched { term: message.term, index: core.raft.raft.raft_log.last_index() };
-                let clients =
-                    core.raft.store().tail().flat_map(|entry| entry::clients(entry::data_of(entry)));
-                self.saves.unsaved.extend(clients.map(|client| Reply::Client(client, matched.clone())));
-            }
-            // A heartbeat's answer promises only the term, so a slow disk need not look like a dead node.
-            if message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.saves.synced_term
+            if broken(Break::DirectAckLastIndex)
+                && message.msg_type == MessageType::MsgHeartbeatResponse
             {
+                let matched =
+                    ClientBody::Matched { term: message.term, index: core.raft.last_index() };
+                let clients =
+                    core.raft.log().tail().flat_map(|entry| entry::clients(entry::data_of(entry)));
+                self.saves
+                    .unsaved
+                    .extend(clients.map(|client| Reply::Client(client, matched.clone())));
+            }
+            if Raft::may_precede_sync(&message, self.saves.synced_term) {
                 send(core, cx, to_peer(message));
             } else {
-                let (to, question) = (ReplicaId(message.to), head_start::early_question(core, &message));
+                let (to, question) =
+                    (ReplicaId(message.to), vote_piggyback::early_question(core, &message));
                 self.saves.unsaved.push(to_peer(message));
                 self.saves.unsaved.extend(question.map(|question| Reply::Peer(to, question)));
             }
@@ -156,13 +165,22 @@ impl Replica {
         if let Some((term, index)) = matched
             && matches!(core.settings.write_path, WritePath::Direct | WritePath::Best)
         {
-            self.acknowledge_directly(cx, save, term, index);
+            self.acknowledge_directly(cx, &ready.entries, term, index);
         }
     }
 
-    /// Tells the entries' clients what we tell the leader, which saves them the leader's last hop.
-    fn acknowledge_directly(&mut self, cx: &mut Context, save: &Save, term: Term, index: Index) {
-        for client in super::applying::clients_of(&save.entries) {
+    /// Tells the entries' clients what we tell the leader: that our disk has its log up to `index`.
+    ///
+    /// In Raft only the leader counts such answers (thesis, 3.5). A client that counts a majority,
+    /// all in the term of its entry, knows the same one hop sooner.
+    fn acknowledge_directly(
+        &mut self,
+        cx: &mut Context,
+        entries: &[Entry],
+        term: Term,
+        index: Index,
+    ) {
+        for client in super::applying::clients_of(entries) {
             let reply = Reply::Client(client, ClientBody::Matched { term, index });
             if broken(Break::DirectAckBeforeSync) {
                 send(&self.core, cx, reply);
@@ -180,7 +198,9 @@ fn to_peer(message: Message) -> Reply {
 fn send(core: &Core, cx: &mut Context, reply: Reply) {
     match reply {
         Reply::Client(client, body) => core.tell_client(cx, client, body),
-        Reply::Peer(to, PeerBody::Raft(message)) if message.msg_type == MessageType::MsgSnapshot => {
+        Reply::Peer(to, PeerBody::Raft(message))
+            if message.msg_type == MessageType::MsgSnapshot =>
+        {
             cx.out.tasks.push(Task::SendSnapshot { to, term: message.term });
         }
         Reply::Peer(to, body) => core.tell_peer(cx, to, body),

@@ -1,19 +1,29 @@
-//! Commands whose keys are in several shards.
+//! Runs commands whose keys are in several shards, atomically.
 //!
-//! A client's [`Coordinator`] drives each through the steps of [`onetrip_commands::transaction`]: one round
-//! trip to lock the keys on every shard but the *home* shard, and one to decide there. It keeps nothing that
-//! must survive it, since another client's patrol finishes whatever it leaves behind ([`cleanup`]).
+//! A command locks and reads its keys on every shard but one, the *home* shard. It then runs there
+//! as one ordinary write, the *decision*, which is given the locked values. Last, its results are
+//! written back to the other shards, which unlocks them. The decision alone says whether the
+//! command took effect, so unlike in two-phase commit there is no coordinator's log to lose.
+//! [`onetrip_commands::transaction`] defines the steps.
 //!
-//! - The home is the shard of the hottest key ([`heat`]), so a guild's bank is never locked.
-//! - Requests that want the same lock queue here, and then share one attempt ([`schedule`]).
-//! - An older attempt waits for a younger one. A younger one soon gives way, and starts again with the age
-//!   that it had ([`attempt`]). So there is no deadlock, and everyone becomes the oldest in time.
-//! - A stream's requests on one key take effect in order. If that key is on the home shard, each decision
-//!   follows the last without waiting for its answer, and is conditional on it.
+//! A client's [`Coordinator`] sends the steps. It calls each command a *job*, and each try at one
+//! or more jobs an *attempt*. It keeps nothing that must survive it, since another client's lock
+//! resolver finishes whatever it leaves behind (`cleanup`).
+//!
+//! - Usually it sends the locks and the decision at once, and the leaders do the rest among
+//!   themselves. A command that only reads goes to one leader and locks nothing. If that fails, it
+//!   takes the steps one by one.
+//! - The home is the shard of the most used key (`hot_keys`), so a guild's bank is never locked.
+//! - Jobs that want the same lock queue here, and then share one attempt (`schedule`).
+//! - An older attempt waits for a younger one. A younger one soon gives way, and starts again with
+//!   the age that it had (`attempt`). As in wait-die, there is no deadlock, and everyone becomes
+//!   the oldest in time.
+//! - A stream's commands on one key take effect in order. If that key is on the home shard, each
+//!   decision follows the last without waiting for its answer, and is conditional on it.
 
 mod attempt;
 mod cleanup;
-mod heat;
+mod hot_keys;
 mod queue;
 mod schedule;
 mod sessions;
@@ -27,7 +37,7 @@ use onetrip_commands::{Command, Key};
 
 use self::attempt::Attempt;
 use self::cleanup::Cleanup;
-use self::heat::Heat;
+use self::hot_keys::HotKeys;
 use self::queue::{JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
@@ -39,10 +49,12 @@ const SHARDS_OF_ROOM: usize = 4;
 
 /// The client's [`Sessions`], and its callers. No method may call back into the coordinator.
 pub trait Host<T> {
-    /// [`Sessions::is_busy`].
+    /// Calls [`Sessions::is_busy`] for that shard.
     fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool;
-    /// [`Sessions::submit`]. The outcome of a step must be given to [`Coordinator::handle`].
+    /// Calls [`Sessions::submit`] for that shard. The outcome of a step must be given to
+    /// [`Coordinator::handle`].
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<T>);
+    /// Answers a caller.
     fn finish(&mut self, token: T, result: Result<Completion, Failure>);
 }
 
@@ -53,31 +65,42 @@ pub struct Ticket {
     shard: ShardId,
 }
 
+/// Why a step was sent, which says who gets its answer.
 #[derive(Clone, Copy, Debug)]
 enum Purpose {
     /// A lock, or on the home shard the decision.
     Attempt(Serial),
+    /// The question to the ONCE token of a job that cannot run.
+    Refusal(JobId),
+    /// The question of what became of a suspect attempt.
     Resolve(Serial),
+    /// The question of whether one lock of a staged decision was committed.
+    Verify(Serial),
+    /// A write-back or an unlock.
     Release(Serial),
+    /// The deletion of records that are needed no more.
     Forget,
-    Survey,
+    /// The question of which attempts are unfinished in a shard.
+    ScanLedger,
 }
 
 /// Numbers attempts, and separately their endings.
 type Serial = u64;
 
+/// One client's commands that span shards. `T` is a token that the caller gets back with each
+/// result.
 pub struct Coordinator<T> {
     client: ClientId,
     shards: u16,
     settings: ClientSettings,
     queue: Queue<T>,
     /// Waiting jobs that something has happened to. Empty between calls.
-    stirred: BTreeSet<JobId>,
+    woken: BTreeSet<JobId>,
     attempts: BTreeMap<Serial, Attempt>,
     next_serial: Serial,
     /// No attempt is born earlier, whatever our clock says: some shard would refuse it.
     earliest_birth_ms: u64,
-    heat: Heat,
+    hot_keys: HotKeys,
     cleanup: Cleanup,
 }
 
@@ -94,17 +117,18 @@ impl<T> Context<'_, T> {
 }
 
 impl<T> Coordinator<T> {
+    /// An idle coordinator for a cluster of so many shards.
     pub fn new(client: ClientId, shards: u16, settings: ClientSettings) -> Self {
         Coordinator {
             client,
             shards,
             settings,
             queue: Queue::default(),
-            stirred: BTreeSet::new(),
+            woken: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_serial: 0,
             earliest_birth_ms: 0,
-            heat: Heat::default(),
+            hot_keys: HotKeys::default(),
             cleanup: Cleanup::new(shards),
         }
     }
@@ -124,8 +148,16 @@ impl<T> Coordinator<T> {
         command.keys.iter().any(|key| self.queue.before(stream, key, JobId::MAX).is_some())
     }
 
-    /// `command` must have keys. Those of one `stream` that share a key take effect in order.
-    pub fn submit(&mut self, now: Now, stream: u64, command: Command, token: T, host: &mut dyn Host<T>) {
+    /// Takes a command, which must have keys. Those of one `stream` that share a key take effect in
+    /// order.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        stream: u64,
+        command: Command,
+        token: T,
+        host: &mut dyn Host<T>,
+    ) {
         if self.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
             || self.queue.bytes() >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
         {
@@ -133,18 +165,20 @@ impl<T> Coordinator<T> {
         }
         let cx = &mut Context { now, host };
         for key in &command.keys {
-            self.heat.note(key);
-            // The plain command is a use too. With that key at home, the others are locked while it is under way.
+            self.hot_keys.note(key);
+            // The plain command is a use too. With that key at home, the others are locked while it
+            // is under way.
             if cx.host.is_busy(key.shard(self.shards), stream, key) {
-                self.heat.note(key);
+                self.hot_keys.note(key);
             }
         }
         let job = self.queue.push(now, stream, command, token);
-        self.stirred.insert(job);
+        self.woken.insert(job);
         self.correct_homes(cx, job);
         self.schedule(cx);
     }
 
+    /// Takes the outcome of a step that it has sent.
     pub fn handle(
         &mut self,
         now: Now,
@@ -153,8 +187,13 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         let cx = &mut Context { now, host };
+        if let Purpose::Refusal(job) = ticket.purpose {
+            self.finish(cx, job, result);
+            return self.schedule(cx);
+        }
         let reply = result.and_then(|Completion { reply, path }| {
-            let unreadable = Failure::Unknown("a shard did not understand a step of the transaction");
+            let unreadable =
+                Failure::Unknown("a shard did not understand a step of the transaction");
             Ok((StepReply::decode(&reply).ok_or(unreadable)?, path))
         });
         match ticket.purpose {
@@ -164,23 +203,28 @@ impl<T> Coordinator<T> {
         self.schedule(cx);
     }
 
-    /// `patrols` says in which shards this client looks for abandoned transactions. Each needs someone.
-    pub fn tick(&mut self, now: Now, patrols: &dyn Fn(ShardId) -> bool, host: &mut dyn Host<T>) {
+    /// Retries, gives up on very late commands, and looks for abandoned transactions in the shards
+    /// for which `resolves` is true. Each shard needs some client to do that. Call it every
+    /// [`TICK_US`](crate::settings::TICK_US).
+    pub fn tick(&mut self, now: Now, resolves: &dyn Fn(ShardId) -> bool, host: &mut dyn Host<T>) {
         let cx = &mut Context { now, host };
-        self.heat.tick(now);
+        self.hot_keys.tick(now);
         self.give_up_on_old_jobs(cx);
         self.tick_attempts(cx);
         // Nothing tells us when a stream's plain commands complete.
-        self.stirred.extend(self.queue.waiting());
+        self.woken.extend(self.queue.waiting());
         self.schedule(cx);
-        self.cleanup.tick(cx, patrols);
+        self.cleanup.tick(cx, resolves);
     }
 
     fn give_up_on_old_jobs(&mut self, cx: &mut Context<T>) {
-        let Some(born_by_us) = cx.now.mono_us.checked_sub(self.settings.give_up_after_us) else { return };
+        let Some(born_by_us) = cx.now.mono_us.checked_sub(self.settings.give_up_after_us) else {
+            return;
+        };
         for id in self.queue.unanswered_since(born_by_us) {
             match self.queue[id].attempt {
-                // The job stays until the decision is known, so that nothing behind it can overtake it.
+                // The job stays until the decision is known, so that nothing behind it can overtake
+                // it.
                 Some(serial) if self.attempts[&serial].is_deciding() => {
                     let failure = Failure::Unknown("the deciding shard did not answer in time");
                     self.queue[id]
@@ -189,6 +233,8 @@ impl<T> Coordinator<T> {
                         .into_iter()
                         .for_each(|token| cx.host.finish(token, Err(failure)));
                 }
+                // Its shard's client gives up in its own time.
+                None if self.queue[id].is_refused => {}
                 attempt => {
                     attempt.into_iter().for_each(|serial| self.withdraw(cx, serial));
                     self.finish(
@@ -202,7 +248,7 @@ impl<T> Coordinator<T> {
     }
 
     fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
-        self.queue.stir_around(id, &mut self.stirred);
+        self.queue.wake_neighbours(id, &mut self.woken);
         if let Some(token) = self.queue.remove(id).token {
             cx.host.finish(token, result);
         }

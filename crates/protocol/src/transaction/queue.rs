@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use foldhash::HashMap;
 use onetrip_commands::transaction::Wanted;
 use onetrip_commands::{Command, Key};
+use smallvec::SmallVec;
 
 use super::Serial;
 use crate::ids::Now;
@@ -16,6 +17,7 @@ const KEY_OVERHEAD: usize = 256;
 /// In order of arrival.
 pub type JobId = u64;
 
+/// One command that the coordinator has yet to finish.
 pub struct Job<T> {
     pub stream: u64,
     pub command: Command,
@@ -27,19 +29,34 @@ pub struct Job<T> {
     /// Whether it has ever been in an attempt.
     pub has_started: bool,
     pub wanted: Wanted,
+    /// If it only reads: what to peek at, and how often that has been too little. It may include
+    /// what the reads behind it lack, so it is kept apart from what decides a refusal.
+    pub to_peek: Wanted,
+    pub short_peeks: u8,
     /// How often it has proved too large for a batch, or has lacked data. If ever, it runs alone.
     pub misfits: u8,
+    /// How often the leaders could not see it through among themselves, and how often it gave way
+    /// while they tried.
+    pub unassisted: u8,
+    pub given_way: u8,
+    /// It only reads, but is in a pipeline whose keys would not stand still.
+    pub must_lock: bool,
+    /// It will never run, and waits only for its ONCE token to say what its answer is.
+    pub is_refused: bool,
 }
 
+/// Who is using one key.
 #[derive(Default)]
 pub struct KeyUse {
     /// Every job on the key, by stream.
-    lines: BTreeSet<(u64, JobId)>,
+    by_stream: BTreeSet<(u64, JobId)>,
     pub waiting: BTreeSet<JobId>,
-    /// The attempt that has locked it, or is about to. No two of one client's attempts compete for a lock.
-    pub locker: Option<Serial>,
+    /// This client's attempts that have locked it or are about to. See [`super::schedule`] for how
+    /// many may.
+    pub lockers: SmallVec<[Serial; 2]>,
 }
 
+/// The jobs in order of arrival, with an index of their keys.
 pub struct Queue<T> {
     jobs: BTreeMap<JobId, Job<T>>,
     next_id: JobId,
@@ -55,7 +72,8 @@ impl<T> Default for Queue<T> {
 }
 
 fn size(command: &Command) -> usize {
-    command.program.len() + command.keys.iter().map(|key| KEY_OVERHEAD + key.as_bytes().len()).sum::<usize>()
+    command.program.len()
+        + command.keys.iter().map(|key| KEY_OVERHEAD + key.as_bytes().len()).sum::<usize>()
 }
 
 impl<T> Queue<T> {
@@ -73,10 +91,12 @@ impl<T> Queue<T> {
         self.bytes += size(&command);
         for key in &command.keys {
             let usage = self.keys.entry(key.clone()).or_default();
-            usage.lines.insert((stream, id));
+            usage.by_stream.insert((stream, id));
             usage.waiting.insert(id);
         }
         let wanted = Wanted::guess(&command);
+        let to_peek =
+            if command.read_only { Wanted::guess_freely(&command) } else { Wanted::default() };
         self.jobs.insert(
             id,
             Job {
@@ -87,7 +107,13 @@ impl<T> Queue<T> {
                 attempt: None,
                 has_started: false,
                 wanted,
+                to_peek,
+                short_peeks: 0,
                 misfits: 0,
+                unassisted: 0,
+                given_way: 0,
+                must_lock: false,
+                is_refused: false,
             },
         );
         id
@@ -98,12 +124,13 @@ impl<T> Queue<T> {
         self.bytes -= size(&job.command);
         for key in &job.command.keys {
             let Some(usage) = self.keys.get_mut(key) else { continue };
-            usage.lines.remove(&(job.stream, id));
+            usage.by_stream.remove(&(job.stream, id));
             usage.waiting.remove(&id);
-            if usage.lines.is_empty() {
+            if usage.by_stream.is_empty() {
                 self.keys.remove(key);
             }
         }
+        assert!(!self.jobs.is_empty() || self.keys.is_empty() && self.bytes == 0);
         job
     }
 
@@ -123,35 +150,43 @@ impl<T> Queue<T> {
         &self.keys[key]
     }
 
-    pub fn set_locker(&mut self, key: &Key, locker: Option<Serial>) {
-        self.keys.get_mut(key).expect("a job's keys are listed").locker = locker;
+    pub fn lockers(&mut self, key: &Key) -> &mut SmallVec<[Serial; 2]> {
+        &mut self.keys.get_mut(key).expect("a job's keys are listed").lockers
     }
 
     /// The stream's last job on `key` before `id`.
     pub fn before(&self, stream: u64, key: &Key, id: JobId) -> Option<JobId> {
-        self.keys.get(key)?.lines.range((stream, 0)..(stream, id)).next_back().map(|&(_, id)| id)
+        self.keys
+            .get(key)?
+            .by_stream
+            .range((stream, 0)..(stream, id))
+            .next_back()
+            .map(|&(_, id)| id)
     }
 
     /// The jobs that come just before this one in its stream, one for each key.
     pub fn predecessors(&self, id: JobId) -> impl Iterator<Item = (&Key, JobId)> {
         let job = &self[id];
-        job.command.keys.iter().filter_map(move |key| Some((key, self.before(job.stream, key, id)?)))
-    }
-
-    pub fn successors(&self, id: JobId) -> impl Iterator<Item = JobId> {
-        let job = &self[id];
-        let later = (job.stream, id + 1)..=(job.stream, JobId::MAX);
         job.command
             .keys
             .iter()
-            .filter_map(move |key| self.keys[key].lines.range(later.clone()).next().map(|line| line.1))
+            .filter_map(move |key| Some((key, self.before(job.stream, key, id)?)))
     }
 
-    /// Adds to `stirred` the jobs that may have been waiting for this one.
-    pub fn stir_around(&self, id: JobId, stirred: &mut BTreeSet<JobId>) {
-        stirred.extend(self.successors(id));
+    /// The jobs that come just after this one in its stream, one for each key.
+    pub fn successors(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        let job = &self[id];
+        let later = (job.stream, id + 1)..=(job.stream, JobId::MAX);
+        job.command.keys.iter().filter_map(move |key| {
+            self.keys[key].by_stream.range(later.clone()).next().map(|line| line.1)
+        })
+    }
+
+    /// Adds to `woken` the jobs that may have been waiting for this one.
+    pub fn wake_neighbours(&self, id: JobId, woken: &mut BTreeSet<JobId>) {
+        woken.extend(self.successors(id));
         let others = |key| self.keys[key].waiting.iter().find(|&&other| other != id);
-        stirred.extend(self[id].command.keys.iter().filter_map(others));
+        woken.extend(self[id].command.keys.iter().filter_map(others));
     }
 
     pub fn get(&self, id: JobId) -> Option<&Job<T>> {
@@ -162,6 +197,7 @@ impl<T> Queue<T> {
         self.jobs.iter().filter(|(_, job)| job.attempt.is_none()).map(|(&id, _)| id)
     }
 
+    /// The jobs that arrived by that time, and whose callers are still waiting.
     pub fn unanswered_since(&self, born_by_us: u64) -> Vec<JobId> {
         let old = self.jobs.iter().take_while(|(_, job)| job.born.mono_us <= born_by_us);
         old.filter(|(_, job)| job.token.is_some()).map(|(&id, _)| id).collect()

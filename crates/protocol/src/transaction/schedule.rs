@@ -1,8 +1,13 @@
 //! Decides when a waiting job may start, and which others go with it.
 //!
-//! A lock is held for two round trips, so a key that many want could change hands only a few times a second.
-//! Instead, all of this client's jobs that wait for it join one attempt, and run one after another at its
-//! decision. A hundred buyers of one item then cost one turn for each gateway.
+//! A lock is held for one or two commits, so a key that many want could change hands only a few
+//! times a second. Instead, all of this client's jobs that wait for it join one attempt, and run
+//! one after another at its decision. A hundred buyers of one item then cost one attempt for each
+//! gateway.
+//!
+//! One attempt may go ahead while another has the lock, to queue in the leader. The lock then
+//! changes hands there, where a job that waited here would first have the answer cross an ocean and
+//! its own steps cross back.
 
 use std::collections::BTreeSet;
 
@@ -16,8 +21,13 @@ use super::{Context, Coordinator, Serial, Token};
 use crate::ids::ShardId;
 use crate::sabotage::{Break, broken};
 
-const BATCH_JOBS: usize = 256;
-const BATCH_BYTES: usize = 1 << 20;
+pub const BATCH_JOBS: usize = onetrip_commands::transaction::STEP_BATCH;
+pub const BATCH_BYTES: usize = 1 << 20;
+const CROWD_KEYS: usize = REQUEST_KEYS / 4;
+/// A job waits a good part of a second for a key that is fought over, and a second attempt would
+/// wait as long again. So a new job on such a key is left for the next tick unless it is this old,
+/// by which time whatever was pipelined with it can join the same attempt.
+const GATHER_US: u64 = 2_000;
 
 /// An attempt as it is being put together.
 #[derive(Clone, Copy)]
@@ -28,10 +38,10 @@ struct Batch {
 }
 
 impl<T> Coordinator<T> {
-    /// Moves each stirred job on, oldest first.
+    /// Moves each woken job on, oldest first.
     pub(super) fn schedule(&mut self, cx: &mut Context<T>) {
-        while let Some(id) = self.stirred.pop_first() {
-            match self.queue.get(id).map(|job| job.attempt) {
+        while let Some(id) = self.woken.pop_first() {
+            match self.queue.get(id).filter(|job| !job.is_refused).map(|job| job.attempt) {
                 Some(None) => self.try_start(cx, id),
                 Some(Some(serial)) => self.try_decide(cx, serial),
                 None => {}
@@ -39,15 +49,16 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// The first few deposits can't know that the bank is the hot key. As soon as another job shows that,
-    /// an attempt that is locking it starts again. Its release travels right behind its lock.
+    /// The first few deposits into a guild's bank cannot know that it is the hot key, and may lock
+    /// it. As soon as another job shows that it is, such an attempt starts again with the bank's
+    /// shard as its home. Its release travels right behind its lock.
     pub(super) fn correct_homes(&mut self, cx: &mut Context<T>, id: JobId) {
-        let key = self.heat.hottest(&self.queue[id].command.keys);
-        if let Some(serial) = self.queue.usage(key).locker
+        let key = self.hot_keys.hottest(&self.queue[id].command.keys);
+        if let Some(&serial) = self.queue.usage(key).lockers.last()
             && let attempt = &self.attempts[&serial]
             && let first = &self.queue[attempt.jobs[0]].command.keys
             && !attempt.is_deciding()
-            && self.heat.hottest(first) == key
+            && self.hot_keys.hottest(first) == key
         {
             self.withdraw(cx, serial);
         }
@@ -59,15 +70,22 @@ impl<T> Coordinator<T> {
         if let Placement::Shard(shard) = job.command.placement(self.shards)
             && self.queue.predecessors(id).next().is_none()
         {
-            self.queue.stir_around(id, &mut self.stirred);
+            self.queue.wake_neighbours(id, &mut self.woken);
             let job = self.queue.remove(id);
             let token = job.token.expect("a waiting job is unanswered");
             return cx.host.submit(shard, job.stream, job.command, Token::Caller(token));
         }
-        if job.command.keys.iter().any(|key| self.queue.usage(key).locker.is_some()) {
+        if self.reads_without_locks(id) {
+            return self.try_read(cx, id);
+        }
+        if job.command.keys.iter().any(|key| self.is_taken(key, id)) {
             return;
         }
-        let hottest = self.heat.hottest(&job.command.keys);
+        let is_new = !job.has_started && cx.now.mono_us < job.born.mono_us + GATHER_US;
+        if is_new && job.command.keys.iter().any(|key| self.hot_keys.is_fought_over(key)) {
+            return;
+        }
+        let hottest = self.home_key(&job.command.keys);
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };
         if !self.may_join(cx, id, batch) {
             return;
@@ -75,11 +93,56 @@ impl<T> Coordinator<T> {
         self.next_serial += 1;
         let born_ms = job.born.wall_ms.max(self.earliest_birth_ms);
         let attempt_id = AttemptId::new(hottest.tag(), born_ms, self.client, batch.serial);
-        let mut attempt = Attempt::new(attempt_id, batch.home, self.heat.level(hottest), cx.now);
+        let mut attempt = Attempt::new(
+            attempt_id,
+            batch.home,
+            job.wanted.clone(),
+            self.hot_keys.is_hot(hottest),
+            cx.now,
+        );
         self.gather(cx, batch, &mut attempt);
         self.begin(cx, batch.serial, attempt);
     }
 
+    /// Whether the job must wait here for this client's other attempts on the key.
+    ///
+    /// A session's steps on a key run in order, so a lock that queues in the leader holds up the
+    /// releases behind it. Where attempts give way to each other that ends in long waits, so only a
+    /// first try goes ahead, and only behind another. It must also have no second shard to lock: no
+    /// leader knows that it is waiting, so none would see a deadlock.
+    fn is_taken(&self, key: &Key, id: JobId) -> bool {
+        match self.queue.usage(key).lockers[..] {
+            [] => false,
+            [only] => {
+                let job = &self.queue[id];
+                let shards = job.command.keys.iter().map(|key| key.shard(self.shards));
+                job.has_started
+                    || !self.attempts[&only].is_simple()
+                    || self.hot_keys.is_contended(key)
+                    || BTreeSet::from_iter(shards).len() > 2
+            }
+            _ => true,
+        }
+    }
+
+    /// The key whose shard decides, and so is not locked: the hottest, unless one shard has
+    /// thousands of the keys, which may be more than one step can lock.
+    fn home_key<'a>(&self, keys: &'a [Key]) -> &'a Key {
+        if keys.len() > CROWD_KEYS {
+            let mut counts = vec![0; self.shards.into()];
+            for key in keys {
+                counts[usize::from(key.shard(self.shards))] += 1;
+            }
+            let count = |key: &&Key| counts[usize::from(key.shard(self.shards))];
+            if let Some(key) = keys.iter().max_by_key(count).filter(|key| count(key) > CROWD_KEYS) {
+                return key;
+            }
+        }
+        self.hot_keys.hottest(keys)
+    }
+
+    /// Fills the attempt with the batch's first job, and with the waiting jobs that want the same
+    /// locks.
     fn gather(&mut self, cx: &Context<T>, batch: Batch, attempt: &mut Attempt) {
         let is_alone = self.queue[batch.first].misfits > 0;
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([batch.first]), 0, 0);
@@ -87,7 +150,10 @@ impl<T> Coordinator<T> {
             let command = &self.queue[id].command;
             (keys, bytes) = (keys + command.keys.len(), bytes + command.program.len());
             if id != batch.first {
-                if is_alone || attempt.jobs.len() == BATCH_JOBS || keys > REQUEST_KEYS || bytes > BATCH_BYTES
+                if is_alone
+                    || attempt.jobs.len() == BATCH_JOBS
+                    || keys > REQUEST_KEYS
+                    || bytes > BATCH_BYTES
                 {
                     break;
                 }
@@ -96,53 +162,66 @@ impl<T> Coordinator<T> {
                 }
             }
             attempt.jobs.push(id);
+            attempt.is_first_try &= !self.queue[id].has_started;
             attempt.wanted.add(&self.queue[id].wanted);
             self.queue.assign(id, Some(batch.serial));
-            self.queue.stir_around(id, &mut self.stirred);
+            self.queue.wake_neighbours(id, &mut self.woken);
             for key in self.queue[id].command.keys.clone() {
                 let shard = key.shard(self.shards);
                 if shard != batch.home {
                     let usage = self.queue.usage(&key);
-                    if usage.locker.is_some() {
+                    if usage.lockers.contains(&batch.serial) {
                         continue;
                     }
                     candidates.extend(usage.waiting.range(id..).take(BATCH_JOBS));
-                    self.queue.set_locker(&key, Some(batch.serial));
+                    attempt.is_behind_own |= !usage.lockers.is_empty();
+                    self.queue.lockers(&key).push(batch.serial);
+                } else if self.hot_keys.is_fought_over(&key) {
+                    candidates.extend(self.queue.usage(&key).waiting.range(id..).take(BATCH_JOBS));
                 }
                 attempt.add_key(shard, key);
             }
         }
     }
 
-    /// Whether taking the job along would leave its own hottest key no worse off.
+    /// Whether taking the job along would leave its own hottest key no worse off. If that key is
+    /// fought over, saving an attempt on it is worth locking it.
     fn suits(&self, id: JobId, batch: Batch) -> bool {
         let job = &self.queue[id];
-        let hottest = self.heat.hottest(&job.command.keys);
+        let hottest = self.hot_keys.hottest(&job.command.keys);
         job.misfits == 0
+            && !job.is_refused
             && (hottest.shard(self.shards) == batch.home
-                || self.queue.usage(hottest).locker == Some(batch.serial))
+                || self.hot_keys.is_fought_over(hottest)
+                || self.queue.usage(hottest).lockers.contains(&batch.serial))
     }
 
     fn may_join(&self, cx: &Context<T>, id: JobId, batch: Batch) -> bool {
         let job = &self.queue[id];
         let is_available = |key: &Key| match self.queue.usage(key) {
-            usage if usage.locker.is_some() => usage.locker == Some(batch.serial),
-            // An older job that needs several keys must not be starved by younger ones that need one.
+            usage if usage.lockers.contains(&batch.serial) => true,
+            _ if self.is_taken(key, id) => false,
+            // An older job that needs several keys must not be starved by younger ones that need
+            // one.
             usage => key.shard(self.shards) == batch.home || usage.waiting.first() == Some(&id),
         };
-        // Following only jobs older than the batch's first keeps attempts from waiting on each other.
+        // Following only jobs older than the batch's first keeps attempts from waiting on each
+        // other.
         let can_follow = |(key, earlier): (&Key, JobId)| match self.queue[earlier].attempt {
             Some(serial) if serial == batch.serial => true,
             Some(serial) => {
                 earlier < batch.first
                     && self.attempts[&serial].home == batch.home
+                    && !self.attempts[&serial].may_stage
                     && key.shard(self.shards) == batch.home
             }
             None => false,
         };
-        // The home's keys are not touched before the decision, which waits for the plain command. Only a job's
-        // first attempt counts on that, so that one that is stuck does not hold up batch after batch.
-        let can_lock_meanwhile = |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
+        // The home's keys are not touched before the decision, which waits for the plain command.
+        // Only a job's first attempt counts on that, so that one that is stuck does not hold up
+        // batch after batch.
+        let can_lock_meanwhile =
+            |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         can_run(&job.command)
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)
@@ -150,10 +229,15 @@ impl<T> Coordinator<T> {
     }
 
     /// Plain commands are in another session, so the only way to stay behind them is to wait.
-    pub(super) fn keys_behind_plain(&self, cx: &Context<T>, id: JobId) -> impl Iterator<Item = &Key> {
+    pub(super) fn keys_behind_plain(
+        &self,
+        cx: &Context<T>,
+        id: JobId,
+    ) -> impl Iterator<Item = &Key> {
         let job = &self.queue[id];
         job.command.keys.iter().filter(|key| {
-            cx.host.is_busy(key.shard(self.shards), job.stream, key) && !broken(Break::TransactionOvertakes)
+            cx.host.is_busy(key.shard(self.shards), job.stream, key)
+                && !broken(Break::TransactionOvertakes)
         })
     }
 }

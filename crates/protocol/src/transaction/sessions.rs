@@ -1,49 +1,83 @@
-//! The two sessions that a client keeps with each shard.
+//! Everything that one client keeps for one shard: its two sessions, and what it forwards to the
+//! shard's owner.
 //!
-//! A plain write that meets a lock waits in the leader, and the session's later writes on that key wait
-//! behind it. The step that unlocks the key must not be among them, so steps have a session of their own.
+//! A plain write that meets a lock waits in the leader, and the session's later writes on that key
+//! wait behind it. The step that unlocks the key must not be among them, so steps have a session of
+//! their own. They are never forwarded, or one gateway's step could wait behind another's in the
+//! same way.
 
 use onetrip_commands::{Command, Key};
 
 use super::{Purpose, Ticket};
 use crate::client::{Outbox, Role, ShardClient};
-use crate::ids::{ClientId, NodeId, Now, Region};
+use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway};
+use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::message::{ClientBody, ToClient};
+use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
 
 /// Who gets a command's outcome.
 pub enum Token<T> {
+    /// The client's caller, by its own token.
     Caller(T),
+    /// The client's [`Coordinator`](super::Coordinator).
     Step(Ticket),
 }
 
+/// Chooses the way of each of one client's commands to one shard.
 pub struct Sessions<T> {
+    client: ClientId,
+    forwarder: Forwarder<Token<T>>,
     plain: ShardClient<Token<T>>,
     steps: ShardClient<Token<T>>,
 }
 
 impl<T> Sessions<T> {
-    pub fn new(client: ClientId, region: Region, owners: Vec<NodeId>, settings: ClientSettings) -> Self {
+    /// For a client in `region`. `owners` are the nodes that should hold the shard, by region.
+    pub fn new(
+        client: ClientId,
+        region: Region,
+        shard: ShardId,
+        owners: Vec<NodeId>,
+        settings: ClientSettings,
+    ) -> Self {
         let for_steps = ClientSettings {
-            // The coordinator answers its callers in time by itself, and needs each step's true outcome.
+            // The coordinator answers its callers in time by itself, and needs each step's true
+            // outcome.
             give_up_after_us: u64::MAX / 2,
             hint_slots: settings.hint_slots / 64,
             ..settings.clone()
         };
         Sessions {
+            client,
+            forwarder: Forwarder::new(client, shard, settings.clone()),
             plain: ShardClient::new(client, Role::Plain, region, owners.clone(), settings),
             steps: ShardClient::new(client, Role::Steps, region, owners, for_steps),
         }
     }
 
+    /// Says which nodes should now hold the shard, by region.
     pub fn set_owners(&mut self, owners: Vec<NodeId>) {
         self.plain.set_owners(owners.clone());
         self.steps.set_owners(owners);
     }
 
-    /// Surveys are left out, since they never stop.
+    /// Names the node that plain commands are forwarded to. With none, they run in this client's
+    /// own session.
+    pub fn forward_to(&mut self, now: Now, owner: Option<NodeId>, out: &mut Outbox<Token<T>>) {
+        self.forwarder.set_owner(now, owner, out);
+        self.run_local_copies(now, out);
+    }
+
+    /// Says how many gateways this client is the owner for, its own among them.
+    pub fn set_gateways(&mut self, count: usize) {
+        self.plain.set_gateways(count);
+    }
+
+    /// How many requests are incomplete. Ledger scans are left out, since they never stop.
     pub fn pending(&self) -> usize {
-        self.plain.pending() + self.steps.pending() - self.steps.pending_reads()
+        self.forwarder.pending() + self.plain.pending() + self.steps.pending()
+            - self.steps.pending_reads()
     }
 
     /// The node that leads the shard, as far as this client knows.
@@ -53,9 +87,11 @@ impl<T> Sessions<T> {
 
     /// Whether a plain command that `stream` sent on `key` is incomplete.
     pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        self.plain.is_busy(stream, key)
+        self.plain.is_busy(stream, key) || self.forwarder.is_busy(stream, key)
     }
 
+    /// Sends a caller's command or a transaction's step. Its outcome will be in `out.done`, now or
+    /// after a later call.
     pub fn submit(
         &mut self,
         now: Now,
@@ -65,44 +101,104 @@ impl<T> Sessions<T> {
         out: &mut Outbox<Token<T>>,
     ) {
         match token {
-            Token::Caller(_) => self.plain.submit(now, stream, command, token, out),
+            Token::Caller(_) => self.submit_plain(now, stream, command, token, out),
             Token::Step(Ticket { purpose: Purpose::Attempt(_), .. }) => {
                 self.steps.submit(now, stream, command, token, out);
             }
-            // A leader may be full of writes that wait for a lock, so nothing that leads to unlocking is
-            // refused. The coordinator bounds these.
+            // A leader may be full of writes that wait for a lock, so nothing that leads to
+            // unlocking is refused. The coordinator bounds these.
             Token::Step(_) => self.steps.submit_unrefused(now, stream, command, token, out),
         }
     }
 
-    pub fn handle(&mut self, now: Now, message: ToClient, out: &mut Outbox<Token<T>>) {
-        let role = match &message.body {
-            ClientBody::Executed { id, .. } | ClientBody::Recorded { id, .. } => Role::of_session(id.session),
-            ClientBody::ReadValue { ticket, .. } | ClientBody::Probed { ticket, .. } => {
-                Role::of_ticket(*ticket)
+    /// A stream's commands on a key stay in order because each goes the way of any that is
+    /// incomplete.
+    fn submit_plain(
+        &mut self,
+        now: Now,
+        stream: u64,
+        command: Command,
+        token: Token<T>,
+        out: &mut Outbox<Token<T>>,
+    ) {
+        let stays_local = !self.forwarder.has_owner()
+            || command.keys.iter().any(|key| self.plain.is_busy(stream, key))
+                && !broken(Break::ForwardOvertakesLocal);
+        // Our own session lives as long as we do, so a command that only ever goes there needs no
+        // origin.
+        if stays_local && !command.keys.iter().any(|key| self.forwarder.is_busy(stream, key)) {
+            return self.plain.submit(now, stream, command, token, out);
+        }
+        self.forwarder.submit(now, (stream, command), token, stays_local, out);
+        self.run_local_copies(now, out);
+    }
+
+    /// Carries requests from the forwarder to our own session, and their endings back, until there
+    /// are no more.
+    fn run_local_copies(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
+        loop {
+            for LocalCopy { forward, may_refuse } in self.forwarder.take_local() {
+                self.plain.run_forwarded(now, self.client, forward, may_refuse, out);
             }
-            // The log's progress matters only to requests that have been sent.
-            ClientBody::Matched { .. } | ClientBody::Committed { .. } if self.steps.pending() == 0 => {
-                Role::Plain
+            let own = out.to_gateways.extract_if(.., |(gateway, _)| *gateway == self.client);
+            let endings: Vec<_> = own.collect();
+            if endings.is_empty() {
+                return;
             }
-            _ => {
-                self.steps.handle(now, message.clone(), out);
-                Role::Plain
+            for (_, message) in endings {
+                let ToGateway::Ended(id, ending) = message else {
+                    unreachable!("we never check on ourselves")
+                };
+                self.forwarder.handle_local(id, ending, out);
             }
-        };
-        match role {
-            Role::Plain => self.plain.handle(now, message, out),
-            Role::Steps => self.steps.handle(now, message, out),
         }
     }
 
+    /// Takes a message from the gateway of the node `from`.
+    pub fn handle_forwarding(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        message: Forwarding,
+        out: &mut Outbox<Token<T>>,
+    ) {
+        match message {
+            Forwarding::ToOwner(message) => self.plain.handle_gateway(now, message, out),
+            Forwarding::ToGateway(message) => self.forwarder.handle(from, message, out),
+        }
+        self.run_local_copies(now, out);
+    }
+
+    /// Takes a message from one of the shard's replicas.
+    pub fn handle(&mut self, now: Now, message: ToClient, out: &mut Outbox<Token<T>>) {
+        let role = Role::of_answer(&message.body);
+        // News of the whole shard is for both sessions. But the log's progress matters only to
+        // requests that have been sent, and usually no step has.
+        let is_progress =
+            matches!(message.body, ClientBody::Matched { .. } | ClientBody::Committed { .. });
+        if role.is_none() && !(is_progress && self.steps.pending() == 0) {
+            self.steps.handle(now, message.clone(), out);
+        }
+        match role {
+            Some(Role::Plain) | None => self.plain.handle(now, message, out),
+            Some(Role::Steps) => self.steps.handle(now, message, out),
+        }
+        if !out.to_gateways.is_empty() {
+            self.run_local_copies(now, out);
+        }
+    }
+
+    /// A link to `node` has come up. What was sent on its last one may be lost.
     pub fn handle_reconnect(&mut self, now: Now, node: NodeId, out: &mut Outbox<Token<T>>) {
         self.plain.handle_reconnect(now, node, out);
         self.steps.handle_reconnect(now, node, out);
     }
 
+    /// Call this every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         self.plain.tick(now, out);
         self.steps.tick(now, out);
+        self.forwarder.tick(now, out);
+        self.run_local_copies(now, out);
     }
 }

@@ -1,18 +1,18 @@
 //! The `ONETRIP` commands of the Redis port, on which the operator's tool is built.
 //!
-//! ```text
-//! ONETRIP STATUS                           the whole cluster, as JSON
-//! ONETRIP DIGESTS id [shard...]            starts hashing those shards; answers the hashes so far, as JSON
-//! ONETRIP NODE ADD name region address     these four answer the version of the cluster map
-//! ONETRIP NODE REPLACE old name address
-//! ONETRIP NODE DRAIN name
-//! ONETRIP NODE REMOVE name
-//! ONETRIP BACKUP request                   binary; for `onetrip backup` and `onetrip restore`
-//! ```
+//! | `ONETRIP ...` | What it does |
+//! |---|---|
+//! | `STATUS` | Describes the whole cluster, as JSON. |
+//! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
+//! | `TRUST-DISKS [name...]` | Ends the nodes' wait for peers, and lists those that waited. |
+//! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
+//! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
+//! | `NODE REPLACE old name address` | The same. |
+//! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
+//! | `BACKUP request` | One binary request of `onetrip backup` or `onetrip restore`. |
 
 mod membership;
-mod poll;
-mod report;
+mod starting;
 mod status;
 
 use std::sync::Arc;
@@ -22,20 +22,29 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
-pub use poll::{Answer, Polls, Question, ask_all, ask_each};
-pub use report::{DigestReport, NodeReport};
-pub use status::{ClusterStatus, NodeStatus, ShardStatus, VoterStatus, floor_us};
+pub use starting::Unformed;
+#[cfg(test)]
+pub use status::VoterStatus;
+pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
 
+use crate::backup::Uploads;
 use crate::config::{check_address, check_name};
-use crate::serve::Server;
+use crate::feed::Feed;
+use crate::node::{Answer, Question, Server, Usage, ask_all};
 
-pub struct AdminCommands(pub Arc<Server>);
+/// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
+#[derive(Clone)]
+pub struct AdminCommands {
+    pub server: Arc<Server>,
+    pub feed: Arc<Feed>,
+    pub uploads: Arc<Uploads>,
+}
 
 impl onetrip_gateway::Admin for AdminCommands {
     fn call(&self, args: Vec<Bytes>) -> BoxFuture<Reply> {
-        let server = self.0.clone();
+        let commands = self.clone();
         Box::pin(async move {
-            run(&server, &args).await.unwrap_or_else(|error| {
+            run(&commands, &args).await.unwrap_or_else(|error| {
                 match error.downcast::<onetrip_client::Error>() {
                     Ok(error) => Reply::error(error.to_string()),
                     Err(error) => Reply::error(format!("ERR {error:#}")),
@@ -43,25 +52,43 @@ impl onetrip_gateway::Admin for AdminCommands {
             })
         })
     }
+
+    fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>> {
+        let feed = self.feed.clone();
+        Box::pin(async move { crate::feed::answer(&feed, &args).await })
+    }
+
+    fn memory(&self) -> onetrip_gateway::Memory {
+        let budget_bytes = self.server.resources.memory_bytes as u64;
+        onetrip_gateway::Memory { resident_bytes: Usage::now().rss_bytes, budget_bytes }
+    }
 }
 
-async fn run(server: &Server, args: &[Bytes]) -> anyhow::Result<Reply> {
+async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> {
+    let AdminCommands { server, feed, uploads } = commands;
     if let [verb, request] = args
         && verb.eq_ignore_ascii_case(b"BACKUP")
     {
-        return Ok(Reply::Bulk(crate::backup::answer(server, request).await?));
+        return Ok(Reply::Bulk(crate::backup::answer(server, feed, uploads, request).await?));
     }
-    let words: Vec<&str> = args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;
+    let words: Vec<&str> =
+        args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;
     let (verb, rest) = words.split_first().unwrap_or((&"", &[]));
     match (&*verb.to_ascii_uppercase(), rest) {
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
+        // This port is served only by a node that has a cluster.
+        ("BOOTSTRAP", []) => Ok(Reply::OK),
+        ("TRUST-DISKS", names) => json(&starting::trust_disks(server, names).await?),
         ("DIGESTS", [id, shards @ ..]) => {
             let id = id.parse().context("the id must be a number")?;
-            let shard = |text: &&str| text.parse().ok().filter(|&shard| shard < server.config.shards());
+            let shard =
+                |text: &&str| text.parse().ok().filter(|&shard| shard < server.config.shards());
             let start = shards.iter().map(shard).collect::<Option<_>>().context("no such shard")?;
-            let answers = poll::ask_all(server, Question::Digests { id, start }).await.into_values();
+            let answers = ask_all(server, Question::Digests { id, start }).await.into_values();
             let digests =
-                answers.flat_map(|answer| if let Answer::Digests(all) = answer { all } else { Vec::new() });
+                answers.flat_map(
+                    |answer| if let Answer::Digests(all) = answer { all } else { Vec::new() },
+                );
             json(&digests.collect::<Vec<_>>())
         }
         ("NODE", [action, rest @ ..]) => {
@@ -82,9 +109,12 @@ fn parse_change(action: &str, args: &[&str]) -> anyhow::Result<MapChange> {
         }
         ("DRAIN", &[name]) => MapChange::Drain { name: name.into() },
         ("REMOVE", &[name]) => MapChange::Remove { name: name.into() },
-        _ => bail!("expected ADD name region address, REPLACE old name address, DRAIN name or REMOVE name"),
+        _ => bail!(
+            "expected ADD name region address, REPLACE old name address, DRAIN name or REMOVE name"
+        ),
     };
-    if let MapChange::Add { name, address, .. } | MapChange::Replace { name, address, .. } = &change {
+    if let MapChange::Add { name, address, .. } | MapChange::Replace { name, address, .. } = &change
+    {
         check_name(name)?;
         check_address(address)?;
     }

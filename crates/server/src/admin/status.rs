@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use onetrip_client::Histogram;
 use onetrip_protocol::geography::Geography;
+use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
 use onetrip_protocol::replica::Counters;
 use onetrip_protocol::settings::WritePath;
 use serde::{Deserialize, Serialize};
 
-use super::poll::{Answer, Question, ask_all};
-use super::report::NodeReport;
-use crate::serve::Server;
+use crate::node::recent::{self, Requests};
+use crate::node::{Answer, NodeReport, Question, Server, ask_all};
 use crate::shards::ReplicaStatus;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,11 +21,19 @@ pub struct ClusterStatus {
     pub cluster: String,
     pub map_version: u64,
     pub write_path: WritePath,
+    /// How long the node that was asked has its clients' ONCE tokens kept.
+    pub once_ttl_s: u64,
     /// These three hold if they hold for every shard.
     pub serving: bool,
     pub whole: bool,
     pub settled: bool,
     pub writes: Writes,
+    /// The requests of the last `recent_s` seconds, over the running gateways.
+    pub recent: Requests,
+    pub recent_s: u64,
+    /// The same for the last few minutes, in steps of `history_step_s`, oldest first.
+    pub history: Vec<HistoryStep>,
+    pub history_step_s: u64,
     pub unordered_writes: usize,
     pub elections: u64,
     pub regions: Vec<RegionStatus>,
@@ -40,6 +48,13 @@ pub struct ClusterStatus {
 pub struct Writes {
     pub fast: u64,
     pub ordered: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HistoryStep {
+    /// In seconds since 1970, by each node's own clock.
+    pub until_s: u64,
+    pub requests: Requests,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,8 +73,10 @@ pub struct NodeStatus {
     pub region: String,
     pub peer: String,
     pub up: bool,
-    /// One of: running, starting, leaving, draining, down.
+    /// One of: running, starting, slow, stalled, leaving, draining, down.
     pub state: String,
+    /// Why it is still starting.
+    pub waiting_for: Option<String>,
     pub version: String,
     /// The shards that the map gives it, and how many of those it is a voter of by now.
     pub owns: usize,
@@ -77,6 +94,9 @@ pub struct NodeStatus {
     pub witness_full: u64,
     pub refused_full: u64,
     pub writes: Writes,
+    /// Since its gateway started, and in the last `recent_s` seconds.
+    pub requests: Requests,
+    pub recent: Requests,
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
     pub memory_budget_bytes: usize,
@@ -138,17 +158,31 @@ pub fn floor_us(geography: &Geography, from: Region, regions: usize) -> Option<u
     round_trips.get(majority(regions) - 1).copied()
 }
 
+/// Leaves out steps that have not ended by the clock of the node `asked`, so that no wrong clock
+/// stretches the graph.
+fn history(reports: &Reports, asked: NodeId) -> Vec<HistoryStep> {
+    let mut steps = BTreeMap::<u64, Vec<Requests>>::new();
+    for &(until_s, requests) in reports.values().flat_map(|report| &report.history) {
+        steps.entry(until_s).or_default().push(requests);
+    }
+    let now_s =
+        reports.get(&asked).and_then(|own| own.history.last()).map_or(u64::MAX, |last| last.0);
+    let step = |(&until_s, all): (_, &Vec<Requests>)| HistoryStep {
+        until_s,
+        requests: all.iter().copied().sum(),
+    };
+    steps.range(..=now_s).map(step).collect()
+}
+
 impl ClusterStatus {
     pub async fn gather(server: &Server) -> anyhow::Result<ClusterStatus> {
-        let outlook = server.outlook();
-        let map = outlook.map.as_ref().context("this node has not joined its cluster yet")?;
+        let node_state = server.node_state();
+        let map = node_state.map.as_ref().context("this node has not joined its cluster yet")?;
         let answers = ask_all(server, Question::Report).await.into_iter();
         let reports: Reports = answers
-            .filter_map(
-                |(node, answer)| {
-                    if let Answer::Report(report) = answer { Some((node, report)) } else { None }
-                },
-            )
+            .filter_map(|(node, answer)| {
+                if let Answer::Report(report) = answer { Some((node, report)) } else { None }
+            })
             .collect();
         let mut by_shard = vec![Vec::new(); map.shards().into()];
         for replica in reports.values().flat_map(|report| &report.replicas) {
@@ -159,12 +193,14 @@ impl ClusterStatus {
         }
         let shards: Vec<_> =
             (0..).zip(by_shard).map(|(shard, all)| ShardStatus::new(map, shard, &all)).collect();
-        let nodes: Vec<_> = map.present().map(|node| NodeStatus::new(map, node, &reports, &shards)).collect();
+        let nodes: Vec<_> =
+            map.present().map(|node| NodeStatus::new(map, node, &reports, &shards)).collect();
         let regions = Regions::all(map.regions.len()).iter();
         Ok(ClusterStatus {
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
             write_path: server.config.write_path,
+            once_ttl_s: server.config.once_ttl_s,
             serving: shards.iter().all(|shard| shard.serving),
             whole: shards.iter().all(|shard| shard.whole),
             settled: shards.iter().all(|shard| shard.settled),
@@ -172,10 +208,14 @@ impl ClusterStatus {
                 fast: nodes.iter().map(|node| node.writes.fast).sum(),
                 ordered: nodes.iter().map(|node| node.writes.ordered).sum(),
             },
+            recent: nodes.iter().map(|node| node.recent).sum(),
+            recent_s: recent::WINDOW_S,
+            history: history(&reports, server.id),
+            history_step_s: recent::STEP_S,
             unordered_writes: shards.iter().map(|shard| shard.unordered_writes).sum(),
             elections: nodes.iter().map(|node| node.elections).sum(),
             regions: regions
-                .map(|region| RegionStatus::new(map, region, &outlook.geography, &reports))
+                .map(|region| RegionStatus::new(map, region, &node_state.geography, &reports))
                 .collect(),
             nodes,
             shards,
@@ -185,35 +225,53 @@ impl ClusterStatus {
 
     /// Those that have `node` as a voter, or no leader to say otherwise.
     pub fn shards_that_may_need(&self, node: &str) -> usize {
-        let needs =
-            |shard: &&ShardStatus| !shard.serving || shard.voters.iter().any(|voter| voter.node == node);
+        let needs = |shard: &&ShardStatus| {
+            !shard.serving || shard.voters.iter().any(|voter| voter.node == node)
+        };
         self.shards.iter().filter(needs).count()
     }
 }
 
 impl RegionStatus {
-    fn new(map: &ClusterMap, region: Region, geography: &Geography, reports: &Reports) -> RegionStatus {
+    fn new(
+        map: &ClusterMap,
+        region: Region,
+        geography: &Geography,
+        reports: &Reports,
+    ) -> RegionStatus {
         let millis = |us: u32| f64::from(us / 100) / 10.0;
         let mut write_latency = vec![0; Histogram::BOUNDS_MS.len() + 1];
-        for report in
-            map.present().filter(|node| node.region == region).filter_map(|node| reports.get(&node.id))
+        for report in map
+            .present()
+            .filter(|node| node.region == region)
+            .filter_map(|node| reports.get(&node.id))
         {
             for histogram in [&report.gateway.fast_writes, &report.gateway.ordered_writes] {
-                write_latency.iter_mut().zip(&histogram.buckets).for_each(|(total, count)| *total += count);
+                write_latency
+                    .iter_mut()
+                    .zip(&histogram.buckets)
+                    .for_each(|(total, count)| *total += count);
             }
         }
         let others = Regions::all(map.regions.len()).iter();
         RegionStatus {
             name: map.regions[usize::from(region)].clone(),
             floor_ms: floor_us(geography, region, map.regions.len()).map(millis),
-            round_trips_ms: others.map(|other| geography.rtt_us(region, other).map(millis)).collect(),
+            round_trips_ms: others
+                .map(|other| geography.rtt_us(region, other).map(millis))
+                .collect(),
             write_latency,
         }
     }
 }
 
 impl NodeStatus {
-    fn new(map: &ClusterMap, member: &Member, reports: &Reports, shards: &[ShardStatus]) -> NodeStatus {
+    fn new(
+        map: &ClusterMap,
+        member: &Member,
+        reports: &Reports,
+        shards: &[ShardStatus],
+    ) -> NodeStatus {
         let holds = |shard: &ShardId| {
             let mut voters = shards[usize::from(*shard)].voters.iter();
             voters.any(|voter| voter.replica.node() == member.id && voter.committed.is_some())
@@ -228,9 +286,12 @@ impl NodeStatus {
         };
         let Some(report) = reports.get(&member.id) else { return listed };
         let statuses = || report.replicas.iter().map(|replica| &replica.status);
-        let total = |count: fn(&Counters) -> u64| statuses().map(|status| count(&status.counters)).sum();
+        let total =
+            |count: fn(&Counters) -> u64| statuses().map(|status| count(&status.counters)).sum();
         let state = match (report.phase, member.state) {
-            _ if report.leaving => "leaving",
+            _ if report.condition == Condition::Leaving => "leaving",
+            _ if report.condition == Condition::Stalled => "stalled",
+            (Phase::Running, MemberState::Active) if report.condition == Condition::Slow => "slow",
             (Phase::Running, MemberState::Active) => "running",
             (Phase::Running, _) => "draining",
             _ => "starting",
@@ -238,9 +299,13 @@ impl NodeStatus {
         NodeStatus {
             up: true,
             state: state.into(),
+            waiting_for: report.waiting_for.clone(),
             version: report.version.clone(),
             holds: map.shards_of(member.id).filter(holds).count(),
-            leads: shards.iter().filter(|shard| shard.leader.as_ref() == Some(&member.name)).count(),
+            leads: shards
+                .iter()
+                .filter(|shard| shard.leader.as_ref() == Some(&member.name))
+                .count(),
             witness_records: statuses().map(|status| status.witness_records).sum(),
             witness_bytes: statuses().map(|status| status.witness_bytes).sum(),
             unordered_writes: statuses().map(|status| status.unordered_writes).sum(),
@@ -256,6 +321,8 @@ impl NodeStatus {
                 fast: report.gateway.fast_writes.count(),
                 ordered: report.gateway.ordered_writes.count(),
             },
+            requests: Requests::of(&report.gateway),
+            recent: report.recent,
             cpu_seconds: report.usage.cpu_seconds,
             memory_budget_bytes: report.memory_budget_bytes,
             rss_bytes: report.usage.rss_bytes,
@@ -283,7 +350,8 @@ impl ShardStatus {
             map.node(id.node()).map_or(format!("node {}", id.node()), |node| node.name.clone())
         };
         let voter = |&replica: &ReplicaId| {
-            let running = replicas.iter().find(|other| other.id == replica && other.status.is_voter);
+            let running =
+                replicas.iter().find(|other| other.id == replica && other.status.is_voter);
             VoterStatus {
                 node: name(replica),
                 replica,

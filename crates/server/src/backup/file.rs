@@ -5,9 +5,10 @@
 //! record = length: u32, payload, checksum: u64
 //! ```
 //!
-//! The first payload is the [`Summary`], the last is empty, and the others are chunks of cells. Chunks of
-//! different shards are interleaved; one shard's are in order. Each checksum covers the file from its
-//! start, so a record that is missing, moved or from another backup is noticed like a flipped bit.
+//! The first payload is the [`Summary`], the last is empty, and the others are chunks of cells.
+//! Chunks of different shards are interleaved; one shard's are in order. Each checksum covers the
+//! file from its start, so a record that is missing, moved or from another backup is noticed like a
+//! flipped bit.
 
 use std::io::{self, Read, Write};
 
@@ -16,10 +17,13 @@ use onetrip_protocol::codec;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::feed::Cursor;
+
 const MAGIC: &[u8] = b"onetrip backup\n";
-/// Covers this layout and that of the cells.
-const VERSION: u32 = 1;
-const MOST_RECORD_BYTES: usize = 64 << 20;
+/// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
+/// read as it is. Format 2 had no place in the feed.
+const VERSION: u32 = 3;
+pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -27,6 +31,15 @@ pub struct Summary {
     pub shards: u16,
     /// Milliseconds since 1970.
     pub taken_ms: u64,
+    /// By shard: the last log entry that the backup includes. Empty before format 3.
+    pub indexes: Vec<u64>,
+}
+
+impl Summary {
+    /// Where the change feed goes on from this backup.
+    pub fn cursor(&self) -> Option<Cursor> {
+        (!self.indexes.is_empty()).then(|| Cursor::new(self.cluster, self.indexes.clone()))
+    }
 }
 
 pub struct Writer<W> {
@@ -73,11 +86,20 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(input: R) -> Result<(Reader<R>, Summary)> {
         let mut reader = Reader { input, hasher: Xxh3::new(), offset: 0 };
-        ensure!(reader.take(MAGIC.len()).is_ok_and(|magic| magic == MAGIC), "it is not a onetrip backup");
+        ensure!(
+            reader.take(MAGIC.len()).is_ok_and(|magic| magic == MAGIC),
+            "it is not a onetrip backup"
+        );
         let version = u32::from_le_bytes(reader.take_array()?);
-        ensure!(version == VERSION, "it has format {version}, but this program understands only {VERSION}");
-        let summary = codec::decode(&reader.take_record()?)?;
-        Ok((reader, summary))
+        ensure!(
+            (1..=VERSION).contains(&version),
+            "it has format {version}, but this program understands only 1 to {VERSION}"
+        );
+        let mut summary = reader.take_record()?;
+        if version < 3 {
+            codec::encode_into::<[u64]>(&[], &mut summary);
+        }
+        Ok((reader, codec::decode(&summary)?))
     }
 
     /// Only `None` shows that the file is whole.
@@ -105,7 +127,11 @@ impl<R: Read> Reader<R> {
         ensure!(length <= MOST_RECORD_BYTES, "it is damaged at byte {start}");
         let payload = self.take(length)?;
         let checksum = self.checksum().to_le_bytes();
-        ensure!(self.take_array()? == checksum, "it is damaged between bytes {start} and {}", self.offset);
+        ensure!(
+            self.take_array()? == checksum,
+            "it is damaged between bytes {start} and {}",
+            self.offset
+        );
         Ok(payload)
     }
 
@@ -131,7 +157,7 @@ impl<R: Read> Reader<R> {
 mod tests {
     use super::*;
 
-    const SUMMARY: Summary = Summary { cluster: 7, shards: 32, taken_ms: 1 };
+    const SUMMARY: Summary = Summary { cluster: 7, shards: 32, taken_ms: 1, indexes: Vec::new() };
 
     fn written() -> Vec<u8> {
         let mut writer = Writer::new(Vec::new(), &SUMMARY).unwrap();
@@ -156,8 +182,14 @@ mod tests {
                 assert!(read(&damaged).is_err(), "bit {bit} of byte {at}");
             }
             for until in at + 1..=file.len() {
-                assert!(read(&[&file[..at], &file[until..]].concat()).is_err(), "without {at}..{until}");
-                assert!(read(&[&file[..until], &file[at..]].concat()).is_err(), "{at}..{until} twice");
+                assert!(
+                    read(&[&file[..at], &file[until..]].concat()).is_err(),
+                    "without {at}..{until}"
+                );
+                assert!(
+                    read(&[&file[..until], &file[at..]].concat()).is_err(),
+                    "{at}..{until} twice"
+                );
             }
         }
     }

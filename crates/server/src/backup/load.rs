@@ -9,14 +9,17 @@ use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Reply, Scan, ScanPage};
 use onetrip_protocol::ids::ShardId;
 
-use crate::serve::Server;
+use crate::node::Server;
 use crate::shards::chunks;
 
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 
+/// Checks that the cluster has no keys, and admits the restore `id` to every shard. Returns the
+/// number of shards.
 pub async fn begin(server: &Server, id: u64) -> Result<u16> {
     let (client, shards) = (client(server)?, server.config.shards());
-    let mut unscanned: Vec<(ShardId, Bytes)> = (0..shards).map(|shard| (shard, Bytes::new())).collect();
+    let mut unscanned: Vec<(ShardId, Bytes)> =
+        (0..shards).map(|shard| (shard, Bytes::new())).collect();
     while !unscanned.is_empty() {
         let step = |(shard, from)| {
             let scan = Scan { from, limit: 1000, count_only: true, ..Scan::default() };
@@ -48,7 +51,11 @@ pub async fn write(server: &Server, id: u64, chunks: Vec<(ShardId, Bytes)>) -> R
 
 pub async fn finish(server: &Server, id: u64) -> Result<()> {
     let shards = server.config.shards();
-    run_all(client(server)?, (0..shards).map(|shard| Gate::new(shard, shards, id).close()).collect()).await
+    run_all(
+        client(server)?,
+        (0..shards).map(|shard| Gate::new(shard, shards, id).close()).collect(),
+    )
+    .await
 }
 
 fn client(server: &Server) -> Result<&Client> {
@@ -63,7 +70,10 @@ async fn run_all(client: &Client, mut commands: Vec<Command>) -> Result<()> {
         for (pending, command) in commands.drain(..).map(submit).collect::<Vec<_>>() {
             match pending.await {
                 Ok(done) => {
-                    ensure!(Reply::decode(&done.reply) == Reply::OK, "another restore has begun here")
+                    ensure!(
+                        Reply::decode(&done.reply) == Reply::OK,
+                        "another restore has begun here"
+                    )
                 }
                 Err(_) if started.elapsed() < KEEP_TRYING => commands.push(command),
                 Err(error) => return Err(error.into()),

@@ -1,71 +1,101 @@
 //! Backing up a running cluster, and restoring into a new one.
 //!
-//! A backup is the state that a crash of the whole cluster could have left at one moment:
+//! Copies of the shards that were taken at unrelated moments would not fit together: one could show
+//! a trade, and another the state before it. So a backup is a *consistent cut*, which is a state
+//! that a crash of the whole cluster could have left.
 //!
-//! 1. Every shard's leader logs a **cut**, and from then on withholds its answers to clients.
-//! 2. Once all have, each logs a **seal** and speaks again. That takes one round trip.
-//! 3. One replica of each shard keeps its cells as of the cut. They are read at leisure.
+//! 1. Every shard's leader logs a **marker**, and pauses its replies, both to clients and to other
+//!    shards.
+//! 2. Once all have done so, each logs a **confirmation** and resumes its replies. The pause lasts
+//!    one round trip from the node that takes the backup.
+//! 3. One replica of each shard keeps its cells as of the marker. They are read while the cluster
+//!    carries on.
 //!
-//! Nothing completes without its leader's answer. So whatever lies behind one shard's cut completed after
-//! all the cuts, and can have caused nothing that lies before another's. A leader that had been deposed
-//! without knowing could break this, by a successor's answers; but then its seal never commits.
+//! No request completes without a reply from its leader. So a request that follows one shard's
+//! marker completed after all markers were logged, and cannot have caused anything that precedes
+//! another shard's marker. A leader that was deposed without knowing it could break this, because
+//! its successor would go on replying. But such a leader cannot commit its confirmation, and the
+//! backup then starts again.
 //!
-//! A transaction may be caught halfway, as by a crash. A restore finishes or undoes it, from the same
-//! records that would settle it after a crash, before anything reaches the new cluster.
+//! A transaction may be caught halfway, as by a crash. Before a restore writes anything, it
+//! finishes or undoes each one, from the same records that would settle it after a crash.
 //!
 //! - [`take`] and [`load`]: what the node at `--at` does for the operator's tool.
-//! - [`file`]: the format.
+//! - [`uploads`]: requests of a restore that arrive in parts.
+//! - [`mod@file`]: the format.
 
 pub mod file;
 mod load;
 mod take;
+mod uploads;
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-pub use take::{CutAnswer, CutQuestion, Plan, ReadPage};
+pub use take::Plan;
+pub use uploads::{PART_BYTES, Uploads};
 
-use crate::serve::Server;
+use crate::feed::Feed;
+use crate::node::Server;
+use crate::shards::{BackupQuestion, ReadPage};
 
 /// Travels encoded, as the one argument of `ONETRIP BACKUP`. So does its answer.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answers a [`Plan`].
-    Cut,
+    /// Logs the markers, and answers a [`Plan`].
+    Begin,
     /// Answers a [`crate::shards::Page`].
-    Read {
-        from: NodeId,
-        page: ReadPage,
-    },
-    Renew {
-        cut: u64,
-    },
-    Drop {
-        cut: u64,
-    },
+    Read { from: NodeId, page: ReadPage },
+    /// Extends the backup's lease.
+    Renew { backup: u64 },
+    /// Frees the cells that were kept for the backup.
+    Drop { backup: u64 },
     /// Refused unless the cluster has no keys. Answers its number of shards.
-    BeginRestore {
-        id: u64,
-    },
+    BeginRestore { id: u64 },
     /// Chunks of cells, each with the shard that they belong to. Repeating it is harmless.
-    Restore {
-        id: u64,
-        chunks: Vec<(ShardId, Bytes)>,
-    },
-    FinishRestore {
-        id: u64,
-    },
+    Restore { id: u64, chunks: Vec<(ShardId, Bytes)> },
+    /// After this, requests with this `id` are refused.
+    FinishRestore { id: u64 },
+    /// A stretch of an encoded request that is longer than [`PART_BYTES`].
+    Part { upload: u64, offset: u64, bytes: Bytes },
+    /// Stands for the request whose parts have all been sent to this node, and answers as that
+    /// does.
+    Uploaded { upload: u64 },
 }
 
-pub async fn answer(server: &Server, request: &[u8]) -> anyhow::Result<Bytes> {
-    Ok(match codec::decode(request)? {
-        Request::Cut => codec::encode(&take::cut(server).await?),
+pub async fn answer(
+    server: &Server,
+    feed: &Feed,
+    uploads: &Uploads,
+    request: &[u8],
+) -> anyhow::Result<Bytes> {
+    let request = match codec::decode(request)? {
+        Request::Uploaded { upload } => codec::decode(&uploads.take(upload)?)?,
+        request => request,
+    };
+    Ok(match request {
+        Request::Part { upload, offset, bytes } => {
+            codec::encode(&uploads.add(upload, offset, &bytes)?)
+        }
+        Request::Uploaded { .. } => anyhow::bail!("one upload cannot stand for another"),
+        Request::Begin => {
+            // The backup will hold a cursor, so the log must be kept from now on.
+            feed.retention.note_use();
+            codec::encode(&take::begin(server).await?)
+        }
         Request::Read { from, page } => take::read(server, from, page).await?,
-        Request::Renew { cut } => codec::encode(&take::tell_all(server, CutQuestion::Sealed { cut }).await),
-        Request::Drop { cut } => codec::encode(&take::tell_all(server, CutQuestion::Drop { cut }).await),
+        Request::Renew { backup } => {
+            codec::encode(&take::tell_all(server, BackupQuestion::Confirmed { backup }).await)
+        }
+        Request::Drop { backup } => {
+            codec::encode(&take::tell_all(server, BackupQuestion::Drop { backup }).await)
+        }
         Request::BeginRestore { id } => codec::encode(&load::begin(server, id).await?),
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
-        Request::FinishRestore { id } => codec::encode(&load::finish(server, id).await?),
+        Request::FinishRestore { id } => {
+            uploads.clear();
+            codec::encode(&load::finish(server, id).await?)
+        }
     })
 }

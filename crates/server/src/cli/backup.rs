@@ -14,10 +14,12 @@ use indicatif::HumanBytes;
 use onetrip_commands::restore::FIRST_CELL;
 use onetrip_protocol::ids::ShardId;
 
-use super::{Connection, Target, bytes_bar};
+use super::connection::{Connection, Target};
+use super::progress::bytes_bar;
 use crate::backup::file::{Summary, Writer};
-use crate::backup::{Plan, ReadPage, Request};
-use crate::shards::{CUT_LEASE, Page};
+use crate::backup::{Plan, Request};
+use crate::feed::Cursor;
+use crate::shards::{BACKUP_LEASE, Page, ReadPage};
 
 const SHARDS_AT_ONCE: usize = 4;
 
@@ -28,38 +30,53 @@ pub struct Args {
     /// The file to write. It must not exist yet
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
+    /// Also writes the cursor from which `onetrip feed` gives the changes that the backup lacks
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
 }
 
-pub fn run(Args { target, to }: Args) -> Result<()> {
-    ensure!(!to.exists(), "{} exists already; nothing was changed. Choose another name", to.display());
+pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
+    ensure!(
+        !to.exists(),
+        "{} exists already; nothing was changed. Choose another name",
+        to.display()
+    );
     let mut connection = target.connect()?;
     // Under another name until it is whole, so that half a backup is never taken for one.
     let partial = to.with_added_extension("partial");
     let file =
-        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(|| {
-            format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
-        })?;
+        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(
+            || {
+                format!(
+                    "cannot create {}; if an interrupted backup left it, delete it",
+                    partial.display()
+                )
+            },
+        )?;
     let outcome = take(&target, &mut connection, file);
-    let bytes = outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
+    let (bytes, cursor) =
+        outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
     fs::rename(&partial, &to)?;
     File::open(to.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new(".")))?
         .sync_all()?;
     println!("backed up {} to {}", HumanBytes(bytes), to.display());
-    Ok(())
+    println!("the change feed goes on from {cursor}");
+    cursor_path.map_or(Ok(()), |path| super::feed::save(&path, &cursor))
 }
 
-/// Returns the size of the file.
-fn take(target: &Target, connection: &mut Connection, file: File) -> Result<u64> {
-    let plan: Plan = connection.backup(&Request::Cut)?;
+/// Returns the size of the file, and its place in the feed.
+fn take(target: &Target, connection: &mut Connection, file: File) -> Result<(u64, Cursor)> {
+    let plan: Plan = connection.backup(&Request::Begin)?;
     let outcome = copy(target, connection, &plan, file);
-    // If this fails, the cut's lease ends it.
-    let _ = connection.backup::<()>(&Request::Drop { cut: plan.cut });
-    outcome
+    // If this fails, the nodes free the backup when its lease runs out.
+    let _ = connection.backup::<()>(&Request::Drop { backup: plan.backup });
+    Ok((outcome?, Cursor::new(plan.cluster, plan.indexes)))
 }
 
 fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -> Result<u64> {
     let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-    let summary = Summary { cluster: plan.cluster, shards: plan.sources.len() as u16, taken_ms };
+    let (shards, indexes) = (plan.sources.len() as u16, plan.indexes.clone());
+    let summary = Summary { cluster: plan.cluster, shards, taken_ms, indexes };
     let mut writer = Writer::new(BufWriter::new(file), &summary)?;
     let bar = bytes_bar(plan.approximate_bytes, "backing up");
     let next_shard = &AtomicUsize::new(0);
@@ -72,7 +89,7 @@ fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -
         }
         let mut renewed = Instant::now();
         loop {
-            match chunks.recv_timeout(CUT_LEASE / 8) {
+            match chunks.recv_timeout(BACKUP_LEASE / 8) {
                 Ok(chunk) => {
                     let chunk = chunk?;
                     writer.add(&chunk).context("cannot write the file")?;
@@ -81,8 +98,8 @@ fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return anyhow::Ok(()),
             }
-            if renewed.elapsed() >= CUT_LEASE / 8 {
-                connection.backup::<()>(&Request::Renew { cut: plan.cut })?;
+            if renewed.elapsed() >= BACKUP_LEASE / 8 {
+                connection.backup::<()>(&Request::Renew { backup: plan.backup })?;
                 renewed = Instant::now();
             }
         }
@@ -105,7 +122,7 @@ fn read_shards(
         let Some(&source) = plan.sources.get(shard) else { return Ok(()) };
         let mut next = Some(Bytes::from_static(FIRST_CELL));
         while let Some(from) = next {
-            let page = ReadPage { cut: plan.cut, shard: shard as ShardId, from };
+            let page = ReadPage { backup: plan.backup, shard: shard as ShardId, from };
             let page: Page = connection.backup(&Request::Read { from: source, page })?;
             next = page.next;
             send.send(Ok(page.cells)).ok().context("the backup has failed")?;

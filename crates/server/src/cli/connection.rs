@@ -10,13 +10,16 @@ use onetrip_protocol::codec;
 use onetrip_transport::{ClientTls, MaybeTls};
 use serde::de::DeserializeOwned;
 
+use super::feed_json::Changes;
 use crate::admin::ClusterStatus;
 use crate::backup;
+use crate::feed::Cursor;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 /// A node answers a poll within its longest round trip and a second or so, whoever else is down.
 const POLL_WITHIN: Duration = Duration::from_secs(8);
 const CHANGE_WITHIN: Duration = Duration::from_secs(60);
+const FEED_WITHIN: Duration = Duration::from_secs(15);
 const MOST_REPLY_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
@@ -46,10 +49,30 @@ pub struct Connection {
     stream: BufReader<MaybeTls<TcpStream>>,
 }
 
+/// A node's answer that asking again would not change.
+#[derive(Debug)]
+pub struct Rejection(String);
+
+impl std::fmt::Display for Rejection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Rejection {}
+
 impl Target {
     /// If none works, the error is that of the last.
     pub fn connect(&self) -> anyhow::Result<Connection> {
-        let mut addresses = self.at.split(',').map(str::trim);
+        self.connect_from(0)
+    }
+
+    /// As [`Target::connect`], but that many addresses are moved from the front of the list to its
+    /// end.
+    pub fn connect_from(&self, skipped: usize) -> anyhow::Result<Connection> {
+        let count = self.at.split(',').count();
+        let mut addresses =
+            self.at.split(',').map(str::trim).cycle().skip(skipped % count).take(count);
         let first = self.connect_to(addresses.next().unwrap_or_default());
         addresses.fold(first, |outcome, at| outcome.or_else(|_| self.connect_to(at)))
     }
@@ -66,18 +89,25 @@ impl Target {
             format!("cannot reach {at}; pass --at with the Redis address of a running node")
         })?;
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
-        let stream = BufReader::new(MaybeTls::new(stream, tls.as_ref())?);
+        let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
         let mut connection = Connection { address: at.into(), stream };
         if let Some(password) = self.password()? {
-            connection.call(&["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])], POLL_WITHIN)?;
+            connection.call(
+                &["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])],
+                POLL_WITHIN,
+            )?;
         }
         Ok(connection)
     }
 
     /// Never a flag, since anyone on the machine can read those.
     fn password(&self) -> anyhow::Result<Option<String>> {
-        let Some(path) = &self.password_file else { return Ok(std::env::var("ONETRIP_PASSWORD").ok()) };
-        std::fs::read_to_string(path).map(Some).with_context(|| format!("cannot read {}", path.display()))
+        let Some(path) = &self.password_file else {
+            return Ok(std::env::var("ONETRIP_PASSWORD").ok());
+        };
+        std::fs::read_to_string(path)
+            .map(Some)
+            .with_context(|| format!("cannot read {}", path.display()))
     }
 }
 
@@ -88,7 +118,13 @@ impl Connection {
 
     pub fn poll<T: DeserializeOwned>(&mut self, args: &[&str]) -> anyhow::Result<T> {
         let reply = self.call(&[&["ONETRIP"], args].concat(), POLL_WITHIN)?;
-        serde_json::from_slice(&reply).context("cannot read the node's answer; does it run another version?")
+        serde_json::from_slice(&reply)
+            .context("cannot read the node's answer; does it run another version?")
+    }
+
+    /// Succeeds once the node has a cluster.
+    pub fn bootstrap(&mut self) -> anyhow::Result<()> {
+        self.call(&["ONETRIP", "BOOTSTRAP"], POLL_WITHIN).map(drop)
     }
 
     pub fn change_map(&mut self, args: &[&str]) -> anyhow::Result<()> {
@@ -96,31 +132,72 @@ impl Connection {
     }
 
     pub fn backup<T: DeserializeOwned>(&mut self, request: &backup::Request) -> anyhow::Result<T> {
-        let reply = self.call(&[&b"ONETRIP"[..], b"BACKUP", &codec::encode(request)], CHANGE_WITHIN)?;
+        let mut request = codec::encode(request);
+        if request.len() > backup::PART_BYTES {
+            let upload = rand::random();
+            for (part, offset) in
+                request.chunks(backup::PART_BYTES).zip((0..).step_by(backup::PART_BYTES))
+            {
+                let part = backup::Request::Part { upload, offset, bytes: request.slice_ref(part) };
+                self.call(&[&b"ONETRIP"[..], b"BACKUP", &codec::encode(&part)], CHANGE_WITHIN)?;
+            }
+            request = codec::encode(&backup::Request::Uploaded { upload });
+        }
+        let reply = self.call(&[&b"ONETRIP"[..], b"BACKUP", &request], CHANGE_WITHIN)?;
         codec::decode(&reply).context("cannot read the node's answer; does it run another version?")
     }
 
-    /// The text of a status, integer or bulk reply.
+    /// The cursor that is behind every write acknowledged so far.
+    pub(super) fn feed_now(&mut self) -> anyhow::Result<Cursor> {
+        Cursor::parse(&self.call(&["FEED", "NOW"], FEED_WITHIN)?)
+    }
+
+    /// The changes that follow `cursor` as lines of JSON, and the cursor behind them.
+    pub(super) fn read_feed(
+        &mut self,
+        cursor: &Cursor,
+        options: &[&str],
+    ) -> anyhow::Result<(Cursor, Vec<u8>)> {
+        self.call(&[&["FEED", "READ", &cursor.to_string()], options].concat(), POLL_WITHIN)?;
+        let mut read = || {
+            let (mut changes, mut lines) = (Changes::new(&mut self.stream), Vec::new());
+            let next = Cursor::parse(changes.bulk()?)?;
+            (0..changes.array()?).try_for_each(|_| changes.convert(&mut lines))?;
+            anyhow::Ok((next, lines))
+        };
+        read().with_context(|| format!("lost the connection to {}", self.address))
+    }
+
+    /// The text of a status, integer or bulk reply. Of an array, the items are left to be read.
     fn call(&mut self, args: &[impl AsRef<[u8]>], within: Duration) -> anyhow::Result<Vec<u8>> {
         let (kind, text) = self.exchange(args, within).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
-                anyhow::anyhow!("{} did not answer within {within:?}; try another node", self.address)
+                anyhow::anyhow!(
+                    "{} did not answer within {within:?}; try another node",
+                    self.address
+                )
             }
             _ => anyhow::anyhow!("lost the connection to {}: {error}", self.address),
         })?;
-        match kind {
-            b'+' | b':' | b'$' => Ok(text),
+        let why = match kind {
+            b'+' | b':' | b'$' | b'*' => return Ok(text),
+            b'-' if text.starts_with(b"TRYAGAIN") => bail!("{}", String::from_utf8_lossy(&text)),
             b'-' if text.starts_with(b"NOAUTH") => {
-                bail!("{} wants a password; pass --user and --password-file", self.address)
+                format!("{} wants a password; pass --user and --password-file", self.address)
             }
             // The first byte of a TLS alert.
-            0x15 => bail!("{} wants TLS; pass --tls-ca", self.address),
-            b'-' => bail!("{}", String::from_utf8_lossy(text.strip_prefix(b"ERR ").unwrap_or(&text))),
-            _ => bail!("{} does not speak the Redis protocol; check the port", self.address),
-        }
+            0x15 => format!("{} wants TLS; pass --tls-ca", self.address),
+            b'-' => String::from_utf8_lossy(text.strip_prefix(b"ERR ").unwrap_or(&text)).into(),
+            _ => format!("{} does not speak the Redis protocol; check the port", self.address),
+        };
+        Err(Rejection(why).into())
     }
 
-    fn exchange(&mut self, args: &[impl AsRef<[u8]>], within: Duration) -> io::Result<(u8, Vec<u8>)> {
+    fn exchange(
+        &mut self,
+        args: &[impl AsRef<[u8]>],
+        within: Duration,
+    ) -> io::Result<(u8, Vec<u8>)> {
         let mut request = format!("*{}\r\n", args.len()).into_bytes();
         for word in args.iter().map(AsRef::as_ref) {
             request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
@@ -134,7 +211,8 @@ impl Connection {
             return Err(io::ErrorKind::UnexpectedEof.into());
         };
         let length = str::from_utf8(text).ok().and_then(|text| text.parse::<u64>().ok());
-        let Some(length) = length.filter(|&length| kind == b'$' && length < MOST_REPLY_BYTES) else {
+        let Some(length) = length.filter(|&length| kind == b'$' && length < MOST_REPLY_BYTES)
+        else {
             return Ok((kind, text.to_vec()));
         };
         let mut bulk = vec![0; length as usize + 2];

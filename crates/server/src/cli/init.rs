@@ -11,7 +11,7 @@ use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::config::{Config, Founder, default_shards};
+use crate::config::{BootstrapNode, Config, default_shards};
 
 /// Everything that `--add` needs to know of what was made before.
 const PLAN_FILE: &str = "plan.toml";
@@ -24,22 +24,29 @@ pub struct Args {
     /// Where to write. Keep this folder safe, and copy to each machine only its own subfolder
     #[arg(long)]
     dir: PathBuf,
-    /// A node of a new cluster, by its region and the DNS name or IP address of its machine. Repeat for each
-    #[arg(long, value_name = "REGION=HOST", required_unless_present = "add", conflicts_with = "add")]
+    /// A node of a new cluster, by its region and the DNS name or IP address of its machine. Repeat
+    /// for each
+    #[arg(
+        long,
+        value_name = "REGION=HOST",
+        required_unless_present = "add",
+        conflicts_with = "add"
+    )]
     node: Vec<String>,
     /// One more node, for the cluster that was made in this folder
     #[arg(long, value_name = "REGION=HOST")]
     add: Option<String>,
-    /// Can never change, and is the most nodes that a region can use [default: 8 for each node of the
-    /// largest region, and 32 at least]
+    /// Can never change, and is the most nodes that a region can use [default: 8 for each node of
+    /// the largest region, and 32 at least]
     #[arg(long, conflicts_with = "add")]
     shards: Option<u16>,
     /// Each node keeps its data in a folder of its name under this one
     #[arg(long, default_value = "/var/lib/onetrip", conflicts_with = "add")]
     data_dir: PathBuf,
-    /// The first node on a host takes this Redis port, the HTTP port 1000 above it and the peer port 2000 above
-    /// it. Further nodes on that host count up from there
-    #[arg(long, default_value_t = 7001, value_parser = clap::value_parser!(u16).range(1..=60_000), conflicts_with = "add")]
+    /// The first node on a host takes this Redis port, the HTTP port 1000 above it and the peer
+    /// port 2000 above it. Further nodes on that host count up from there
+    #[arg(long, default_value_t = 7001, conflicts_with = "add")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=60_000))]
     port: u16,
     /// Leaves all traffic unencrypted, passwords included
     #[arg(long, conflicts_with = "add")]
@@ -54,7 +61,8 @@ struct Plan {
     /// Takes the place of certificates in a cluster without TLS.
     cluster_secret: Option<Secret>,
     /// How many of `nodes` the cluster began with.
-    founders: usize,
+    #[serde(rename = "founders")]
+    bootstrap_nodes: usize,
     nodes: Vec<Machine>,
     users: Vec<User>,
 }
@@ -73,15 +81,16 @@ type Files = Vec<(PathBuf, Vec<u8>)>;
 pub fn run(args: Args) -> anyhow::Result<()> {
     match &args.add {
         Some(node) => add(&args.dir, node),
-        None => found(&args),
+        None => create(&args),
     }
 }
 
-fn found(args: &Args) -> anyhow::Result<()> {
+fn create(args: &Args) -> anyhow::Result<()> {
     let dir = args.dir.display();
     ensure!(
         fs::read_dir(&args.dir).map_or(true, |mut entries| entries.next().is_none()),
-        "{dir} is not empty; nothing was changed. Choose a new folder, or use --add to give its cluster a node"
+        "{dir} is not empty; nothing was changed. Choose a new folder, or use --add to give its \
+         cluster a node"
     );
     let passwords = USERS.map(|(name, access)| (name, access, Secret::random()));
     let user = |(name, access, password): &(&str, Access, Secret)| User {
@@ -95,7 +104,7 @@ fn found(args: &Args) -> anyhow::Result<()> {
         data_dir: args.data_dir.clone(),
         port: args.port,
         cluster_secret: args.no_tls.then(Secret::random),
-        founders: args.node.len(),
+        bootstrap_nodes: args.node.len(),
         nodes: Vec::new(),
         users: passwords.iter().map(user).collect(),
     };
@@ -108,7 +117,10 @@ fn found(args: &Args) -> anyhow::Result<()> {
     let authority = (!args.no_tls).then(Authority::generate).transpose()?;
     if let Some(authority) = &authority {
         let own = authority.certificate()?;
-        files.extend([("ca.pem".into(), own.pem.into()), ("ca.key".into(), own.key.expose().into())]);
+        files.extend([
+            ("ca.pem".into(), own.pem.into()),
+            ("ca.key".into(), own.key.expose().into()),
+        ]);
     }
     for node in &plan.nodes {
         files.extend(plan.files_of(node, authority.as_ref())?);
@@ -116,17 +128,19 @@ fn found(args: &Args) -> anyhow::Result<()> {
     plan.write(&args.dir, files)?;
 
     println!(
-        "Wrote {dir}. Copy each node's folder to its machine, and there run: onetrip serve --config onetrip.toml\n"
+        "Wrote {dir}. Copy each node's folder to its machine, and there run: onetrip serve \
+         --config onetrip.toml\n"
     );
     for node in &plan.nodes {
         println!("  {dir}/{:<14} Redis at {}", node.name, node.address(0));
     }
     println!(
-        "\nThe users are admin, default (reads and writes) and reader; see {dir}/*.password. To look at the cluster:\n"
+        "\nThe users are admin, default (reads and writes) and reader; see {dir}/*.password. \
+         Then create the cluster, once:\n"
     );
     let tls = if args.no_tls { String::new() } else { format!(" --tls-ca {dir}/ca.pem") };
     println!(
-        "  onetrip status --at {} --user admin --password-file {dir}/admin.password{tls}",
+        "  onetrip bootstrap --at {} --user admin --password-file {dir}/admin.password{tls}",
         plan.nodes[0].address(0)
     );
     Ok(())
@@ -135,11 +149,13 @@ fn found(args: &Args) -> anyhow::Result<()> {
 fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
     let read = |name| {
         let path = dir.join(name);
-        fs::read_to_string(&path)
-            .with_context(|| format!("cannot read {}; --add needs the folder that init made", path.display()))
+        fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}; --add needs the folder that init made", path.display())
+        })
     };
-    let mut plan: Plan =
-        toml::from_str(&read(PLAN_FILE)?).ok().with_context(|| format!("{PLAN_FILE} is damaged"))?;
+    let mut plan: Plan = toml::from_str(&read(PLAN_FILE)?)
+        .ok()
+        .with_context(|| format!("{PLAN_FILE} is damaged"))?;
     let authority = match plan.cluster_secret {
         None => Some(Authority::from_key(&read("ca.key")?)?),
         Some(_) => None,
@@ -185,13 +201,22 @@ impl Plan {
     fn push(&mut self, text: &str) -> anyhow::Result<()> {
         let is_host = |host: &str| {
             host.parse::<IpAddr>().is_ok()
-                || !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-.".contains(c))
+                || !host.is_empty()
+                    && host.chars().all(|c| c.is_ascii_alphanumeric() || "-.".contains(c))
         };
-        let (region, host) = text.split_once('=').filter(|(_, host)| is_host(host)).with_context(|| {
-            format!("{text:?} is not REGION=HOST, such as us-east=10.0.0.1; ports are chosen with --port")
-        })?;
-        let name = format!("{region}-{}", 1 + self.nodes.iter().filter(|node| node.region == region).count());
-        let redis_port = self.port + self.nodes.iter().filter(|node| node.host == host).count() as u16;
+        let (region, host) =
+            text.split_once('=').filter(|(_, host)| is_host(host)).with_context(|| {
+                format!(
+                    "{text:?} is not REGION=HOST, such as us-east=10.0.0.1; ports are chosen with \
+                     --port"
+                )
+            })?;
+        let name = format!(
+            "{region}-{}",
+            1 + self.nodes.iter().filter(|node| node.region == region).count()
+        );
+        let redis_port =
+            self.port + self.nodes.iter().filter(|node| node.host == host).count() as u16;
         self.nodes.push(Machine { name, region: region.into(), host: host.into(), redis_port });
         Ok(())
     }
@@ -209,20 +234,24 @@ impl Plan {
                 ("node.key", own.key.expose().into()),
             ]);
         }
-        Ok(files.into_iter().map(|(name, bytes)| (Path::new(&node.name).join(name), bytes)).collect())
+        Ok(files
+            .into_iter()
+            .map(|(name, bytes)| (Path::new(&node.name).join(name), bytes))
+            .collect())
     }
 
     fn config_of(&self, node: &Machine) -> anyhow::Result<String> {
-        let founder = |node: &Machine| Founder {
+        let bootstrap_node = |node: &Machine| BootstrapNode {
             name: node.name.clone(),
             region: node.region.clone(),
             peer: node.address(Machine::PEER),
         };
-        let founders: Vec<Founder> = self.nodes.iter().take(self.founders).map(founder).collect();
+        let bootstrap_nodes: Vec<BootstrapNode> =
+            self.nodes.iter().take(self.bootstrap_nodes).map(bootstrap_node).collect();
         let mut regions: Vec<&str> = Vec::new();
-        for founder in &founders {
-            if !regions.contains(&&*founder.region) {
-                regions.push(&founder.region);
+        for bootstrap_node in &bootstrap_nodes {
+            if !regions.contains(&&*bootstrap_node.region) {
+                regions.push(&bootstrap_node.region);
             }
         }
         let mut settings: Vec<(&str, Value)> = vec![
@@ -235,8 +264,12 @@ impl Plan {
             ("regions", regions.into()),
             ("shards", i64::from(self.shards).into()),
         ];
-        // By the time that a node is added, every founder may have been replaced.
-        let earlier = self.nodes.iter().take_while(|other| other.name != node.name).skip(self.founders);
+        // By the time that a node is added, every bootstrap node may have been replaced.
+        let earlier = self
+            .nodes
+            .iter()
+            .take_while(|other| other.name != node.name)
+            .skip(self.bootstrap_nodes);
         let join: Vec<String> = earlier.map(|other| other.address(Machine::PEER)).collect();
         if !join.is_empty() {
             settings.push(("join", join.join(",").into()));
@@ -252,11 +285,12 @@ impl Plan {
         let settings: String =
             settings.into_iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
         let lists = Table::from_iter([
-            ("nodes".into(), Value::try_from(&founders)?),
+            ("nodes".into(), Value::try_from(&bootstrap_nodes)?),
             ("users".into(), Value::try_from(&self.users)?),
         ]);
         Ok(format!(
-            "# docs/configuration.md explains every setting. Add new ones above the first [[table]].\n{settings}\n{lists}"
+            "# docs/configuration.md explains every setting. Add new ones above the first \
+             [[table]].\n{settings}\n{lists}"
         ))
     }
 
@@ -266,9 +300,16 @@ impl Plan {
         for (name, bytes) in files {
             let path = dir.join(name);
             let write = || {
-                DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(dir))?;
-                let mut file =
-                    OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+                DirBuilder::new()
+                    .recursive(true)
+                    .mode(0o700)
+                    .create(path.parent().unwrap_or(dir))?;
+                let mut file = OpenOptions::new()
+                    .write(true)
+                    .create(true)
+                    .truncate(true)
+                    .mode(0o600)
+                    .open(&path)?;
                 file.write_all(&bytes).and_then(|()| file.sync_all())
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
@@ -282,7 +323,10 @@ pub fn hash_password() -> anyhow::Result<()> {
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
     let password = line.trim_end_matches(['\r', '\n']);
-    ensure!(!password.is_empty(), "give the password on standard input, as in: onetrip password < FILE");
+    ensure!(
+        !password.is_empty(),
+        "give the password on standard input, as in: onetrip password < FILE"
+    );
     println!("{}", String::from(PasswordHash::of(password.as_bytes())));
     Ok(())
 }

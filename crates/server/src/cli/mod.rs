@@ -1,10 +1,18 @@
 //! The command line.
+//!
+//! `serve` runs a node, and `init` and `password` work offline. Every other command connects to one
+//! node's Redis port and sends it `ONETRIP` or `FEED` commands, so the operator's machine needs no
+//! access to the peer ports.
 
 mod backup;
 mod connection;
+mod feed;
+mod feed_json;
 mod init;
 mod node;
+mod progress;
 mod restore;
+mod starting;
 mod status;
 mod verify;
 
@@ -12,8 +20,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-pub use connection::{Connection, Target};
-use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::config::Config;
 
@@ -40,10 +46,16 @@ enum Command {
         #[arg(long)]
         check: bool,
     },
+    /// Creates a new cluster from the empty nodes listed in `nodes`, and waits until it serves. If
+    /// there is a cluster already, it changes nothing
+    Bootstrap(starting::BootstrapArgs),
+    /// Lets nodes run that wait for missing peers to confirm their disks. Never use it on a disk
+    /// that was restored from a copy: acknowledged writes may be lost
+    TrustDisks(starting::TrustArgs),
     /// Shows nodes, shards, leaders, lag, witness records and the share of each path
     Status(status::Args),
-    /// Compares each shard's replicas at one log index. Exits 0 if all are alike, 1 if some differ, and 2 if
-    /// not all could be compared
+    /// Compares each shard's replicas at one log index. Exits 0 if all are alike, 1 if some differ,
+    /// and 2 if not all could be compared
     Verify(verify::Args),
     /// Adds, removes or replaces a node while the cluster serves
     Node(node::Args),
@@ -51,6 +63,9 @@ enum Command {
     Backup(backup::Args),
     /// Checks a backup, and then writes it into a running cluster that has no keys yet
     Restore(restore::Args),
+    /// Prints committed changes as lines of JSON, and records its place in a file. Exits 3 if it
+    /// cannot go on from there without missing changes
+    Feed(feed::Args),
 }
 
 impl Cli {
@@ -63,28 +78,21 @@ impl Cli {
             Command::Serve { config, check: true } => {
                 Config::load(&config).and_then(|config| config.security()).map(|_| 0)
             }
-            Command::Serve { config, .. } => Config::load(&config).and_then(crate::serve::run).map(|()| 0),
+            Command::Serve { config, .. } => {
+                Config::load(&config).and_then(crate::serve::run).map(|()| 0)
+            }
+            Command::Bootstrap(args) => starting::bootstrap(args).map(|()| 0),
+            Command::TrustDisks(args) => starting::trust_disks(args).map(|()| 0),
             Command::Status(args) => status::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
             Command::Backup(args) => backup::run(args).map(|()| 0),
             Command::Restore(args) => restore::run(args).map(|()| 0),
+            Command::Feed(args) => feed::run(args),
         };
         ExitCode::from(outcome.unwrap_or_else(|error| {
             eprintln!("onetrip: {error:#}");
             on_error
         }))
     }
-}
-
-/// Drawn only on a terminal.
-pub fn progress_bar(length: usize, unit: &str) -> ProgressBar {
-    let template = format!("{{elapsed:>4}} {{bar:32}} {{pos}}/{{len}} {unit}  {{msg}}");
-    ProgressBar::new(length as u64)
-        .with_style(ProgressStyle::with_template(&template).expect("a valid template"))
-}
-
-fn bytes_bar(bytes: u64, doing: &str) -> ProgressBar {
-    let template = format!("{{elapsed:>4}} {{bar:32}} {doing} {{bytes}}/{{total_bytes}}, {{bytes_per_sec}}");
-    ProgressBar::new(bytes).with_style(ProgressStyle::with_template(&template).expect("a valid template"))
 }

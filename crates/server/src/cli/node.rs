@@ -1,20 +1,21 @@
 //! `onetrip node add|remove|replace`.
 //!
-//! The cluster does the moving by itself once the map has changed. This only asks and watches, so it
-//! can be interrupted, and run again to carry on.
+//! The cluster does the moving by itself once the map has changed. This only asks and watches, so
+//! it can be interrupted, and run again to carry on.
 
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
 
-use super::{Connection, Target, progress_bar};
+use super::connection::{Connection, Target};
+use super::progress::progress_bar;
 use crate::admin::ClusterStatus;
 
 const POLL_EVERY: Duration = Duration::from_millis(300);
 /// Between lines of progress when there is no terminal for a bar.
 const PRINT_EVERY: Duration = Duration::from_secs(5);
 /// With no shard moved and no byte copied for this long, something needs the operator.
-const PATIENCE: Duration = Duration::from_secs(120);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,7 +23,8 @@ pub struct Args {
     change: Change,
     #[command(flatten)]
     target: Target,
-    /// Returns once the change is decided. A node that is leaving stays listed until `node remove` is run again
+    /// Returns once the change is decided. A node that is leaving stays listed until `node remove`
+    /// is run again
     #[arg(long, global = true)]
     no_wait: bool,
 }
@@ -57,7 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (request, coming, going): (&[&str], _, _) = match &args.change {
         Change::Add { name, region, peer } => (&["ADD", name, region, peer], Some(name), None),
         Change::Remove { name } => (&["DRAIN", name], None, Some(name)),
-        Change::Replace { old, with, peer } => (&["REPLACE", old, with, peer], Some(with), Some(old)),
+        Change::Replace { old, with, peer } => {
+            (&["REPLACE", old, with, peer], Some(with), Some(old))
+        }
     };
     connection.change_map(request)?;
     if args.no_wait {
@@ -74,7 +78,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(name) = going {
         watch(&mut connection, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
         connection.change_map(&["REMOVE", name])?;
-        println!("{name} is no longer in the cluster; stop it, and delete its data folder when you like");
+        println!(
+            "{name} is no longer in the cluster; stop it, and delete its data folder when you like"
+        );
     }
     Ok(())
 }
@@ -87,7 +93,12 @@ fn watch(
 ) -> anyhow::Result<()> {
     // A node that is leaving loses its counts along with its shards.
     let copied = |status: &ClusterStatus| {
-        status.nodes.iter().filter(|node| node.owns > 0).map(|node| node.snapshot_bytes_received).sum::<u64>()
+        status
+            .nodes
+            .iter()
+            .filter(|node| node.owns > 0)
+            .map(|node| node.snapshot_bytes_received)
+            .sum::<u64>()
     };
     let mut status = connection.status()?;
     let (total, copied_before) = (left(&status), copied(&status));
@@ -98,15 +109,17 @@ fn watch(
         let done = total.saturating_sub(left(&status));
         let down = status.nodes.iter().filter(|node| !node.up && node.owns > 0);
         let down: String = down.map(|node| format!("; {} is down", node.name)).collect();
-        let note = format!("{} copied{down}", HumanBytes(copied(&status).saturating_sub(copied_before)));
+        let note =
+            format!("{} copied{down}", HumanBytes(copied(&status).saturating_sub(copied_before)));
         let progress = (left(&status), copied(&status));
         if progress != last_progress.0 {
             last_progress = (progress, Instant::now());
         }
         anyhow::ensure!(
-            last_progress.1.elapsed() < PATIENCE,
-            "{done} of {total} shards moved {way}, and then nothing for {PATIENCE:?}{down}. The cluster keeps \
-             trying; look at `onetrip status`, and run this again to carry on"
+            last_progress.1.elapsed() < PROGRESS_TIMEOUT,
+            "{done} of {total} shards moved {way}, and then nothing for \
+             {PROGRESS_TIMEOUT:?}{down}. The cluster keeps trying; look at `onetrip status`, and \
+             run this again to carry on"
         );
         if bar.is_hidden() && Instant::now() >= next_print {
             next_print = Instant::now() + PRINT_EVERY;

@@ -13,12 +13,14 @@ use onetrip_commands::restore::{self, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 
-use super::{Connection, Target, bytes_bar};
+use super::connection::{Connection, Target};
+use super::progress::bytes_bar;
 use crate::backup::Request;
 use crate::backup::file::Reader;
 use crate::shards::chunks::{self, Chunk};
 
-/// With one cell of the largest size on top, a chunk still fits in a request.
+/// A chunk ends with the cell that takes it past this. If that makes its request long, it goes in
+/// parts.
 const CHUNK_BYTES: usize = 256 << 10;
 const REQUEST_BYTES: usize = 2 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
@@ -37,10 +39,14 @@ pub struct Args {
 }
 
 pub fn run(Args { target, from, check }: Args) -> Result<()> {
-    let (plan, checksum) = survey(&from)
-        .with_context(|| format!("nothing was changed, because {} cannot be restored", from.display()))?;
-    let contents =
-        format!("{} keys; {} transactions were under way", HumanCount(plan.keys), plan.transactions);
+    let (plan, checksum) = survey(&from).with_context(|| {
+        format!("nothing was changed, because {} cannot be restored", from.display())
+    })?;
+    let contents = format!(
+        "{} keys; {} transactions were under way",
+        HumanCount(plan.keys),
+        plan.transactions
+    );
     if check {
         println!("{} is whole, and holds {contents}", from.display());
         return Ok(());
@@ -51,10 +57,9 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
     let write = || {
         let mut wave = Wave::new(&target, id, shards);
         let again = read_file(&from, "restoring", |cells| {
-            cells
-                .iter()
-                .filter(|(name, _)| plan.is_copied(name))
-                .for_each(|(name, value)| wave.add(name, value));
+            for (name, value) in cells {
+                plan.copy(name, value, |name, value| wave.add(name, value));
+            }
             if wave.bytes >= REQUESTS_AT_ONCE * REQUEST_BYTES { wave.send() } else { Ok(()) }
         })?;
         ensure!(again == checksum, "the file changed while it was being read");
@@ -62,12 +67,15 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
         wave.send()?;
         keep_trying::<()>(&target, &Request::FinishRestore { id })
     };
-    write().context("the restore broke off; start the cluster from empty data folders and run it again")?;
+    write().context(
+        "the restore broke off; start the cluster from empty data folders and run it again",
+    )?;
     println!("restored {contents}");
     Ok(())
 }
 
-fn survey(path: &Path) -> Result<(Plan, u64)> {
+/// Checks the whole file. Returns what to write, and the file's checksum.
+pub(super) fn survey(path: &Path) -> Result<(Plan, u64)> {
     const NOT_VALID: &str = "it holds a cell that is not valid";
     let mut survey = Survey::default();
     let checksum = read_file(path, "checking", |cells| {
@@ -77,7 +85,7 @@ fn survey(path: &Path) -> Result<(Plan, u64)> {
 }
 
 /// Returns the file's checksum.
-fn read_file(
+pub(super) fn read_file(
     path: &Path,
     doing: &str,
     mut visit: impl FnMut(&[chunks::NamedValue]) -> Result<()>,
@@ -112,7 +120,7 @@ impl Wave<'_> {
 
     fn add(&mut self, name: &[u8], value: &[u8]) {
         let shard = restore::shard_of(name, self.keys.len() as u16).expect("the survey saw it");
-        let by_shard = if restore::is_expiry(name) { &mut self.expiries } else { &mut self.keys };
+        let by_shard = if restore::is_index(name) { &mut self.expiries } else { &mut self.keys };
         let chunks = &mut by_shard[usize::from(shard)];
         if chunks.last().is_none_or(|chunk| chunk.bytes.len() >= CHUNK_BYTES) {
             chunks.push(Chunk::default());
@@ -126,10 +134,13 @@ impl Wave<'_> {
         for by_shard in [&mut self.keys, &mut self.expiries] {
             let (target, id) = (self.target, self.id);
             std::thread::scope(|scope| {
-                let send =
-                    |chunks| scope.spawn(move || keep_trying::<()>(target, &Request::Restore { id, chunks }));
+                let send = |chunks| {
+                    scope.spawn(move || keep_trying::<()>(target, &Request::Restore { id, chunks }))
+                };
                 let senders: Vec<_> = pack(by_shard).into_iter().map(send).collect();
-                senders.into_iter().try_for_each(|sender| sender.join().expect("sending does not panic"))
+                senders
+                    .into_iter()
+                    .try_for_each(|sender| sender.join().expect("sending does not panic"))
             })?;
         }
         Ok(())
@@ -158,7 +169,9 @@ fn keep_trying<T: DeserializeOwned>(target: &Target, request: &Request) -> Resul
     let started = Instant::now();
     loop {
         match target.connect().and_then(|mut connection: Connection| connection.backup(request)) {
-            Err(_) if started.elapsed() < KEEP_TRYING => std::thread::sleep(Duration::from_millis(200)),
+            Err(_) if started.elapsed() < KEEP_TRYING => {
+                std::thread::sleep(Duration::from_millis(200))
+            }
             outcome => return outcome,
         }
     }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
 
-use super::Target;
+use super::connection::Target;
+use super::progress::Notice;
 use crate::admin::{ClusterStatus, NodeStatus, ShardStatus};
 
 #[derive(clap::Args)]
@@ -25,37 +26,54 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
+    let mut notice = Notice::default();
     let status = loop {
         let outcome = args.target.connect().and_then(|mut connection| connection.status());
         let may_wait = args.wait.is_some_and(|seconds| began.elapsed().as_secs() < seconds);
         if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole) {
             break outcome?;
         }
+        outcome.err().into_iter().for_each(|error| notice.show(&error));
         std::thread::sleep(Duration::from_millis(200));
     };
-    let text =
-        if args.json { serde_json::to_string_pretty(&status)? + "\n" } else { render(&status, args.shards) };
+    let text = if args.json {
+        serde_json::to_string_pretty(&status)? + "\n"
+    } else {
+        render(&status, args.shards)
+    };
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ if args.wait.is_some() && !status.whole => anyhow::bail!("some shards still lack a replica"),
+        _ if args.wait.is_some() && !status.whole => {
+            anyhow::bail!("some shards still lack a replica")
+        }
         _ => Ok(()),
     }
 }
 
 fn render(status: &ClusterStatus, all_shards: bool) -> String {
-    let count = |test: fn(&ShardStatus) -> bool| status.shards.iter().filter(|shard| test(shard)).count();
+    let count =
+        |test: fn(&ShardStatus) -> bool| status.shards.iter().filter(|shard| test(shard)).count();
     let mut text = format!(
         "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
-         writes: {} fast, {} ordered ({} fast); {} logged and not yet committed\n\n",
+         in the last {} s: {} fast and {} ordered writes ({} fast), {} reads, {} TRYAGAIN, {} \
+         UNKNOWN\n\
+         since the nodes started: {} fast and {} ordered writes; {} are logged and not \
+         yet committed\n\n",
         status.cluster,
         status.nodes.iter().filter(|node| node.up).count(),
         status.nodes.len(),
         count(|shard| shard.serving),
         status.shards.len(),
         count(|shard| shard.whole),
+        status.recent_s,
+        status.recent.fast_writes,
+        status.recent.ordered_writes,
+        share(status.recent.fast_writes, status.recent.ordered_writes),
+        status.recent.reads,
+        status.recent.try_again,
+        status.recent.unknown,
         status.writes.fast,
         status.writes.ordered,
-        share(status.writes.fast, status.writes.ordered),
         status.unordered_writes,
     );
     let header = [
@@ -67,11 +85,16 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         "LEADS",
         "LAG",
         "WITNESS RECORDS",
-        "FAST",
+        &format!("FAST ({} s)", status.recent_s),
         "MEMORY",
         "DISK",
     ];
     text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
+    for node in &status.nodes {
+        text.extend(
+            node.waiting_for.iter().map(|why| format!("\n{} is waiting: {why}\n", node.name)),
+        );
+    }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();
     if !rows.is_empty() {
@@ -82,8 +105,11 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
 }
 
 fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
-    let floor_ms =
-        status.regions.iter().find(|region| region.name == node.region).and_then(|region| region.floor_ms);
+    let floor_ms = status
+        .regions
+        .iter()
+        .find(|region| region.name == node.region)
+        .and_then(|region| region.floor_ms);
     let floor = floor_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
     let mut row = vec![node.name.clone(), node.region.clone(), floor, node.state.clone()];
     if node.up {
@@ -93,7 +119,7 @@ fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
             node.leads.to_string(),
             led.map(|shard| shard.lag).max().map_or("-".into(), |lag| lag.to_string()),
             node.witness_records.to_string(),
-            share(node.writes.fast, node.writes.ordered),
+            share(node.recent.fast_writes, node.recent.ordered_writes),
             HumanBytes(node.rss_bytes).to_string(),
             HumanBytes(node.disk_bytes_used).to_string(),
         ]);
@@ -128,11 +154,13 @@ fn share(part: u64, rest: u64) -> String {
 fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows: Vec<Vec<String>> =
         [header.iter().map(|&name| name.into()).collect()].into_iter().chain(rows).collect();
-    let width =
-        |column: usize| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
+    let width = |column: usize| {
+        rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0)
+    };
     let widths: Vec<usize> = (0..header.len()).map(width).collect();
     let line = |row: &Vec<String>| {
-        let cells: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        let cells: String =
+            row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         format!("{}\n", cells.trim_end())
     };
     rows.iter().map(line).collect()

@@ -7,14 +7,17 @@ use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Index, ShardId};
 
-use super::{Target, progress_bar};
-use crate::admin::{DigestReport, ShardStatus};
+use super::connection::Target;
+use super::progress::progress_bar;
+use crate::admin::ShardStatus;
+use crate::node::DigestReport;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-/// How long a shard may lack a leader or a replica before it is given up. Long enough for an election.
-const ABSENT_PATIENCE: Duration = Duration::from_secs(3);
-/// A replica that restarts or takes a snapshot skips the entry, so after this long without news a new one
-/// is logged. It doubles each time, since silence may also mean that there is much to hash.
+/// How long a shard may lack a leader or a replica before it is given up. Long enough for an
+/// election.
+const ABSENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that restarts or takes a snapshot skips the entry, so after this long without news a
+/// new one is logged. It doubles each time, since silence may also mean that there is much to hash.
 const FIRST_RETRY: Duration = Duration::from_secs(8);
 /// A log that has entries to commit, and commits none for this long, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -78,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         last_news = if open.len() < before { Instant::now() } else { last_news };
         bar.set_position((findings.len() - open.len()) as u64);
         let is_hashing = findings.values().any(|finding| matches!(finding, Finding::Hashing(_)));
-        let patience = if is_hashing { Duration::from_secs(args.patience) } else { ABSENT_PATIENCE };
+        let patience = if is_hashing { Duration::from_secs(args.patience) } else { ABSENT_TIMEOUT };
         if open.is_empty() || last_news.elapsed() > patience {
             break;
         }
@@ -86,7 +89,9 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
             last_explained = Instant::now();
             let left_s = patience.saturating_sub(last_news.elapsed()).as_secs();
             for (why, shards) in uncompared(&findings) {
-                bar.suspend(|| eprintln!("waiting up to {left_s} s more for {} shards: {why}", shards.len()));
+                bar.suspend(|| {
+                    eprintln!("waiting up to {left_s} s more for {} shards: {why}", shards.len())
+                });
             }
         }
         if last_retry.elapsed() > retry_after {
@@ -100,7 +105,8 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
     Ok(conclude(&findings))
 }
 
-/// By shard: the highest index seen committed, and since when its log has waited to get beyond that.
+/// By shard: the highest index seen committed, and since when its log has waited to get beyond
+/// that.
 #[derive(Default)]
 struct Stalls(BTreeMap<ShardId, (Option<Index>, Instant)>);
 
@@ -113,7 +119,9 @@ impl Stalls {
             *seen = (committed, Instant::now());
         }
         let leader = shard.leader.as_ref().filter(|_| seen.1.elapsed() > STALLED_AFTER)?;
-        Some(format!("the log from {leader} is stalled; look at its links and at the followers' disks"))
+        Some(format!(
+            "the log from {leader} is stalled; look at its links and at the followers' disks"
+        ))
     }
 }
 
@@ -124,29 +132,39 @@ fn compare(shard: &ShardStatus, digests: &[DigestReport]) -> Finding {
     let answers = shard.voters.iter().filter_map(|voter| {
         Some((
             voter,
-            digests.iter().find(|digest| (digest.shard, digest.replica) == (shard.shard, voter.replica))?,
+            digests
+                .iter()
+                .find(|digest| (digest.shard, digest.replica) == (shard.shard, voter.replica))?,
         ))
     });
     // A new leader logs the request again, and only hashes of one index can be compared.
     let newest = answers.clone().map(|(_, digest)| digest.index).max();
     let answers: Vec<_> = answers.filter(|(_, digest)| Some(digest.index) == newest).collect();
     if answers.iter().any(|(_, digest)| digest.hash != answers[0].1.hash) {
-        let lines = answers
-            .iter()
-            .map(|(voter, digest)| format!("\n  {} {:>10} cells  {}", digest.hash, digest.cells, voter.node));
-        return Finding::Differ(format!("at index {}{}", answers[0].1.index, lines.collect::<String>()));
+        let lines = answers.iter().map(|(voter, digest)| {
+            format!("\n  {} {:>10} cells  {}", digest.hash, digest.cells, voter.node)
+        });
+        return Finding::Differ(format!(
+            "at index {}{}",
+            answers[0].1.index,
+            lines.collect::<String>()
+        ));
     }
     let silent: Vec<_> = shard
         .voters
         .iter()
         .filter(|voter| answers.iter().all(|(other, _)| other.replica != voter.replica))
         .collect();
-    let why =
-        format!("no hash from {}", silent.iter().map(|voter| &*voter.node).collect::<Vec<_>>().join(", "));
+    let why = format!(
+        "no hash from {}",
+        silent.iter().map(|voter| &*voter.node).collect::<Vec<_>>().join(", ")
+    );
     let running = shard.voters.iter().filter(|voter| voter.committed.is_some()).count();
     match answers.first() {
         Some((_, digest)) if silent.is_empty() => Finding::Alike { cells: digest.cells },
-        _ if running * 2 > shard.voters.len() && silent.iter().any(|voter| voter.committed.is_some()) => {
+        _ if running * 2 > shard.voters.len()
+            && silent.iter().any(|voter| voter.committed.is_some()) =>
+        {
             Finding::Hashing(why)
         }
         _ => Finding::Absent(why),
@@ -179,10 +197,14 @@ fn conclude(findings: &BTreeMap<ShardId, Finding>) -> u8 {
     for (why, shards) in &uncompared {
         println!("could not compare shards {shards:?}: {why}");
     }
-    println!("{alike} of {} shards are alike on all their replicas ({all_cells} cells)", findings.len());
+    println!(
+        "{alike} of {} shards are alike on all their replicas ({all_cells} cells)",
+        findings.len()
+    );
     if differing > 0 {
         println!(
-            "{differing} differ. Stop each node that is the odd one out, and start it with an empty data folder"
+            "{differing} differ. Stop each node that is the odd one out, and start it with an \
+             empty data folder"
         );
         return 1;
     }

@@ -1,8 +1,11 @@
 //! Dividing the machine's cores and memory, first between nodes and then within one.
+//!
+//! The operator gives one figure for memory, or none. Every queue and cache takes its bound from
+//! that here, so this is the one place that shows what a node can hold at worst.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
+use nix::unistd::{SysconfVar, sysconf};
 use onetrip_storage::DiskSettings;
 
 use super::Config;
@@ -10,17 +13,24 @@ use super::Config;
 const MIB: usize = 1 << 20;
 /// The program itself, stacks, and the buffers that every link and thread keeps.
 const FIXED_BYTES: usize = 96 * MIB;
+/// A new leader indexes this much of each shard before it serves, which takes a few milliseconds.
+const MAX_APPLY_BATCH_BYTES: usize = 16 * MIB;
+const LEAST_DEFAULT_LOG_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Resources {
     pub workers: usize,
     pub io_threads: usize,
-    /// The whole budget. The shares below add up to far less, because they count bytes of data: a leader
-    /// keeps its tail twice over, a follower may take twice its share, and the allocator has its slack.
-    /// `journal/memory.md` has the measurements.
+    /// How many shards a node has while its region has the nodes that the config lists.
+    pub own_shards: usize,
+    /// The whole budget. The shares below add up to far less, because they count bytes of data: a
+    /// leader keeps its tail twice over, a follower may take twice its share, and the allocator has
+    /// its slack. `journal/memory.md` has the measurements.
     pub memory_bytes: usize,
     pub disk: DiskSettings,
     pub retained_log_bytes_per_shard: u64,
+    /// What the log may grow to for a node that is away.
+    pub outage_log_bytes_per_shard: u64,
     /// Input that waits for the shards' threads.
     pub inbox_bytes: usize,
     /// The buffers of all Redis connections. Never too small for one request of the largest size.
@@ -31,7 +41,10 @@ pub struct Resources {
     pub in_flight_bytes_per_shard: usize,
     pub cache_bytes_per_shard: usize,
     pub tail_bytes_per_shard: usize,
+    /// The most entries that one shard gives the store at once.
+    pub apply_batch_bytes: usize,
     pub witness_bytes_per_shard: usize,
+    pub token_index_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
     pub pending_bytes_per_shard: usize,
 }
@@ -47,55 +60,84 @@ impl Resources {
         // The other half is left to the page cache.
         let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
-        let neighbours = config.nodes.iter().filter(|node| node.region == config.region_name()).count();
+        let neighbours =
+            config.nodes.iter().filter(|node| node.region == config.region_name()).count();
         let own_shards = usize::from(config.shards()).div_ceil(neighbours);
-        let percent = |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
+        let percent =
+            |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
         // More than an equal share of a shared machine, since one node may lead every shard.
-        let workers =
-            config.workers.unwrap_or(cores.div_ceil(sharing + 1).min(32)).min(config.shards().into());
+        let workers = config
+            .workers
+            .unwrap_or(cores.div_ceil(sharing + 1).min(32))
+            .min(config.shards().into());
         let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.store_bytes_per_s = config.store_mb_per_s.map_or(disk_share, |mb| mb * MIB);
-        disk.sync_gap = Duration::from_micros(config.sync_pace_us);
+        disk.batch_interval = config.batch_interval();
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
+        // An operator who asks for less log than any default wants the disk spared.
+        let outage_log_bytes =
+            if disk.log_bytes < LEAST_DEFAULT_LOG_BYTES { 0 } else { 8 * disk.log_bytes };
         let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
+        let tail_bytes_per_shard = (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB);
         Resources {
             workers,
             io_threads: config.io_threads.unwrap_or((cores / (sharing + 2)).clamp(1, 16)),
+            own_shards,
             memory_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
+            outage_log_bytes_per_shard: outage_log_bytes / own_shards as u64,
             disk,
-            inbox_bytes: percent(4).min(1024 * MIB),
+            inbox_bytes: percent(6).min(1536 * MIB),
             link_bytes,
             in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
             cache_bytes_per_shard: percent(12) / own_shards,
-            tail_bytes_per_shard: (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB),
+            tail_bytes_per_shard,
+            apply_batch_bytes: (tail_bytes_per_shard / 4).min(MAX_APPLY_BATCH_BYTES),
             witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
-            pending_bytes_per_shard: (percent(4) / usize::from(config.shards())).clamp(MIB / 4, 64 * MIB),
+            // The rate of writes decides what tokens need, not the machine's size, and a token that
+            // does not fit costs far more than a smaller page cache does. At most rates little of
+            // this is used.
+            token_index_bytes_per_shard: percent(30) / own_shards,
+            pending_bytes_per_shard: (percent(4) / usize::from(config.shards()))
+                .clamp(MIB / 4, 64 * MIB),
         }
     }
 }
 
-/// Founders with this node's host in their address. All loopback addresses are one host.
+/// Bootstrap nodes with this node's host in their address. All loopback addresses are one host.
 fn nodes_on_this_machine(config: &Config) -> usize {
     fn host(address: &str) -> &str {
-        let is_loopback = address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
-        if is_loopback { "localhost" } else { address.rsplit_once(':').map_or(address, |(host, _)| host) }
+        let is_loopback =
+            address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        if is_loopback {
+            "localhost"
+        } else {
+            address.rsplit_once(':').map_or(address, |(host, _)| host)
+        }
     }
-    let own = config.founder_id().map_or("localhost", |id| host(&config.nodes[usize::from(id)].peer));
+    let own =
+        config.bootstrap_id().map_or("localhost", |id| host(&config.nodes[usize::from(id)].peer));
     config.nodes.iter().filter(|node| host(&node.peer) == own).count().max(1)
 }
 
 /// Physical memory, or the limit of this process's control group if that is lower.
 fn machine_memory_bytes() -> usize {
-    // SAFETY: `sysconf` has no preconditions.
-    let physical = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) * libc::sysconf(libc::_SC_PAGESIZE) };
+    let number = |name| sysconf(name).ok().flatten().unwrap_or(0);
+    let physical = number(SysconfVar::_PHYS_PAGES) * number(SysconfVar::PAGE_SIZE);
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
-    let files =
-        [format!("/sys/fs/cgroup{group}/memory.max"), "/sys/fs/cgroup/memory/memory.limit_in_bytes".into()];
-    let limits = files.iter().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
+    let group = |marker| {
+        groups.lines().find_map(|line| Some(line.split_once(marker)?.1)).unwrap_or_default()
+    };
+    // In a container, the process's own group appears as the root.
+    let files = [
+        format!("/sys/fs/cgroup{}/memory.max", group("0::")),
+        format!("/sys/fs/cgroup/memory{}/memory.limit_in_bytes", group(":memory:")),
+        "/sys/fs/cgroup/memory/memory.limit_in_bytes".into(),
+    ];
+    let limits =
+        files.iter().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
     limits.fold(usize::try_from(physical).unwrap_or(0), usize::min)
 }

@@ -26,8 +26,8 @@ fn the_reference_lists_every_setting_and_no_other() {
 #[test]
 fn the_first_examples_are_a_lone_node_and_a_cluster() {
     let [lone, cluster] = [0, 1].map(|at| Config::parse(examples()[at]).unwrap());
-    assert_eq!((lone.founder_id(), lone.regions.len()), (Some(0), 1));
-    assert_eq!((cluster.founder_id(), cluster.region()), (Some(2), 2));
+    assert_eq!((lone.bootstrap_id(), lone.regions.len()), (Some(0), 1));
+    assert_eq!((cluster.bootstrap_id(), cluster.region()), (Some(2), 2));
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn mistakes_are_named() {
 }
 
 #[test]
-fn founders_on_one_host_divide_it() {
+fn bootstrap_nodes_on_one_host_divide_it() {
     let resources = |text: &str| Resources::new(&Config::parse(text).unwrap(), 24, 48 << 30);
     let shared = resources(examples()[1]);
     let alone = resources(&examples()[1].replace("127.0.0.1:9008\" }", "10.0.0.3:9001\" }"));
@@ -63,4 +63,16 @@ fn the_default_number_of_shards_suits_the_largest_region() {
         default_shards(["a", "b"].into_iter().zip(sizes).flat_map(|(name, size)| vec![name; size]))
     };
     assert_eq!([[1, 1], [4, 2], [1, 8], [12, 12]].map(shards), [32, 32, 64, 96]);
+}
+
+#[test]
+fn cluster_clients_are_told_an_address_that_others_can_reach() {
+    let advertised = |lines: &str| {
+        let text = format!("name = 'a'\ndata_dir = 'a'\nallow_no_password = true\n{lines}");
+        let address = Config::parse(&text).unwrap().redis_address("[fd00::7]:9001");
+        (address.host, address.port)
+    };
+    assert_eq!(advertised("resp_listen = '10.0.0.1:7002'"), ("10.0.0.1".into(), 7002));
+    assert_eq!(advertised("resp_listen = '0.0.0.0:7002'"), ("fd00::7".into(), 7002));
+    assert_eq!(advertised("resp_advertise = 'a.example:6379'"), ("a.example".into(), 6379));
 }

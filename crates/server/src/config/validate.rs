@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::MAX_REGIONS;
+use onetrip_transport::Access;
 
-use super::{Config, comma_list};
+use super::file::{Config, comma_list};
 
 pub fn check_name(name: &str) -> anyhow::Result<()> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
@@ -18,8 +19,9 @@ pub fn check_name(name: &str) -> anyhow::Result<()> {
 }
 
 pub fn check_address(address: &str) -> anyhow::Result<()> {
-    let valid =
-        |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0);
+    let valid = |(host, port): (&str, &str)| {
+        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)
+    };
     ensure!(
         address.rsplit_once(':').is_some_and(valid),
         "{address:?} is not an address: write it as host:port"
@@ -27,7 +29,7 @@ pub fn check_address(address: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub(super) fn check_distinct<T: PartialEq + Display>(
+fn check_distinct<T: PartialEq + Display>(
     what: &str,
     items: impl IntoIterator<Item = T>,
 ) -> anyhow::Result<()> {
@@ -52,30 +54,36 @@ fn check_range<T: PartialOrd + Display>(
 }
 
 pub(super) fn check(config: &Config) -> anyhow::Result<()> {
-    ensure!(!config.name.is_empty(), "`name` is missing: give this node a name, such as \"us-east-1\"");
+    ensure!(
+        !config.name.is_empty(),
+        "`name` is missing: give this node a name, such as \"us-east-1\""
+    );
     check_name(&config.name).context("in `name`")?;
     ensure!(
         !config.data_dir.as_os_str().is_empty(),
         "`data_dir` is missing: name a folder for this node's data"
     );
     check_distinct("listen address", [config.resp_listen, config.peer_listen, config.http_listen])?;
+    config
+        .resp_advertise
+        .as_deref()
+        .map_or(Ok(()), check_address)
+        .context("in `resp_advertise`")?;
     check_cluster(config)?;
-    super::security::check(config)?;
+    check_security(config)?;
     check_range("shards", config.shards, 1..=4096)?;
     check_range("election_timeout_ms", Some(config.election_timeout_ms), 200..=60_000)?;
-    check_range("batch_delay_us", Some(config.batch_delay_us), 0..=100_000)?;
+    check_range("batch_interval_us", Some(config.batch_interval_us), 0..=20_000)?;
     check_range("request_timeout_ms", Some(config.request_timeout_ms), 100..=300_000)?;
     check_range("once_ttl_s", Some(config.once_ttl_s), 1..=30 * 86_400)?;
     check_range("max_connections", Some(config.max_connections), 1..=1_000_000)?;
     check_range("memory_mb", config.memory_mb, 64..=1 << 24)?;
+    check_range("feed_retention_s", Some(config.feed_retention_s), 0..=366 * 86_400)?;
+    check_range("feed_log_mb", config.feed_log_mb, 1..=1 << 24)?;
     check_range("log_mb", config.log_mb, 16..=1 << 24)?;
     check_range("workers", config.workers, 1..=256)?;
     check_range("io_threads", config.io_threads, 1..=256)?;
-    check_range("link_rest_us", Some(u64::from(config.link_rest_us)), 0..=10_000)?;
-    check_range("io_pace_us", Some(config.io_pace_us), 0..=5_000)?;
-    check_range("worker_pace_us", Some(config.worker_pace_us), 0..=5_000)?;
     check_range("store_mb_per_s", config.store_mb_per_s, 1..=100_000)?;
-    check_range("sync_pace_us", Some(config.sync_pace_us), 0..=20_000)?;
     check_range("moves_at_once", Some(config.moves_at_once), 1..=64)?;
     check_range("snapshot_mb_per_s", Some(config.snapshot_mb_per_s), 1..=100_000)?;
     ensure!(
@@ -90,8 +98,8 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
     let count = config.regions.len();
     ensure!(
         count % 2 == 1 && count <= MAX_REGIONS,
-        "`regions` lists {count}, but must list 1, 3, 5 or 7: an even number survives no more failures than \
-         one fewer"
+        "`regions` lists {count}, but must list 1, 3, 5 or 7: an even number survives no more \
+         failures than one fewer"
     );
     check_distinct("region", &config.regions)?;
     let known = |region: &str, place: &str| {
@@ -126,9 +134,50 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
         (Some(_), _) => Ok(()),
         (None, Some(region)) => known(region, "`region`").map(drop),
         (None, None) => bail!(
-            "{} is not in [[nodes]]. Correct its `name` or, if it is being added to a running cluster, set its \
-             `region`",
+            "{} is not in [[nodes]]. Correct its `name` or, if it is being added to a running \
+             cluster, set its `region`",
             config.name
         ),
     }
+}
+
+const SHORTEST_CLUSTER_SECRET: usize = 16;
+
+fn check_security(config: &Config) -> anyhow::Result<()> {
+    let has_tls = match [&config.tls_ca, &config.tls_cert, &config.tls_key].map(Option::is_some) {
+        [true, true, true] => true,
+        [false, false, false] => false,
+        _ => bail!("`tls_ca`, `tls_cert` and `tls_key` go together: set all three, or none"),
+    };
+    check_distinct("user", config.users.iter().map(|user| &user.name))?;
+    ensure!(
+        config.users.iter().all(|user| user.access <= Access::Admin),
+        "a user's `access` must be read-only, read-write or admin"
+    );
+    ensure!(
+        config
+            .cluster_secret
+            .as_ref()
+            .is_none_or(|secret| secret.expose().len() >= SHORTEST_CLUSTER_SECRET),
+        "`cluster_secret` must have at least {SHORTEST_CLUSTER_SECRET} characters"
+    );
+    ensure!(
+        config.users.is_empty() || has_tls || config.cluster_secret.is_some(),
+        "with [[users]], nodes need a way to know each other too: set the three `tls_` files, or \
+         the same `cluster_secret` on every node"
+    );
+    let ports = [
+        ("resp_listen", config.resp_listen),
+        ("peer_listen", config.peer_listen),
+        ("http_listen", config.http_listen),
+    ];
+    for (key, address) in ports {
+        ensure!(
+            address.ip().is_loopback() || !config.users.is_empty() || config.allow_no_password,
+            "`{key}` is {address}, which other machines can reach, and there are no [[users]], \
+             so anyone could read and change everything. Add users (`onetrip init` writes configs \
+             that have them), or, on a network that you trust, set `allow_no_password = true`"
+        );
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::Regions;
 use onetrip_protocol::replica::{Counters, Status};
 use onetrip_transport::TrafficReport;
@@ -11,17 +12,19 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::admin::{NodeReport, floor_us};
-use crate::serve::{Outlook, Server};
+use crate::admin::floor_us;
+use crate::feed::Feed;
+use crate::node::{NodeReport, NodeState, Server};
 use crate::shards::ShardsStats;
 
-pub fn render(server: &Server) -> String {
+pub fn render(server: &Server, feed: &Feed) -> String {
     let mut registry = Registry::with_prefix("onetrip");
     registry.register_collector(Box::new(Reading {
         report: NodeReport::of(server),
         shards: server.shards.stats(),
-        outlook: server.outlook(),
+        node_state: server.node_state(),
         id: server.id,
+        feed_reach: feed.retention.reach(),
         witness_bytes_per_shard: server.resources.witness_bytes_per_shard,
     }));
     let mut page = String::new();
@@ -33,8 +36,9 @@ pub fn render(server: &Server) -> String {
 struct Reading {
     report: NodeReport,
     shards: ShardsStats,
-    outlook: Arc<Outlook>,
+    node_state: Arc<NodeState>,
     id: u16,
+    feed_reach: std::time::Duration,
     witness_bytes_per_shard: usize,
 }
 
@@ -51,16 +55,20 @@ impl Collector for Reading {
 impl Reading {
     fn gateway(&self, out: &mut Out) -> fmt::Result {
         let stats = &self.report.gateway;
-        let help = "Time to complete a request of this node's Redis clients, by the path that completed it.";
-        let mut family = out.0.encode_descriptor("request_seconds", help, None, MetricType::Histogram)?;
+        let help = "Time to complete a request of this node's Redis clients, by the path that \
+                    completed it.";
+        let mut family =
+            out.0.encode_descriptor("request_seconds", help, None, MetricType::Histogram)?;
         for (kind, path, histogram) in [
             ("write", "fast", &stats.fast_writes),
             ("write", "ordered", &stats.ordered_writes),
             ("read", "fast", &stats.fast_reads),
             ("read", "ordered", &stats.ordered_reads),
         ] {
-            let bounds =
-                onetrip_client::Histogram::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1e3).chain([f64::INFINITY]);
+            let bounds = onetrip_client::Histogram::BOUNDS_MS
+                .iter()
+                .map(|&ms| ms as f64 / 1e3)
+                .chain([f64::INFINITY]);
             let buckets: Vec<_> =
                 bounds.zip(histogram.buckets.iter().copied().chain(std::iter::repeat(0))).collect();
             let (labels, sum) = ([("kind", kind), ("path", path)], histogram.sum_us as f64 / 1e6);
@@ -79,8 +87,9 @@ impl Reading {
     fn replicas(&self, out: &mut Out) -> fmt::Result {
         let replicas = &self.report.replicas;
         let mut by_shard = |name, help, value: fn(&Status) -> u64| {
-            let values =
-                replicas.iter().map(|replica| (replica.shard.to_string(), value(&replica.status) as f64));
+            let values = replicas
+                .iter()
+                .map(|replica| (replica.shard.to_string(), value(&replica.status) as f64));
             out.gauges(name, help, "shard", values)
         };
         by_shard("shard_serving", "1 if this node leads the shard and has recovered it.", |s| {
@@ -89,8 +98,12 @@ impl Reading {
         by_shard("shard_recovering", "1 if it leads and is still recovering.", |s| {
             (s.is_leader && !s.serving).into()
         })?;
-        by_shard("shard_voter", "0 while this node's replica is still joining.", |s| s.is_voter.into())?;
-        by_shard("shard_has_leader", "1 if this replica knows of a leader.", |s| s.leader.is_some().into())?;
+        by_shard("shard_voter", "0 while this node's replica is still joining.", |s| {
+            s.is_voter.into()
+        })?;
+        by_shard("shard_has_leader", "1 if this replica knows of a leader.", |s| {
+            s.leader.is_some().into()
+        })?;
         by_shard("shard_hot_key", "1 while one key is being written from many places.", |s| {
             s.hot_key.is_some().into()
         })?;
@@ -100,8 +113,15 @@ impl Reading {
         by_shard("unordered_writes", "Writes that this leader has yet to commit.", |s| {
             s.unordered_writes as u64
         })?;
-        by_shard("log_tail_bytes", "Entries logged and not yet in the store.", |s| s.tail_bytes as u64)?;
-        by_shard("witness_records", "Records that the witness holds.", |s| s.witness_records as u64)?;
+        by_shard("log_tail_bytes", "Entries logged and not yet in the store.", |s| {
+            s.tail_bytes as u64
+        })?;
+        by_shard("token_index_bytes", "Memory of the index of ONCE tokens.", |s| {
+            s.token_index_bytes as u64
+        })?;
+        by_shard("witness_records", "Records that the witness holds.", |s| {
+            s.witness_records as u64
+        })?;
         by_shard("witness_bytes", "Memory of the witness's records.", |s| s.witness_bytes as u64)?;
         out.gauge(
             "witness_limit_bytes",
@@ -111,63 +131,102 @@ impl Reading {
 
         // By shard, because a replica that moves away takes its counts with it.
         let mut by_shard = |name, help, count: fn(&Counters) -> u64| {
-            let counts =
-                replicas.iter().map(|replica| (replica.shard.to_string(), count(&replica.status.counters)));
+            let counts = replicas
+                .iter()
+                .map(|replica| (replica.shard.to_string(), count(&replica.status.counters)));
             out.counters(name, help, "shard", counts)
         };
-        by_shard("elections", "Elections won, hand-overs included.", |c| c.elections_won)?;
+        by_shard("elections", "Elections won. A handoff is not one.", |c| c.elections_won)?;
         by_shard("recovered_writes", "Writes that a new leader replayed from witnesses.", |c| {
             c.recovered_writes
         })?;
         by_shard("executed_writes", "Writes run as leader.", |c| c.executed_writes)?;
-        by_shard("repeated_writes", "Retries of writes that were already logged.", |c| c.repeated_writes)?;
+        by_shard("repeated_writes", "Retries of writes that were already logged.", |c| {
+            c.repeated_writes
+        })?;
         by_shard("hot_writes", "Writes to hot keys, which skip the witnesses.", |c| c.hot_writes)?;
+        by_shard("loose_tokens", "ONCE tokens that could not be packed, and so cost more.", |c| {
+            c.loose_tokens
+        })?;
         by_shard("reads", "Reads answered as leader.", |c| c.reads)?;
         by_shard("cold_requests", "Requests that waited for a disk read.", |c| c.cold_requests)?;
-        by_shard("refused_requests", "Requests that a full leader turned away.", |c| c.refused_full)?;
-        by_shard("held_writes", "Times that a write of a bulk load waited for a slow follower.", |c| {
-            c.held_for_followers
+        by_shard("refused_requests", "Requests that a full leader turned away.", |c| {
+            c.refused_full
         })?;
+        by_shard(
+            "held_writes",
+            "Times that a write of a bulk load waited for a slow follower.",
+            |c| c.held_for_followers,
+        )?;
         by_shard("witness_accepts", "Records accepted.", |c| c.witness_accepts)?;
-        by_shard("snapshots_installed", "Times that the replica was filled from a snapshot.", |c| {
-            c.snapshots_installed
-        })?;
+        by_shard(
+            "snapshots_installed",
+            "Times that the replica was filled from a snapshot.",
+            |c| c.snapshots_installed,
+        )?;
 
         let help = "Times that this node, as leader or witness, kept a write off the fast path.";
-        let mut family = out.0.encode_descriptor("fast_path_denials", help, None, MetricType::Counter)?;
+        let mut family =
+            out.0.encode_descriptor("fast_path_denials", help, None, MetricType::Counter)?;
         for replica in replicas {
             let (shard, counters) = (replica.shard.to_string(), &replica.status.counters);
             for (reason, count) in [
                 ("leader_conflict", counters.slow_conflict),
-                ("witnesses_changing", counters.slow_rule_changing),
+                ("witnesses_changing", counters.slow_quorum_changing),
                 ("new_leader", counters.slow_new_leader),
                 ("witness_conflict", counters.witness_conflicts),
                 ("witness_full", counters.witness_full),
             ] {
                 let labels = [("shard", &*shard), ("reason", reason)];
-                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+                family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
             }
         }
         Ok(())
     }
 
     fn cluster(&self, out: &mut Out) -> fmt::Result {
-        let Outlook { map, geography, up, .. } = &*self.outlook;
+        let NodeState { map, geography, up, health, .. } = &*self.node_state;
         let Some((map, own)) = map.as_ref().and_then(|map| Some((map, map.node(self.id)?))) else {
             return Ok(());
         };
+        let own_health = health.of(self.id);
+        let is = |condition| f64::from(own_health.condition == condition);
+        out.gauge(
+            "node_stalled",
+            "1 while this node's disk or a worker is stuck.",
+            is(Condition::Stalled),
+        )?;
+        out.gauge(
+            "node_slow",
+            "1 while this node lags far behind its peers, or lately did.",
+            is(Condition::Slow),
+        )?;
+        let load = f64::from(own_health.load as u8);
+        out.gauge("node_load", "0 if light, 1 if busy enough to spread leaders, 2 if full.", load)?;
         out.gauge("map_version", "The version of the cluster map.", map.version as f64)?;
         out.gauge("shards", "Shards in the whole cluster.", map.shards().into())?;
         let peers = map.present().map(|node| (&*node.name, f64::from(up.contains(&node.id))));
         out.gauges("peer_up", "1 if heartbeats arrive from that node.", "peer", peers)?;
         let round_trips = Regions::all(map.regions.len()).iter().filter_map(|region| {
-            Some((&*map.regions[usize::from(region)], f64::from(geography.rtt_us(own.region, region)?) / 1e6))
+            Some((
+                &*map.regions[usize::from(region)],
+                f64::from(geography.rtt_us(own.region, region)?) / 1e6,
+            ))
         });
-        out.gauges("round_trip_seconds", "The least recent round trip from this region.", "to", round_trips)?;
+        out.gauges(
+            "round_trip_seconds",
+            "The least recent round trip from this region.",
+            "to",
+            round_trips,
+        )?;
         match floor_us(geography, own.region, map.regions.len()) {
-            Some(us) => {
-                out.gauge("floor_seconds", "The round trip to the nearest majority.", f64::from(us) / 1e6)
-            }
+            Some(us) => out.gauge(
+                "floor_seconds",
+                "The round trip to the nearest majority.",
+                f64::from(us) / 1e6,
+            ),
             None => Ok(()),
         }
     }
@@ -180,8 +239,9 @@ impl Reading {
             .iter()
             .map(|&(us, total)| (us as f64 / 1e6, total))
             .chain([(f64::INFINITY, disk.syncs)]);
-        let buckets: Vec<_> =
-            totals.map(|(bound, total)| (bound, total - std::mem::replace(&mut below, total))).collect();
+        let buckets: Vec<_> = totals
+            .map(|(bound, total)| (bound, total - std::mem::replace(&mut below, total)))
+            .collect();
         out.0
             .encode_descriptor(
                 "fsync_seconds",
@@ -189,15 +249,24 @@ impl Reading {
                 None,
                 MetricType::Histogram,
             )?
-            .encode_histogram::<NoLabelSet>(disk.sync_us_total as f64 / 1e6, disk.syncs, &buckets, None)?;
+            .encode_histogram::<NoLabelSet>(
+                disk.sync_us_total as f64 / 1e6,
+                disk.syncs,
+                &buckets,
+                None,
+            )?;
         let written = [("log", disk.log_bytes_written), ("store", disk.store_bytes_written)];
         out.counters("disk_written_bytes", "Bytes written to the disk.", "part", written)?;
         let used = [("log", disk.log_bytes as f64), ("store", disk.store_bytes as f64)];
         out.gauges("disk_used_bytes", "Size on the disk.", "part", used)?;
+        let help = "How far back the log is kept for the change feed; 0 while nobody uses it.";
+        out.gauge("feed_retained_seconds", help, self.feed_reach.as_secs_f64())?;
         let sent = TrafficReport::LANE_NAMES.into_iter().zip(traffic.sent_by_lane);
         out.counters("sent_bytes", "Bytes sent between nodes and native clients.", "lane", sent)?;
-        let dropped =
-            [("client", self.shards.dropped_client_batches), ("peer", self.shards.dropped_peer_batches)];
+        let dropped = [
+            ("client", self.shards.dropped_client_batches),
+            ("peer", self.shards.dropped_peer_batches),
+        ];
         out.counters(
             "dropped_batches",
             "Input dropped because the shards' queues were full.",
@@ -217,7 +286,12 @@ impl Reading {
         )?;
         out.gauges("version", "Always 1.", "version", [(&**version, 1.0)])?;
         out.0
-            .encode_descriptor("cpu_seconds", "CPU time of the process.", None, MetricType::Counter)?
+            .encode_descriptor(
+                "cpu_seconds",
+                "CPU time of the process.",
+                None,
+                MetricType::Counter,
+            )?
             .encode_counter::<NoLabelSet, _, u64>(&usage.cpu_seconds, None)
     }
 }

@@ -22,15 +22,18 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use onetrip_protocol::health::{Condition, STALLED_AFTER_US};
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::Phase;
+use onetrip_transport::{SocketLimits, Unauthenticated};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
 use crate::admin::ClusterStatus;
-use crate::serve::Server;
+use crate::feed::Feed;
+use crate::node::Server;
 
-const MOST_CONNECTIONS: usize = 256;
+const REQUEST_BYTES: usize = 32 << 10;
 const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 /// However many pages are open, the cluster is polled no more often than this.
 const STATUS_LIFE: Duration = Duration::from_millis(500);
@@ -38,33 +41,43 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub struct Site {
-    /// Empty while a new node waits to be let in, which may be for hours: probes must be answered meanwhile.
-    server: OnceLock<Arc<Server>>,
+    /// Empty while a new node waits to be let in, which may be for hours: probes must be answered
+    /// meanwhile.
+    server: OnceLock<(Arc<Server>, Arc<Feed>)>,
     why_no_server: &'static str,
     status: Mutex<Option<(Instant, Bytes)>>,
 }
 
 /// Runs on the caller's runtime, away from the threads that carry writes.
-pub fn serve(listener: std::net::TcpListener, why_no_server: &'static str) -> io::Result<Arc<Site>> {
+pub fn serve(
+    listener: std::net::TcpListener,
+    why_no_server: &'static str,
+) -> io::Result<Arc<Site>> {
     let listener = TcpListener::from_std(listener)?;
     let site = Arc::new(Site { server: OnceLock::new(), why_no_server, status: Mutex::default() });
     let handle = site.clone();
-    let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    // Nobody logs in here, so every connection stays unauthenticated.
+    let unauthenticated = Unauthenticated::new(SocketLimits::of_this_process().http);
     tokio::spawn(async move {
         loop {
-            let slot = slots.clone().acquire_owned().await;
-            let (socket, _) = onetrip_transport::accept_next(&listener).await;
+            let (socket, address) = onetrip_transport::accept_next(&listener).await;
+            let mut permit = unauthenticated.admit(address.ip()).await;
             let Ok(socket) = tokio::net::TcpStream::from_std(socket) else { continue };
             let site = site.clone();
             tokio::spawn(async move {
                 let service = service_fn(|request: hyper::Request<_>| {
                     let site = &site;
-                    async move { Ok::<_, Infallible>(site.answer(request.method(), request.uri().path()).await) }
+                    async move {
+                        Ok::<_, Infallible>(
+                            site.answer(request.method(), request.uri().path()).await,
+                        )
+                    }
                 });
-                let connection =
-                    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
-                let _ = tokio::time::timeout(CONNECTION_LIFE, connection).await;
-                drop(slot);
+                let connection = http1::Builder::new()
+                    .keep_alive(false)
+                    .max_buf_size(REQUEST_BYTES)
+                    .serve_connection(TokioIo::new(socket), service);
+                permit.unless_evicted(tokio::time::timeout(CONNECTION_LIFE, connection)).await;
             });
         }
     });
@@ -72,31 +85,38 @@ pub fn serve(listener: std::net::TcpListener, why_no_server: &'static str) -> io
 }
 
 impl Site {
-    pub fn show(&self, server: Arc<Server>) {
-        self.server.get_or_init(|| server);
+    pub fn show(&self, server: Arc<Server>, feed: Arc<Feed>) {
+        self.server.get_or_init(|| (server, feed));
     }
 
     async fn answer(&self, method: &Method, path: &str) -> Response<Full<Bytes>> {
-        let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n").into());
+        let unavailable =
+            |why: String| (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n").into());
         let (code, kind, body): (_, _, Bytes) = match (path, self.server.get()) {
             _ if method != Method::GET && method != Method::HEAD => {
                 (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into())
             }
             ("/healthz", _) => (StatusCode::OK, TEXT, "ok\n".into()),
             (_, None) => unavailable(format!("starting: {}", self.why_no_server)),
-            ("/", _) => (StatusCode::OK, "text/html; charset=utf-8", include_str!("page.html").into()),
-            ("/status.json", Some(server)) => match self.status(server).await {
+            ("/", _) => {
+                (StatusCode::OK, "text/html; charset=utf-8", include_str!("page.html").into())
+            }
+            ("/status.json", Some((server, _))) => match self.status(server).await {
                 Ok(json) => (StatusCode::OK, "application/json", json),
                 Err(error) => unavailable(error.to_string()),
             },
-            ("/metrics", Some(server)) => (StatusCode::OK, OPEN_METRICS, metrics::render(server).into()),
-            ("/readyz", Some(server)) => {
+            ("/metrics", Some((server, feed))) => {
+                (StatusCode::OK, OPEN_METRICS, metrics::render(server, feed).into())
+            }
+            ("/readyz", Some((server, _))) => {
                 why_not_ready(server).map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable)
             }
             _ => (StatusCode::NOT_FOUND, TEXT, "try /, /metrics, /healthz or /readyz\n".into()),
         };
-        let response =
-            Response::builder().status(code).header(CONTENT_TYPE, kind).header(CACHE_CONTROL, "no-store");
+        let response = Response::builder()
+            .status(code)
+            .header(CONTENT_TYPE, kind)
+            .header(CACHE_CONTROL, "no-store");
         response.body(body.into()).expect("the headers are valid")
     }
 
@@ -113,17 +133,29 @@ impl Site {
 }
 
 fn why_not_ready(server: &Server) -> Option<String> {
-    let outlook = server.outlook();
-    let Some(map) = outlook.map.as_ref().filter(|_| outlook.phase == Phase::Running) else {
-        return Some(format!("starting: {}", outlook.waiting_for.as_deref().unwrap_or("opening the disk")));
+    let node_state = server.node_state();
+    let Some(map) = node_state.map.as_ref().filter(|_| node_state.phase == Phase::Running) else {
+        return Some(format!(
+            "starting: {}",
+            node_state.waiting_for.as_deref().unwrap_or("opening the disk")
+        ));
     };
-    if outlook.leaving.contains(&server.id) {
+    if node_state.health.condition(server.id) == Condition::Leaving {
         return Some("stopping".into());
     }
+    // Measured afresh too, since the thread that publishes the node state may be what is stuck.
+    if !node_state.health.can_work(server.id) || server.vitals().stuck_us >= STALLED_AFTER_US {
+        return Some("stalled: the disk or a worker is stuck".into());
+    }
+    let reached = node_state.up.iter().filter(|&&node| node_state.health.reaches(server.id, node));
     let reached: Regions =
-        outlook.up.iter().filter_map(|&node| map.node(node)).map(|node| node.region).collect();
+        reached.filter_map(|&node| map.node(node)).map(|node| node.region).collect();
     if reached.len() < majority(map.regions.len()) {
-        return Some(format!("only {} of {} regions can be reached", reached.len(), map.regions.len()));
+        return Some(format!(
+            "only {} of {} regions can be reached",
+            reached.len(),
+            map.regions.len()
+        ));
     }
     // One shard between leaders must not take every node out of its load balancer at once.
     let replicas = server.shards.statuses();

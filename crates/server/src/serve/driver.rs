@@ -1,38 +1,34 @@
 //! The thread that runs the node's state machine, and does what it asks.
+//!
+//! The state machine (`onetrip_protocol::node`) exchanges heartbeats, keeps the cluster map, judges
+//! health, and decides which replicas this node should have. It does no IO itself. This thread
+//! gives it ticks and events, carries out its actions in order, and publishes what it knows.
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::geography::Slack;
-use onetrip_protocol::ids::{NodeId, majority};
-use onetrip_protocol::node::{Action, ClusterMap, Heartbeat, Holding, Member, Node, Phase};
+use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample};
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
 
+use super::fail_stop::FailStop;
 use super::folder::DataFolder;
-use super::switchboard::NodeMessage;
-use super::{Fate, Outlook, Server, growth};
+use super::node_file::NodeFileWriter;
+use super::sampler::Sampler;
+use crate::node::{Event, NodeMessage, NodeState, Server};
 use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
 const TICK: Duration = Duration::from_millis(20);
-const HOLDINGS_EVERY: Duration = Duration::from_millis(200);
+const HOLDINGS_EVERY: Duration = Duration::from_micros(Sample::EVERY_US);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-
-pub enum Event {
-    Heartbeat(Box<Heartbeat>, Instant),
-    Connected(NodeId),
-    /// A node of another cluster is at this peer's address.
-    Stranger(NodeId),
-    Map(ClusterMap),
-    Leave,
-}
 
 pub struct Driver {
     pub server: Arc<Server>,
     pub folder: Arc<DataFolder>,
-    pub fate: Arc<Fate>,
+    pub node_file: NodeFileWriter,
+    pub fail_stop: Arc<FailStop>,
     pub node: Node,
     /// Asked for and not yet done.
     pub actions: Vec<Action>,
@@ -46,25 +42,34 @@ impl Driver {
         self.act();
         let (mut next_tick, mut next_holdings) = (Instant::now(), Instant::now());
         let mut next_complaint = Instant::now() + COMPLAIN_EVERY;
-        let mut has_copies_to_prune = self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
+        let mut has_copies_to_prune =
+            self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
+        let mut sampler = Sampler::new(&self.server);
         loop {
             let now = Instant::now();
             if now >= next_tick {
+                sampler.note_wake_up(now - next_tick);
                 next_tick = now + TICK;
                 let now_us = self.micros(now);
-                self.node.tick(now_us, self.server.disk.stamp(), &mut self.actions);
+                self.node.handle_vitals(now_us, self.server.vitals());
+                if self.server.config.is_standalone {
+                    self.node.request_bootstrap(now_us);
+                }
+                self.node.tick(now_us, self.server.disk.lsn(), &mut self.actions);
                 self.act();
                 if now >= next_holdings && self.node.phase() == Phase::Running {
                     next_holdings = now + HOLDINGS_EVERY;
                     let statuses = self.server.shards.statuses();
                     let holdings = self.holdings(&statuses);
-                    self.server.endpoint.set_slack(self.slack(now_us, &statuses));
+                    self.node.handle_sample(now_us, sampler.sample(&self.server, &statuses));
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);
                     has_copies_to_prune = has_copies_to_prune && !self.prune_if_caught_up();
                 }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
-                    self.node.waiting_for(now_us).inspect(|why| tracing::warn!("not running yet: {why}"));
+                    self.node
+                        .waiting_for(now_us)
+                        .inspect(|why| tracing::warn!("not running yet: {why}"));
                 }
                 self.publish();
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
@@ -88,8 +93,18 @@ impl Driver {
                 self.server.endpoint.set_refused(self.node.stale_peers().collect());
             }
             Event::Connected(peer) => self.node.handle_connected(now_us, peer, &mut self.actions),
-            Event::Stranger(peer) => self.node.handle_stranger(peer, &mut self.actions),
+            Event::OtherCluster(peer) => self.node.handle_stranger(peer, &mut self.actions),
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
+            Event::Bootstrap(answer) => _ = answer.try_send(self.node.request_bootstrap(now_us)),
+            Event::TrustDisk(answer) => {
+                let was_waiting = self.node.trust_disk();
+                if was_waiting {
+                    tracing::warn!(
+                        "the operator says that this disk is current; it waits for no more peers"
+                    );
+                }
+                _ = answer.try_send(was_waiting);
+            }
             Event::Leave => self.node.leave(now_us, &mut self.actions),
         }
     }
@@ -97,55 +112,49 @@ impl Driver {
     fn act(&mut self) {
         for action in std::mem::take(&mut self.actions) {
             if let Err(error) = self.carry_out(action) {
-                self.fate.storage_failed(error);
+                self.fail_stop.storage_failed(error);
             }
         }
     }
 
     fn carry_out(&mut self, action: Action) -> Result<(), StorageError> {
         match action {
-            Action::Send(to, heartbeat) => self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat))),
+            Action::Send(to, heartbeat) => {
+                self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat)))
+            }
             Action::Save(record) => {
-                let saved = self.folder.save(self.server.id, &record);
-                saved.map_err(|error| StorageError::Io(format!("saving the node file: {error}")))?;
+                self.node_file.save(record)?;
                 // A new map may name nodes that the next actions send to.
                 self.publish();
             }
-            // One founder's note is enough, and the one that lets a node in refuses to without it.
-            Action::NoteGrowth => _ = growth::note(&self.server.config).inspect_err(|error| tracing::error!("{error:#}")),
+            Action::SaveInBackground(record) => self.node_file.save_in_background(record),
             Action::Run => {
                 self.publish();
                 self.server.shards.open_saved()?;
                 tracing::info!(replicas = self.server.disk.replicas().len(), "running");
             }
-            Action::Found(replicas) => {
-                tracing::info!(replicas = replicas.len(), "founding the cluster");
-                self.server.shards.found(replicas)?;
+            Action::Bootstrap(replicas) => {
+                tracing::info!(replicas = replicas.len(), "creating the cluster");
+                self.server.shards.bootstrap(replicas)?;
             }
             Action::Join(shard) => {
-                self.server.shards.join(shard)?.inspect(|replica| tracing::info!(shard, ?replica, "joining a shard"));
+                if let Some(replica) = self.server.shards.join(shard)? {
+                    tracing::info!(shard, ?replica, "joining a shard");
+                }
             }
-            Action::SetAside(why) => self.fate.set_aside(why),
-            Action::Refuse(why) => self.fate.fail(format_args!(
-                "{why}; nothing in {} was changed. Point `data_dir` at this node's own folder, or at an empty one",
+            Action::SetAside(why) => self.fail_stop.set_aside(why),
+            Action::Refuse(why) => self.fail_stop.fail(format_args!(
+                "{why}; nothing in {} was changed. Point `data_dir` at this node's own folder, \
+                 or at an empty one",
                 self.folder
             )),
         }
         Ok(())
     }
 
-    /// The leaders of this node's shards stand for all.
-    fn slack(&self, now_us: u64, statuses: &[ReplicaStatus]) -> Slack {
-        let Some(map) = self.node.map() else { return Slack::default() };
-        let up = self.node.up(now_us);
-        let up = map.present().filter(|node| up.contains(&node.id)).map(|node| node.region).collect();
-        let leading = statuses.iter().filter_map(|replica| Some(replica.status.leader?.region())).collect();
-        let here = self.server.endpoint.membership().region;
-        self.node.geography().slack(here, up, majority(map.regions.len()), leading)
-    }
-
     fn holdings(&self, statuses: &[ReplicaStatus]) -> Vec<Holding> {
-        let is_voter = |id| statuses.iter().any(|replica| replica.id == id && replica.status.is_voter);
+        let is_voter =
+            |id| statuses.iter().any(|replica| replica.id == id && replica.status.is_voter);
         let replicas = self.server.disk.replicas().into_iter();
         replicas.map(|(shard, id)| Holding { shard, is_voter: is_voter(id) }).collect()
     }
@@ -176,10 +185,11 @@ impl Driver {
             };
             server.endpoint.set_peers(&node.contacts().into_iter().map(peer).collect::<Vec<_>>());
         }
-        let old = server.outlook();
+        let old = server.node_state();
         let now_us = self.micros(Instant::now());
-        let map_is_new = old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
-        let new = Outlook {
+        let map_is_new =
+            old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
+        let new = NodeState {
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
             map: match node.map() {
@@ -187,7 +197,7 @@ impl Driver {
                 _ => old.map.clone(),
             },
             geography: node.geography().clone(),
-            leaving: node.leaving(),
+            health: Arc::new(node.health(now_us)),
             up: node.up(now_us),
         };
         if new == *old {
@@ -203,11 +213,23 @@ impl Driver {
                 server.take_map(map);
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
-            server.shards.set_surroundings(new.geography.clone(), owners, new.leaving.clone());
-            for peer in map.present().filter(|peer| old.up.contains(&peer.id) && !new.up.contains(&peer.id)) {
+            server.client().inspect(|client| client.avoid(new.unfit_nodes()));
+            server.shards.set_surroundings(new.geography.clone(), owners, new.health.clone());
+            let (was, is) = (old.health.of(server.id), new.health.of(server.id));
+            if (was.condition, was.load) != (is.condition, is.load) {
+                tracing::info!(
+                    condition = ?is.condition,
+                    load = ?is.load,
+                    slow_by_us = is.slow_by_us,
+                    "this node's health has changed"
+                );
+            }
+            for peer in
+                map.present().filter(|peer| old.up.contains(&peer.id) && !new.up.contains(&peer.id))
+            {
                 tracing::warn!(peer = peer.name, "no heartbeats");
             }
         }
-        server.outlook.send_replace(Arc::new(new));
+        server.node_state.send_replace(Arc::new(new));
     }
 }

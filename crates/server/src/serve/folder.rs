@@ -21,7 +21,7 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-const NODE_FILE_VERSION: u8 = 1;
+const NODE_FILE_VERSION: u8 = 2;
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;
@@ -33,7 +33,7 @@ struct Identity {
     region: String,
     regions: Vec<String>,
     shards: u16,
-    founders: Vec<String>,
+    bootstrap_nodes: Vec<String>,
 }
 
 pub enum Found {
@@ -58,7 +58,10 @@ impl DataFolder {
             .with_context(|| format!("cannot use {} as the data folder", path.display()))?;
         match handle.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                bail!("{} is in use by another process; stop it, or change `data_dir`", path.display())
+                bail!(
+                    "{} is in use by another process; stop it, or change `data_dir`",
+                    path.display()
+                )
             }
             outcome => outcome.with_context(|| format!("cannot lock {}", path.display()))?,
         }
@@ -67,17 +70,25 @@ impl DataFolder {
             region: config.region_name().into(),
             regions: config.regions.clone(),
             shards: config.shards(),
-            founders: config.nodes.iter().map(|node| format!("{} in {}", node.name, node.region)).collect(),
+            bootstrap_nodes: config
+                .nodes
+                .iter()
+                .map(|node| format!("{} in {}", node.name, node.region))
+                .collect(),
         };
         let folder = DataFolder { path, identity, handle };
         if folder.next_aside().exists() {
-            folder.move_aside().with_context(|| format!("cannot set aside the contents of {folder}"))?;
+            folder
+                .move_aside()
+                .with_context(|| format!("cannot set aside the contents of {folder}"))?;
         }
         let names = folder.contents()?;
         let ours = [NODE_FILE, NODE_DRAFT, "FORMAT", "log", "store"];
         ensure!(
-            names.is_empty() || names.iter().any(|name| ours.iter().any(|ours| name == Path::new(ours))),
-            "{folder} holds other files and no Onetrip data; nothing was changed. Point `data_dir` at an empty folder"
+            names.is_empty()
+                || names.iter().any(|name| ours.iter().any(|ours| name == Path::new(ours))),
+            "{folder} holds other files and no Onetrip data; nothing was changed. Point \
+             `data_dir` at an empty folder"
         );
         Ok(folder)
     }
@@ -92,20 +103,22 @@ impl DataFolder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
             bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
         };
-        let intact =
-            bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+        let intact = bytes
+            .split_last_chunk()
+            .filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
         let Some(([version, body @ ..], _)) = intact else { return Ok(Found::Damaged) };
         ensure!(
             *version == NODE_FILE_VERSION,
-            "{self} has a node file of version {version}, but this program understands only {NODE_FILE_VERSION}; \
-             nothing was changed. Run the version of onetrip that wrote it, or a newer one"
+            "{self} has a node file of version {version}, but this program understands only \
+             {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that wrote it, \
+             or a newer one"
         );
         let (found, id, record): (Identity, NodeId, Record) = codec::decode(body)?;
         let wanted = &self.identity;
         ensure!(
             found.name == wanted.name,
-            "{self} holds the data of node {}, but this is node {}; nothing was changed. Correct `name`, or point \
-             `data_dir` at this node's own folder",
+            "{self} holds the data of node {}, but this is node {}; nothing was changed. Correct \
+             `name`, or point `data_dir` at this node's own folder",
             found.name,
             wanted.name
         );
@@ -114,7 +127,7 @@ impl DataFolder {
             self.check_same("`region`", &found.region, &wanted.region)?;
             self.check_same("`regions`", &found.regions, &wanted.regions)?;
             self.check_same("`shards`", &found.shards, &wanted.shards)?;
-            self.check_same("[[nodes]]", &found.founders, &wanted.founders)?;
+            self.check_same("[[nodes]]", &found.bootstrap_nodes, &wanted.bootstrap_nodes)?;
         }
         Ok(Found::Saved(id, Box::new(record)))
     }
@@ -127,8 +140,9 @@ impl DataFolder {
     ) -> anyhow::Result<()> {
         ensure!(
             found == wanted,
-            "{self} belongs to a cluster with {key} = {found:?}, but the config says {wanted:?}; nothing was \
-             changed. This is fixed when a cluster is founded: put it back, or use another `data_dir`"
+            "{self} belongs to a cluster with {key} = {found:?}, but the config says {wanted:?}; \
+             nothing was changed. This is fixed when a cluster is created: put it back, or use \
+             another `data_dir`"
         );
         Ok(())
     }
@@ -142,11 +156,13 @@ impl DataFolder {
         self.handle.sync_all()
     }
 
-    /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to them.
-    pub fn condemn(&self, why: &str) -> anyhow::Result<()> {
+    /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to
+    /// them.
+    pub fn schedule_set_aside(&self, why: &str) -> anyhow::Result<()> {
         ensure!(
             self.copies_aside()?.len() < MOST_COPIES_ASIDE,
-            "{self} has been set aside {MOST_COPIES_ASIDE} times in a row; check the disk, then clear out {SET_ASIDE}/"
+            "{self} has been set aside {MOST_COPIES_ASIDE} times in a row; check the disk, then \
+             clear out {SET_ASIDE}/"
         );
         fs::create_dir_all(self.next_aside())?;
         sync_dir(&self.path.join(SET_ASIDE))?;
@@ -166,8 +182,8 @@ impl DataFolder {
         Ok(copies)
     }
 
-    /// Deletes all but the latest copy. Only for a node that has caught up: until then, what was set
-    /// aside might be all that is left of some shard.
+    /// Deletes all but the latest copy. Only for a node that has caught up: until then, what was
+    /// set aside might be all that is left of some shard.
     pub fn prune_copies_aside(&self) -> io::Result<()> {
         self.copies_aside()?.iter().rev().skip(1).try_for_each(fs::remove_dir_all)
     }

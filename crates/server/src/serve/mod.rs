@@ -7,44 +7,49 @@
 //! HTTP port  -> metrics, health, the status page
 //! ```
 
+mod announce;
+mod dispatcher;
 mod driver;
-mod fate;
+mod fail_stop;
 mod folder;
-pub mod growth;
 mod heap;
-mod newcomer;
+mod joining;
+mod node_file;
 mod process;
-mod server;
+mod sampler;
 mod shutdown;
-mod switchboard;
 
 use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use driver::Driver;
-use fate::Fate;
-use folder::{DataFolder, Found};
-use onetrip_gateway::Gateway;
+use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::node::{Node, NodeSettings};
 use onetrip_storage::Disk;
-use onetrip_transport::{Endpoint, IoPool, Membership, NodeTls, Security, Socket};
-pub use process::Usage;
-pub use server::{Outlook, Server};
-use switchboard::Switchboard;
-pub use switchboard::{NodeCall, NodeMessage};
-use tokio::io::AsyncWriteExt;
+use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::admin::AdminCommands;
+use self::dispatcher::Dispatcher;
+use self::driver::Driver;
+use self::fail_stop::FailStop;
+use self::folder::{DataFolder, Found};
+use self::joining::Unlisted;
+use crate::admin::{AdminCommands, Unformed};
 use crate::config::{Config, Resources};
+use crate::feed::Feed;
+use crate::node::Server;
 use crate::shards::{Shards, ShardsSettings, Stop};
 
 /// Heartbeats beyond this are dropped; the next ones say it all again.
 const MOST_WAITING_EVENTS: usize = 8192;
-/// For this long, Redis clients of a node with no cluster wait instead of being turned away.
+/// For this long, Redis clients of a node that is opening its disk wait instead of being turned
+/// away.
 const QUIET_START: Duration = Duration::from_secs(3);
+/// The same for an empty node, which its cluster usually reaches sooner. No bootstrap could begin
+/// any earlier.
+const QUIET_LISTENING: Duration = Duration::from_secs(1);
 
 /// Returns only if the node could not start.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -53,20 +58,22 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(config))?;
     tracing::info!("stopped");
-    fate::exit_now(0)
+    fail_stop::exit_now(0)
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut told_to_stop =
+        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
     let (server, gateway) = tokio::select! {
         started = start(config) => started?,
         () = told_to_stop() => return Ok(()),
     };
     told_to_stop().await;
-    tracing::info!("handing over before stopping; a second signal stops at once");
+    tracing::info!("handing off before stopping; a second signal stops at once");
     let leave = async {
-        shutdown::hand_over(&server).await;
+        shutdown::hand_off(&server).await;
         gateway.drain().await;
     };
     tokio::select! {
@@ -77,74 +84,106 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
-    let mut security = config.security()?;
+    let security = config.security()?;
     let resp = listen("resp_listen", config.resp_listen)?;
-    let resp_tls = security.tls.clone().filter(|_| config.resp_tls);
-    let server = tokio::select! {
+    let resp_security =
+        Security { tls: security.tls.clone().filter(|_| config.resp_tls), ..security.clone() };
+    let unlisted = Arc::new(Unlisted);
+    let (server, feed) = tokio::select! {
         biased;
-        server = start_node(config, &security) => server?,
-        error = turn_clients_away(&resp, &resp_tls, || newcomer::WAITING.into()) => return Err(error.into()),
+        started = start_node(config, &security) => started?,
+        error = serve_while_starting(&resp, &resp_security, QUIET_START, unlisted) => {
+            return Err(error.into());
+        }
     };
-    let why = || server.outlook().waiting_for.clone().unwrap_or_default();
+    let quiet = if server.config.is_standalone { QUIET_START } else { QUIET_LISTENING };
+    let unformed = Arc::new(Unformed(server.clone()));
     let client = tokio::select! {
         client = server.wait_for_client() => client,
-        error = turn_clients_away(&resp, &resp_tls, why) => return Err(error.into()),
+        error = serve_while_starting(&resp, &resp_security, quiet, unformed) => {
+            return Err(error.into());
+        }
     };
-    security.tls = resp_tls;
-    let admin = Arc::new(AdminCommands(server.clone()));
-    let gateway = Gateway::new(client, server.config.gateway_limits(&server.resources), security, admin);
+    let admin = Arc::new(AdminCommands { server: server.clone(), feed, uploads: Arc::default() });
+    let gateway = Gateway::new(
+        client.clone(),
+        server.config.gateway_limits(&server.resources),
+        resp_security,
+        admin,
+        server.directory.clone(),
+    );
+    // The first client to ask must find this node listed.
+    announce::announce(&server);
+    server.endpoint.pool().spawn(announce::keep_announcing(server.clone()));
+    let sampled = server.clone();
+    tokio::spawn(async move { sampled.recent.keep_sampling(&client).await });
     gateway.serve(resp, server.endpoint.pool())?;
     Ok((server, gateway))
 }
 
-async fn start_node(config: Config, security: &Security) -> anyhow::Result<Arc<Server>> {
+async fn start_node(
+    config: Config,
+    security: &Security,
+) -> anyhow::Result<(Arc<Server>, Arc<Feed>)> {
     let peer = listen("peer_listen", config.peer_listen)?;
-    let site = crate::http::serve(listen("http_listen", config.http_listen)?, newcomer::WAITING)?;
+    let site = crate::http::serve(listen("http_listen", config.http_listen)?, joining::WAITING)?;
     let folder = Arc::new(DataFolder::open(&config)?);
-    let fate = Arc::new(Fate::new(folder.clone(), config.regions.len())?);
+    let fail_stop = Arc::new(FailStop::new(folder.clone(), config.regions.len())?);
     let (saved_id, saved) = match folder.load()? {
         Found::Nothing => (None, None),
         Found::Saved(id, record) => (Some(id), Some(*record)),
-        Found::Damaged => fate.set_aside("the node file is damaged"),
+        Found::Damaged => fail_stop.set_aside("the node file is damaged"),
     };
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
-    process::choose_cores(&config);
-    heap::fit_to(resources.memory_bytes)?;
-    onetrip_pacing::follow_load()?;
-    onetrip_pacing::rest_links_for(config.link_rest_us);
-    let (id, hearsay) = match config.founder_id().or(saved_id) {
+    heap::fit_to(resources.memory_bytes);
+    let (id, learned_map) = match config.bootstrap_id().or(saved_id) {
         Some(id) => (id, None),
-        None => newcomer::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?,
+        None => {
+            joining::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?
+        }
     };
 
-    let disk = open_disk(&resources, &folder, &fate);
+    let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         has_lost_data: !folder.copies_aside()?.is_empty(),
-        has_seen_growth: growth::is_noted(&config)?,
+        shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         ..config.node_settings(id)
     };
     let mut actions = Vec::new();
-    let mut node = Node::open(settings, saved, disk.stamp(), rand::random(), 0, &mut actions);
+    let mut node = Node::open(settings, saved, disk.lsn(), rand::random(), 0, &mut actions);
 
     let cluster = node.map().map(|map| map.cluster);
-    let membership = Membership { cluster, node: id, region: config.region(), boot: node.boot().id };
-    let pool = IoPool::start(resources.io_threads, Duration::from_micros(config.io_pace_us))?;
-    let endpoint = Endpoint::new(membership, security.clone(), pool, resources.link_bytes);
-    if let Some(map) = hearsay {
+    let identity =
+        NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
+    let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
+    let endpoint = Endpoint::new(identity, security.clone(), pool, resources.link_bytes);
+    if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
         endpoint.set_map(&map);
         node.handle_map(0, map, &mut actions);
     }
-    let shards = start_shards(&config, &resources, &disk, &endpoint, fate.clone());
+    let shards = start_shards(&config, &resources, &disk, &endpoint, fail_stop.clone());
     let (events, waiting_events) = mpsc::sync_channel(MOST_WAITING_EVENTS);
     let server = Arc::new(Server::new(config, resources, disk, endpoint, shards, events));
 
-    server.endpoint.serve(peer, Arc::new(Switchboard(server.clone())))?;
-    site.show(server.clone());
-    let driver = Driver { server: server.clone(), folder, fate, node, actions, started: Instant::now() };
+    let feed = Feed::start(server.clone())?;
+    server
+        .endpoint
+        .serve(peer, Arc::new(Dispatcher { server: server.clone(), feed: feed.clone() }))?;
+    site.show(server.clone(), feed.clone());
+    let node_file = node_file::NodeFileWriter::start(id, folder.clone(), fail_stop.clone())?;
+    let driver = Driver {
+        server: server.clone(),
+        folder,
+        node_file,
+        fail_stop,
+        node,
+        actions,
+        started: Instant::now(),
+    };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
-    Ok(server)
+    Ok((server, feed))
 }
 
 fn listen(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -158,7 +197,9 @@ fn listen(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
         socket.bind(address)?;
         socket.listen(4096)?.into_std()
     };
-    bind().with_context(|| format!("cannot listen on {address}; free that address, or change `{key}`"))
+    bind().with_context(|| {
+        format!("cannot listen on {address}; free that address, or change `{key}`")
+    })
 }
 
 fn announce(config: &Config, resources: &Resources) {
@@ -178,10 +219,28 @@ fn announce(config: &Config, resources: &Resources) {
     }
 }
 
-fn open_disk(resources: &Resources, folder: &DataFolder, fate: &Arc<Fate>) -> Arc<Disk> {
-    let on_failure = fate.clone();
-    Disk::open(folder.path(), resources.disk.clone(), Arc::new(move |error| on_failure.storage_failed(error)))
-        .unwrap_or_else(|error| fate.storage_failed(error))
+fn open_disk(resources: &Resources, folder: &DataFolder, fail_stop: &Arc<FailStop>) -> Arc<Disk> {
+    // raft-engine panics at some damage that gets past our own checks, and would do so again at
+    // every start.
+    let is_opening = Arc::new(AtomicBool::new(true));
+    let (usual_hook, is_armed, on_panic) =
+        (std::panic::take_hook(), is_opening.clone(), fail_stop.clone());
+    std::panic::set_hook(Box::new(move |panic| {
+        if is_armed.load(Ordering::Acquire)
+            && panic.location().is_some_and(|at| at.file().contains("raft-engine"))
+        {
+            on_panic.set_aside(format_args!("the write-ahead log cannot be read: {panic}"));
+        }
+        usual_hook(panic)
+    }));
+    let on_failure = fail_stop.clone();
+    let disk = Disk::open(
+        folder.path(),
+        resources.disk.clone(),
+        Arc::new(move |error| on_failure.storage_failed(error)),
+    );
+    is_opening.store(false, Ordering::Release);
+    disk.unwrap_or_else(|error| fail_stop.storage_failed(error))
 }
 
 fn start_shards(
@@ -189,52 +248,29 @@ fn start_shards(
     resources: &Resources,
     disk: &Arc<Disk>,
     endpoint: &Endpoint,
-    fate: Arc<Fate>,
+    fail_stop: Arc<FailStop>,
 ) -> Arc<Shards> {
     let settings = ShardsSettings {
-        node: endpoint.membership().node,
+        node: endpoint.identity().node,
         region: config.region(),
         shards: config.shards(),
         workers: resources.workers,
-        slot: Duration::from_micros(config.worker_pace_us),
+        own_shards: resources.own_shards,
+        batch_interval: config.batch_interval(),
         replica: config.replica_settings(resources),
         inbox_bytes: resources.inbox_bytes,
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };
     let on_stop = move |stop| match stop {
         Stop::DiskIsStale => {
-            fate.set_aside("the disk is an old copy: it lacks entries that it once confirmed")
+            fail_stop.set_aside("the disk is an old copy: it lacks entries that it once confirmed")
         }
+        Stop::Diverged { shard, index } => fail_stop.fail(format_args!(
+            "LOGS HAVE DIVERGED: the leader of shard {shard} has committed another entry {index} \
+             than this node, so some node ran on an old disk. This node's data may hold \
+             acknowledged writes that the cluster has lost, and was left as it is. See \"Logs \
+             that have diverged\" in docs/operating.md"
+        )),
     };
     Shards::start(disk.clone(), settings, endpoint.clone(), Arc::new(on_stop))
-}
-
-/// Tells Redis clients why there is no service yet, rather than leaving them to time out.
-async fn turn_clients_away(
-    listener: &TcpListener,
-    tls: &Option<NodeTls>,
-    why: impl Fn() -> String,
-) -> std::io::Error {
-    tokio::time::sleep(QUIET_START).await;
-    let listener = match listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
-        Ok(listener) => listener,
-        Err(error) => return error,
-    };
-    loop {
-        let Ok((tcp, _)) = listener.accept().await else {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let (why, tls) = (why(), tls.clone());
-        // Reading on makes the close an orderly one, which a reset would not be.
-        tokio::spawn(tokio::time::timeout(Duration::from_secs(2), async move {
-            let mut socket = match tls {
-                Some(tls) => tls.accept_redis_client(tcp).await?,
-                None => Socket::Plain(tcp),
-            };
-            socket.write_all(format!("-TRYAGAIN this node is starting: {why}\r\n").as_bytes()).await?;
-            socket.shutdown().await?;
-            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
-        }));
-    }
 }

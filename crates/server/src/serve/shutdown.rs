@@ -1,29 +1,32 @@
-//! Stopping without making any write wait for an election.
+//! Stops a node without making any write wait for an election.
+//!
+//! The node says in its heartbeats that it is leaving. Its leaders then hand off their shards, and
+//! the other leaders stop naming it as a witness. It goes on serving until both have happened.
 
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Regions, majority};
 
-use super::Server;
-use super::driver::Event;
+use crate::node::{Event, Server};
 
 /// Beyond this, stopping at the cost of an election is better than not stopping.
-const PATIENCE: Duration = Duration::from_secs(8);
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
 
 /// Tells the cluster that this node is going, and waits until it leads and witnesses nothing.
-pub async fn hand_over(server: &Server) {
+pub async fn hand_off(server: &Server) {
     server.notify_surely(|| Event::Leave).await;
     let began = Instant::now();
     let mut last_led = began;
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < HANDOFF_TIMEOUT {
         tokio::time::sleep(POLL).await;
-        let (outlook, statuses) = (server.outlook(), server.shards.statuses());
-        let staying =
-            |node| node != server.id && outlook.up.contains(&node) && !outlook.leaving.contains(&node);
-        // When the whole cluster is being stopped there is nobody to hand over to.
+        let (node_state, statuses) = (server.node_state(), server.shards.statuses());
+        let staying = |node| {
+            node != server.id && node_state.up.contains(&node) && node_state.health.can_work(node)
+        };
+        // When the whole cluster is being stopped there is nobody to hand off to.
         let mut going_on = statuses.iter().map(|replica| &replica.status).filter(|status| {
             let heirs = status.voters.iter().filter(|voter| staying(voter.node()));
             heirs.map(|voter| voter.region()).collect::<Regions>().len()
@@ -34,9 +37,11 @@ pub async fn hand_over(server: &Server) {
         }
         if going_on.any(|status| status.is_leader) {
             last_led = Instant::now();
-        } else if last_led.elapsed() >= outlook.longest_round_trip() * ROUND_TRIPS_TO_RENAME_WITNESSES {
+        } else if last_led.elapsed()
+            >= node_state.longest_round_trip() * ROUND_TRIPS_TO_RENAME_WITNESSES
+        {
             return;
         }
     }
-    tracing::warn!("could not hand over every shard; they will hold elections");
+    tracing::warn!("could not hand off every shard; they will hold elections");
 }

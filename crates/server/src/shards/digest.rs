@@ -38,10 +38,15 @@ impl Digests {
     }
 
     pub fn get(&self, shard: ShardId, id: u64) -> Option<Digest> {
-        self.recent.lock().iter().find(|found| (found.0, found.1) == (shard, id)).map(|found| found.2)
+        self.recent
+            .lock()
+            .iter()
+            .find(|found| (found.0, found.1) == (shard, id))
+            .map(|found| found.2)
     }
 
-    /// If too many are waiting it does nothing, and `verify` says that it could not compare them all.
+    /// If too many are waiting it does nothing, and `verify` says that it could not compare them
+    /// all.
     pub fn compute(self: Arc<Digests>, shard: ShardId, id: u64, index: Index, cells: Frozen) {
         if self.pool.waiting() >= self.bound {
             return;

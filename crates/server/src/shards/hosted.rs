@@ -1,21 +1,30 @@
-//! One replica with its cells, and the doing of what it asks for.
+//! One replica as a worker runs it.
+//!
+//! A replica does no IO. Each step leaves messages and tasks in its outbox, and this module carries
+//! them out: saves go to the log, apply batches to the store, and snapshots to the network. The end
+//! of each task comes back to the replica as an [`Event`]. `onetrip_protocol::replica` states the
+//! contract, which the simulator keeps too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use onetrip_commands::Executor;
+use onetrip_protocol::entry::Marker;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, ToClient, View};
-use onetrip_protocol::replica::{Checkpoint, Context, Outbox, Replica, Save, Surroundings, Task};
+use onetrip_protocol::replica::{ApplyBatch, Context, Outbox, Replica, Save, Surroundings, Task};
 use onetrip_storage::{CellsId, CellsView, Progress, ShardSave, Watcher};
 
-use super::cut::Silence;
-use super::inbox::{Done, Event, StagedSnapshot, SyncedSave};
-use super::mark::Mark;
+use super::event::{Done, Event, FeedQuery, RecentEntries, StagedSnapshot, SyncedSave};
+use super::history::Backfill;
+use super::host::{Host, Stop};
 use super::milestones;
 use super::outgoing::Outgoing;
-use super::snapshot::{self, Offer, Transfers};
+use super::reply_pause::ReplyPause;
+use super::snapshot;
+use super::status::ReplicaStatus;
+use super::transfers::{Offer, Transfers};
 use super::warm::WarmJob;
-use super::{Host, ReplicaStatus, Stop};
 
 /// What a worker lends to each of its replicas in turn.
 pub struct Step<'a> {
@@ -25,7 +34,7 @@ pub struct Step<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Life {
+enum Lifecycle {
     Running,
     /// To be deleted.
     Retired,
@@ -33,12 +42,12 @@ enum Life {
     Stale,
 }
 
-pub struct Hosted {
+pub struct HostedReplica {
     pub shard: ShardId,
     pub id: ReplicaId,
     pub surroundings: Surroundings,
     replica: Replica,
-    /// What the replica reads, and where its checkpoints go.
+    /// What the replica reads, and where its apply batches go.
     cells: CellsView,
     watcher: Watcher,
     /// An accepted snapshot's cells, until the save that installs them comes out of the outbox.
@@ -46,17 +55,18 @@ pub struct Hosted {
     out: Outbox,
     /// It has been stepped since its last flush.
     touched: bool,
-    life: Life,
+    lifecycle: Lifecycle,
     transfers: Arc<Transfers>,
-    /// The digest last logged and the term it was logged in, so that a repeated request costs nothing.
+    /// The digest last logged and the term it was logged in, so that a repeated request costs
+    /// nothing.
     last_digest: Option<(u64, Term)>,
-    silence: Option<Silence>,
+    pause: Option<ReplyPause>,
 }
 
-impl Hosted {
-    pub fn new(host: &Host, shard: ShardId, replica: Replica, cells: CellsId) -> Hosted {
+impl HostedReplica {
+    pub fn new(host: &Host, shard: ShardId, replica: Replica, cells: CellsId) -> HostedReplica {
         let id = replica.id();
-        Hosted {
+        HostedReplica {
             shard,
             id,
             surroundings: Surroundings::default(),
@@ -66,14 +76,18 @@ impl Hosted {
             installing: None,
             out: Outbox::default(),
             touched: true,
-            life: Life::Running,
+            lifecycle: Lifecycle::Running,
             transfers: host.snapshots.register(shard, id),
             last_digest: None,
-            silence: None,
+            pause: None,
         }
     }
 
-    pub fn step<T>(&mut self, step: &mut Step, call: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
+    pub fn step<T>(
+        &mut self,
+        step: &mut Step,
+        call: impl FnOnce(&mut Replica, &mut Context) -> T,
+    ) -> T {
         self.touched = true;
         let mut cx = Context {
             now: step.now,
@@ -85,8 +99,32 @@ impl Hosted {
         call(&mut self.replica, &mut cx)
     }
 
+    /// Leaves the query unanswered if the replica has no state yet. The asker may have given up, so
+    /// a failure to send the answer is ignored.
+    pub fn answer_feed(&mut self, step: &mut Step, query: FeedQuery) {
+        let (term, committed) = self.replica.committed();
+        if committed == 0 {
+            return;
+        }
+        match query {
+            FeedQuery::RecentEntries { after, max_bytes, done } => {
+                let data = self.replica.committed_data(after, max_bytes);
+                let (cells, keeps_up) = (self.cells.id(), self.replica.keeps_up_with(after));
+                _ = done.send(RecentEntries { data, committed, cells, keeps_up });
+            }
+            FeedQuery::LogFence(done) => {
+                _ = done.send(self.step(step, |replica, cx| replica.log_fence(cx)))
+            }
+            FeedQuery::Committed(done) => _ = done.send((term, committed)),
+        }
+    }
+
     pub fn view(&self) -> Option<Arc<View>> {
         self.replica.view()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.replica.leader_epoch().is_some()
     }
 
     pub fn flush_due_us(&self) -> Option<u64> {
@@ -94,12 +132,14 @@ impl Hosted {
     }
 
     pub fn needs_flush(&self, now: Now) -> bool {
-        !self.has_ended() && (self.touched || self.flush_due_us().is_some_and(|due_us| due_us <= now.mono_us))
+        !self.has_ended()
+            && (self.touched || self.flush_due_us().is_some_and(|due_us| due_us <= now.mono_us))
     }
 
     pub fn flush(&mut self, step: &mut Step, outgoing: &mut Outgoing) {
-        if let Some(silence) = self.silence.as_ref().filter(|silence| silence.is_too_long(step.now.mono_us)) {
-            self.end_silence(step, silence.cut, false);
+        if let Some(pause) = self.pause.as_ref().filter(|pause| pause.is_too_long(step.now.mono_us))
+        {
+            self.resume_replies(step, pause.backup, false);
         }
         self.step(step, |replica, cx| replica.flush(cx));
         self.touched = false;
@@ -108,56 +148,59 @@ impl Hosted {
 
     pub fn request_digest(&mut self, step: &mut Step, id: u64) {
         let request = Some((id, self.replica.status().term));
-        if self.last_digest != request && self.log_mark(step, Mark::Digest(id)) {
+        if self.last_digest != request && self.log_marker(step, Marker::Digest(id)) {
             self.last_digest = request;
         }
     }
 
-    /// Logs a backup's cut, and withholds all answers to clients from here on. False unless it leads.
-    pub fn cut(&mut self, step: &mut Step, id: u64) -> bool {
-        let did = self.silence.is_none() && self.log_mark(step, Mark::Cut(id));
+    /// Logs a backup's marker, and withholds all answers to clients from here on. False unless it
+    /// leads.
+    pub fn log_backup_marker(&mut self, step: &mut Step, id: u64) -> bool {
+        let Some(epoch) = self.replica.leader_epoch() else { return false };
+        let did = self.pause.is_none() && self.log_marker(step, Marker::Backup(id));
         if did {
-            self.silence = Some(Silence::new(id, self.reign(), step.now.mono_us));
+            self.pause = Some(ReplyPause::new(id, epoch, step.now.mono_us));
         }
         did
     }
 
-    pub fn end_silence(&mut self, step: &mut Step, id: u64, seal: bool) {
-        let Some(silence) = self.silence.take_if(|silence| silence.cut == id) else { return };
-        // Otherwise another leader may have spoken in between.
-        if seal && silence.reign == self.reign() {
-            self.log_mark(step, Mark::Seal(id));
+    pub fn resume_replies(&mut self, step: &mut Step, id: u64, confirm: bool) {
+        let Some(pause) = self.pause.take_if(|pause| pause.backup == id) else { return };
+        // If the epoch has changed, another leader may have replied to clients during the pause.
+        if confirm && self.replica.leader_epoch() == Some(pause.epoch) {
+            self.log_marker(step, Marker::BackupConfirmation(id));
         }
-        self.out.to_clients.splice(..0, silence.withheld);
+        self.out.to_clients.splice(..0, pause.withheld);
+        self.out.to_shards.splice(..0, pause.withheld_from_shards);
         self.touched = true;
     }
 
-    fn reign(&self) -> (Term, u64) {
-        let status = self.replica.status();
-        (status.term, status.counters.terms_inherited)
-    }
-
-    fn log_mark(&mut self, step: &mut Step, mark: Mark) -> bool {
-        self.step(step, |replica, cx| replica.request_digest(cx, mark.encode()))
+    fn log_marker(&mut self, step: &mut Step, marker: Marker) -> bool {
+        self.step(step, |replica, cx| replica.log_marker(cx, marker))
     }
 
     pub fn handle_done(&mut self, step: &mut Step, done: Done, outgoing: &mut Outgoing) {
         match done {
-            Done::Checkpoint(cells, _) if cells != self.cells.id() => {}
-            Done::Checkpoint(_, Progress::Stored(index)) => {
+            Done::ApplyBatch(cells, _) if cells != self.cells.id() => {}
+            Done::ApplyBatch(_, Progress::Stored(index)) => {
                 self.step(step, |replica, cx| replica.handle_stored(cx, index));
             }
-            Done::Checkpoint(_, Progress::Durable(index)) => {
-                self.step(step, |replica, _| replica.handle_durable(index));
+            Done::ApplyBatch(_, Progress::Durable(index)) => {
+                let has_room = step.host.disk.has_room();
+                self.step(step, |replica, _| replica.handle_durable(index, has_room));
             }
-            Done::Warmed(token) => self.step(step, |replica, cx| replica.handle_warmed(cx, token)),
+            Done::Warmed(id) => self.step(step, |replica, cx| replica.handle_warmed(cx, id)),
             Done::SnapshotSent { to, ok } => {
                 self.step(step, |replica, cx| replica.handle_snapshot_sent(cx, to, ok))
             }
             Done::SnapshotStaged(snapshot) => {
-                let StagedSnapshot { from, term, state, cells, handled } = *snapshot;
-                if self.step(step, |replica, cx| replica.handle_snapshot(cx, from, term, state)) {
+                let StagedSnapshot { from, term, state, tokens, cells, backfill, handled } =
+                    *snapshot;
+                if self.step(step, |replica, cx| {
+                    replica.handle_snapshot(cx, from, term, state, tokens)
+                }) {
                     self.installing = Some(cells.keep());
+                    backfill.into_iter().for_each(Backfill::keep);
                     // At once, because the very next step must read the new cells.
                     self.empty_outbox(step.host, outgoing);
                     assert!(
@@ -174,22 +217,26 @@ impl Hosted {
     pub fn report(&self) -> ReplicaStatus {
         let status = self.replica.status();
         self.transfers.set_leading(status.is_leader.then_some(status.term));
-        let (snapshot_bytes_sent, snapshot_bytes_received) = self.transfers.bytes();
-        ReplicaStatus { shard: self.shard, id: self.id, status, snapshot_bytes_sent, snapshot_bytes_received }
+        let snapshot_bytes_received = self.transfers.received_bytes.load(Relaxed);
+        ReplicaStatus { shard: self.shard, id: self.id, status, snapshot_bytes_received }
     }
 
     pub fn retire(&mut self) {
-        self.life = Life::Retired;
+        self.lifecycle = Lifecycle::Retired;
     }
 
     pub fn has_ended(&self) -> bool {
-        self.life != Life::Running
+        self.lifecycle != Lifecycle::Running
     }
 
     pub fn close(self, outgoing: &mut Outgoing) {
         self.transfers.set_leading(None);
-        if self.life == Life::Retired {
-            tracing::info!(shard = self.shard, replica = ?self.id, "deleting a replica that is no longer a member");
+        if self.lifecycle == Lifecycle::Retired {
+            tracing::info!(
+                shard = self.shard,
+                replica = ?self.id,
+                "deleting a replica that is no longer a member"
+            );
             outgoing.remove(self.shard, self.cells.id());
         }
     }
@@ -201,11 +248,15 @@ impl Hosted {
                 self.start(task, host, outgoing);
             }
         }
-        if let Some(silence) = &mut self.silence {
-            silence.withheld.append(&mut out.to_clients);
+        if let Some(pause) = &mut self.pause {
+            pause.withheld.append(&mut out.to_clients);
+            pause.withheld_from_shards.append(&mut out.to_shards);
         }
-        if self.life != Life::Stale {
+        if self.lifecycle != Lifecycle::Stale {
             out.to_peers.drain(..).for_each(|message| outgoing.send_to_peer(self.shard, &message));
+            out.to_shards
+                .drain(..)
+                .for_each(|(shard, message)| outgoing.send_to_peer(shard, &message));
             for (client, message) in out.to_clients.drain(..) {
                 outgoing.send_to_client(client, self.shard, &message);
             }
@@ -217,7 +268,7 @@ impl Hosted {
         let (shard, id, cells) = (self.shard, self.id, self.cells.id());
         match task {
             Task::Save(save) => self.save(save, host, outgoing),
-            Task::Checkpoint(checkpoint) => self.checkpoint(checkpoint, host),
+            Task::ApplyBatch(apply_batch) => self.apply_batch(apply_batch, host),
             Task::Announce(view) => {
                 outgoing.announce(shard, &ToClient { from: id, body: ClientBody::View(view) })
             }
@@ -235,8 +286,12 @@ impl Hosted {
             Task::Report(term, milestone) => milestones::log(shard, term, milestone),
             Task::Retire => self.retire(),
             Task::DiskIsStale => {
-                self.life = Life::Stale;
+                self.lifecycle = Lifecycle::Stale;
                 (host.on_stop)(Stop::DiskIsStale);
+            }
+            Task::Diverged(index) => {
+                self.lifecycle = Lifecycle::Stale;
+                (host.on_stop)(Stop::Diverged { shard, index });
             }
         }
     }
@@ -253,19 +308,23 @@ impl Hosted {
         outgoing.save(ShardSave { shard, save, snapshot_cells }, synced);
     }
 
-    fn checkpoint(&self, checkpoint: Checkpoint, host: &Arc<Host>) {
-        let (shard, index, mark) = (self.shard, checkpoint.index, checkpoint.digest.map(Mark::decode));
-        host.disk.checkpoint(self.cells.id(), checkpoint, self.watcher.clone());
-        let Some(mark) = mark else { return };
-        let marked = host.clone();
-        host.disk.freeze(self.cells.id(), move |cells| match mark {
-            Mark::Digest(id) => marked.digests.clone().compute(shard, id, index, cells),
-            Mark::Cut(_) | Mark::Seal(_) => marked.cuts.reach(shard, mark, cells),
+    fn apply_batch(&self, apply_batch: ApplyBatch, host: &Arc<Host>) {
+        let (shard, index, marker) = (self.shard, apply_batch.index, apply_batch.marker);
+        host.disk.apply_batch(self.cells.id(), apply_batch, self.watcher.clone());
+        let Some(marker) = marker else { return };
+        let shared = host.clone();
+        host.disk.freeze(self.cells.id(), move |cells| match marker {
+            Marker::Digest(id) => shared.digests.clone().compute(shard, id, index, cells),
+            Marker::Backup(_) | Marker::BackupConfirmation(_) => {
+                shared.backups.reach(shard, marker, index, cells)
+            }
         });
     }
 }
 
 fn watcher(host: &Host, shard: ShardId, id: ReplicaId, cells: CellsId) -> Watcher {
     let inbox = host.inbox(shard).clone();
-    Arc::new(move |progress| inbox.tell(Event::Done { shard, id, what: Done::Checkpoint(cells, progress) }))
+    Arc::new(move |progress| {
+        inbox.tell(Event::Done { shard, id, what: Done::ApplyBatch(cells, progress) })
+    })
 }

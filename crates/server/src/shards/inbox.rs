@@ -1,32 +1,28 @@
 //! What waits for one worker.
 //!
-//! Messages wait undecoded, in three queues with a bound each. A worker takes all the control traffic
-//! in every turn but only a portion of the rest, so a flood of requests can neither push out a
-//! heartbeat nor delay it by more than a turn.
+//! Messages wait undecoded, in three queues with a bound each. A worker takes all the control
+//! traffic in every round but only a portion of the rest, so a flood of requests can neither push
+//! out a heartbeat nor delay it by more than a round.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
+use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::replica::Replica;
-use onetrip_storage::{CellsId, Progress, Staged};
-use onetrip_transport::Frame;
+use onetrip_transport::{Addressee, Frame};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::oneshot;
 
-use super::ShardsStats;
-use super::worker::World;
+use super::event::Event;
+use super::status::ShardsStats;
 
 pub const MAX_WORKERS: usize = 64;
 
-/// Witnesses' records share each fsync with log entries. When a stalled log arrives all at once, they
-/// must not wait behind the whole of it.
+/// Witnesses' records share each fsync with log entries. When a stalled log arrives all at once,
+/// they must not wait behind the whole of it.
 const LOG_BYTES_A_SYNC: usize = 512 << 10;
 /// About a millisecond of work.
-const CLIENT_BYTES_A_TURN: usize = 128 << 10;
+const CLIENT_BYTES_A_ROUND: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Source {
@@ -43,69 +39,17 @@ pub struct Arrival {
     bytes: usize,
 }
 
-/// Never dropped. Each answers a task of this worker or a call by the node, which bounds them.
-pub enum Event {
-    Open {
-        shard: ShardId,
-        replica: Box<Replica>,
-        cells: CellsId,
-    },
-    World(Arc<World>),
-    ClientConnected(ClientId),
-    HungUp(NodeId),
-    RequestDigest {
-        shard: ShardId,
-        id: u64,
-    },
-    Cut {
-        shard: ShardId,
-        id: u64,
-        done: oneshot::Sender<bool>,
-    },
-    EndSilence {
-        id: u64,
-        seal: bool,
-    },
-    Synced(Vec<SyncedSave>),
-    /// The id keeps a late answer from reaching the shard's next replica.
-    Done {
-        shard: ShardId,
-        id: ReplicaId,
-        what: Done,
-    },
-}
-
-pub struct SyncedSave {
-    pub shard: ShardId,
-    pub id: ReplicaId,
-    pub number: u64,
-    /// The cells that this save's snapshot replaced.
-    pub replaced: Option<CellsId>,
-}
-
-pub enum Done {
-    Checkpoint(CellsId, Progress),
-    Warmed(u64),
-    SnapshotSent { to: ReplicaId, ok: bool },
-    SnapshotStaged(Box<StagedSnapshot>),
-}
-
-pub struct StagedSnapshot {
-    pub from: ReplicaId,
-    pub term: Term,
-    pub state: Bytes,
-    pub cells: Staged,
-    /// Told once the replica has seen it.
-    pub handled: oneshot::Sender<()>,
-}
-
-/// One turn's input.
+/// One round's input.
 #[derive(Default)]
-pub struct Turn {
+pub struct RoundInput {
     pub events: Vec<Event>,
     pub arrivals: Vec<Arrival>,
     /// The log traffic taken since the worker last set this to zero.
     pub log_bytes: usize,
+    /// The disk is behind, so only control traffic is wanted. A worker that blocked on the disk
+    /// would miss its heartbeats, and lose its shards by elections when it could have handed them
+    /// over.
+    pub is_control_only: bool,
 }
 
 struct Queue {
@@ -121,6 +65,8 @@ impl Queue {
     }
 
     fn push(&mut self, arrival: Arrival) {
+        // `take` goes by bytes, so it would leave an arrival of none behind for ever.
+        assert!(arrival.bytes > 0);
         if self.bytes >= self.bound_bytes {
             self.dropped += 1;
         } else {
@@ -147,9 +93,10 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn has_nothing_for(&self, turn: &Turn) -> bool {
-        let log_bytes = if turn.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
-        self.events.is_empty() && self.control.bytes + log_bytes + self.clients.bytes == 0
+    fn has_nothing_for(&self, round: &RoundInput) -> bool {
+        let log_bytes = if round.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
+        let data_bytes = if round.is_control_only { 0 } else { log_bytes + self.clients.bytes };
+        self.events.is_empty() && self.control.bytes + data_bytes == 0
     }
 }
 
@@ -161,7 +108,10 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(bound_bytes: usize) -> Inbox {
-        let [control, log, clients] = [1, 5, 2].map(|eighths| Queue::new(bound_bytes / 8 * eighths));
+        // Clients let a queue of over a second build up before they refuse, and a dropped request
+        // costs more.
+        let [control, log, clients] =
+            [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
         Inbox {
             waiting: Mutex::new(Waiting { events: Vec::new(), control, log, clients }),
             filled: Condvar::new(),
@@ -184,19 +134,23 @@ impl Inbox {
         self.filled.notify_one();
     }
 
-    /// Fills `turn`, waiting up to `patience` if there is nothing. True if messages were left behind.
-    pub fn take(&self, patience: Duration, turn: &mut Turn) -> bool {
+    /// Fills `round`, waiting up to `timeout` if there is nothing. True if messages were left
+    /// behind.
+    pub fn take(&self, timeout: Duration, round: &mut RoundInput) -> bool {
         let mut waiting = self.waiting.lock();
-        if waiting.has_nothing_for(turn) && !patience.is_zero() {
-            self.filled.wait_for(&mut waiting, patience);
+        if waiting.has_nothing_for(round) && !timeout.is_zero() {
+            self.filled.wait_for(&mut waiting, timeout);
         }
-        turn.events.append(&mut waiting.events);
-        waiting.control.take(usize::MAX, &mut turn.arrivals);
+        round.events.append(&mut waiting.events);
+        waiting.control.take(usize::MAX, &mut round.arrivals);
+        if round.is_control_only {
+            return false;
+        }
         let log_bytes = waiting.log.bytes;
-        waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(turn.log_bytes), &mut turn.arrivals);
-        turn.log_bytes += log_bytes - waiting.log.bytes;
-        waiting.clients.take(CLIENT_BYTES_A_TURN, &mut turn.arrivals);
-        !waiting.has_nothing_for(turn)
+        waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(round.log_bytes), &mut round.arrivals);
+        round.log_bytes += log_bytes - waiting.log.bytes;
+        waiting.clients.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
+        !waiting.has_nothing_for(round)
     }
 
     pub fn count_drops(&self, stats: &mut ShardsStats) {
@@ -207,12 +161,17 @@ impl Inbox {
 }
 
 /// Gives `frame` to each worker that has a message in it.
-pub fn deliver(inboxes: &[Arc<Inbox>], source: Source, frame: &Frame) {
+pub fn deliver(
+    inboxes: &[Arc<Inbox>],
+    worker_of: impl Fn(ShardId) -> usize,
+    source: Source,
+    frame: &Frame,
+) {
     // A message costs memory and time even when it is empty.
     const OVERHEAD_BYTES: usize = 64;
     let mut shares = [0; MAX_WORKERS];
-    for (shard, message) in frame.slices() {
-        shares[usize::from(shard) % inboxes.len()] += message.len() + OVERHEAD_BYTES;
+    for (shard, message) in frame.slices_for(Addressee::Node) {
+        shares[worker_of(shard)] += message.len() + OVERHEAD_BYTES;
     }
     let at = Instant::now();
     for (inbox, bytes) in inboxes.iter().zip(shares).filter(|&(_, bytes)| bytes > 0) {
@@ -228,15 +187,15 @@ mod tests {
 
     #[test]
     fn a_flood_of_requests_neither_drops_nor_delays_a_heartbeat() {
-        let inboxes = [Arc::new(Inbox::new(4 << 20))];
+        let inboxes = [Arc::new(Inbox::new(2 << 20))];
         let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
-        (0..5000).for_each(|_| deliver(&inboxes, Source::Client(7), &request));
-        deliver(&inboxes, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
+        (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7), &request));
+        deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
 
-        let (mut turn, mut stats) = (Turn::default(), ShardsStats::default());
-        assert!(inboxes[0].take(Duration::ZERO, &mut turn));
-        assert!(matches!(turn.arrivals[0].source, Source::Peer(1, Lane::Control)));
-        assert!(turn.arrivals.len() < 200);
+        let (mut round, mut stats) = (RoundInput::default(), ShardsStats::default());
+        assert!(inboxes[0].take(Duration::ZERO, &mut round));
+        assert!(matches!(round.arrivals[0].source, Source::Peer(1, Lane::Control)));
+        assert!(round.arrivals.len() < 200);
         inboxes[0].count_drops(&mut stats);
         assert!(stats.dropped_client_batches > 3900);
         assert_eq!(stats.dropped_peer_batches, 0);

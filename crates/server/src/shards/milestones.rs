@@ -6,10 +6,13 @@ use tracing::info;
 
 pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
     match milestone {
-        Milestone::HandingOver { to } => info!(shard, term, to, "handing over"),
-        Milestone::Standing { last_index } => info!(shard, term, last_index, "standing for election"),
+        Milestone::HandingOff { to } => info!(shard, term, to, "handing off"),
+        Milestone::Resigned => info!(shard, term, "stepping down, since this node is stalled"),
+        Milestone::Campaigning { last_index } => {
+            info!(shard, term, last_index, "campaigning")
+        }
         Milestone::Elected { last_index } => info!(shard, term, last_index, "elected"),
-        Milestone::Inherited => info!(shard, term, "taking over"),
+        Milestone::HandoffAccepted => info!(shard, term, "taking over"),
         Milestone::Listed { records, missing } => {
             info!(shard, term, records, missing, "listed the witnesses")
         }

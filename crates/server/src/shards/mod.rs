@@ -3,133 +3,84 @@
 //! ```text
 //!  IO threads ── frames ──▶ inbox ──▶ worker ── one batch a destination ──▶ IO threads
 //!                             ▲         ├── one batch of saves ──▶ log thread ──┐
-//!                             │         ├── checkpoints ─────────▶ store threads┤
+//!                             │         ├── apply batches ───────▶ store threads┤
 //!                             │         └── cold reads, digests, snapshots ─────┤
 //!                             └──────────────────── events ─────────────────────┘
 //! ```
 //!
-//! A shard belongs to worker `shard % workers`, and only the thread that is running that worker touches its replica.
+//! A shard belongs to one worker ([`onetrip_protocol::assignment::thread`]), and only that worker's
+//! thread touches its replica.
+//!
+//! - [`worker`]: a worker's loop. [`inbox`] and [`event`] are its input, and [`outgoing`] its
+//!   output.
+//! - [`hosted`]: one replica, and how each of its tasks is carried out.
+//! - [`host`]: what all workers share.
+//! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
+//! - [`backup`], [`digest`] and [`feed`]: reading replicas for backups, `verify` and the change
+//!   feed.
+//! - [`warm`] and [`pool`]: reads that must wait for the disk, on other threads.
 
+mod backup;
+mod backups;
 pub mod chunks;
-mod cut;
 mod digest;
+mod event;
+mod feed;
+mod history;
+mod host;
 mod hosted;
 mod inbox;
-mod mark;
 mod milestones;
 mod outgoing;
 mod pool;
+mod reply_pause;
 mod snapshot;
+mod status;
 #[cfg(test)]
 mod tests;
+mod throttle;
+mod transfers;
 mod warm;
 mod worker;
+mod worker_time;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use onetrip_pacing::Crew;
 use onetrip_protocol::geography::Geography;
-use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ReplicaId, ShardId};
+use onetrip_protocol::health::Health;
+use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::replica::{Replica, Status};
-use onetrip_protocol::settings::ReplicaSettings;
+use onetrip_protocol::replica::Replica;
 use onetrip_protocol::{codec, state::State};
 use onetrip_storage::{Disk, NewReplica, StorageError};
 use onetrip_transport::{BoxFuture, Endpoint, Frame, Stream};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use self::cut::Cuts;
-pub use self::cut::{CUT_LEASE, Page};
+pub use self::backup::{BackupAnswer, BackupQuestion, Page, ReadPage};
+pub use self::backups::BACKUP_LEASE;
+use self::backups::Backups;
 pub use self::digest::Digest;
 use self::digest::Digests;
-use self::inbox::{Event, Inbox, Source};
-use self::snapshot::Snapshots;
+use self::event::{ClusterInfo, Event};
+use self::history::History;
+use self::host::Host;
+pub use self::host::{OnStop, ShardsSettings, Stop};
+use self::inbox::{Inbox, Source};
+pub use self::pool::Pool;
+pub use self::status::{ReplicaStatus, ShardsStats};
+use self::throttle::Throttle;
+use self::transfers::Snapshots;
 use self::warm::Warmers;
-use self::worker::{Report, Worker, World};
-
-#[derive(Clone, Debug)]
-pub struct ShardsSettings {
-    pub node: NodeId,
-    pub region: Region,
-    pub shards: u16,
-    pub workers: usize,
-    /// A busy worker starts one turn in each of these.
-    pub slot: Duration,
-    pub replica: ReplicaSettings,
-    /// Bound on the messages waiting for all workers together.
-    pub inbox_bytes: usize,
-    /// Bound on what all outgoing snapshots send together.
-    pub snapshot_bytes_per_s: u64,
-}
-
-/// Why the node must stop, and come back as an empty one.
-#[derive(Clone, Debug)]
-pub enum Stop {
-    /// A leader knows of entries that this disk confirmed and no longer has.
-    DiskIsStale,
-}
-
-pub type OnStop = Arc<dyn Fn(Stop) + Send + Sync>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaStatus {
-    pub shard: ShardId,
-    pub id: ReplicaId,
-    pub status: Status,
-    pub snapshot_bytes_sent: u64,
-    pub snapshot_bytes_received: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ShardsStats {
-    pub dropped_client_batches: u64,
-    pub dropped_peer_batches: u64,
-    pub malformed: u64,
-    /// The longest that a client's message waited for a worker during the last tick.
-    pub queue_delay_us: u64,
-}
-
-/// What the workers and their helpers share.
-struct Host {
-    disk: Arc<Disk>,
-    endpoint: Endpoint,
-    settings: ShardsSettings,
-    on_stop: OnStop,
-    started: Instant,
-    /// By worker.
-    inboxes: Vec<Arc<Inbox>>,
-    /// By worker.
-    reports: Vec<Mutex<Report>>,
-    malformed: AtomicU64,
-    warmers: Warmers,
-    digests: Arc<Digests>,
-    cuts: Cuts,
-    snapshots: Snapshots,
-}
-
-impl Host {
-    fn worker_of(&self, shard: ShardId) -> usize {
-        usize::from(shard) % self.inboxes.len()
-    }
-
-    fn inbox(&self, shard: ShardId) -> &Arc<Inbox> {
-        &self.inboxes[self.worker_of(shard)]
-    }
-
-    fn now(&self) -> Now {
-        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Now { mono_us: self.started.elapsed().as_micros() as u64, wall_ms: wall.as_millis() as u64 }
-    }
-}
+use self::worker::Worker;
+pub use self::worker_time::WorkerTime;
 
 /// The node's handle on its replicas. No call blocks unless it says so.
 pub struct Shards {
     host: Arc<Host>,
-    crew: Mutex<Option<Crew>>,
+    workers: Mutex<Vec<JoinHandle<()>>>,
     /// Held from seeing that a shard has no replica until its new one runs.
     creating: Mutex<()>,
 }
@@ -148,43 +99,70 @@ impl Shards {
             endpoint,
             on_stop,
             started: Instant::now(),
-            inboxes: (0..count).map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count))).collect(),
+            inboxes: (0..count)
+                .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count)))
+                .collect(),
             reports: (0..count).map(|_| Mutex::default()).collect(),
             malformed: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
             warmers: Warmers::new(count),
             digests: Arc::new(Digests::new(settings.shards)),
-            cuts: Cuts::default(),
-            snapshots: Snapshots::new(settings.snapshot_bytes_per_s),
+            backups: Backups::default(),
+            history: History::default(),
+            snapshots: Snapshots::new(),
+            throttle: Throttle::new(settings.snapshot_bytes_per_s),
             settings,
         });
-        let workers = (0..count).map(|number| Worker::new(host.clone(), number)).collect();
-        let slot = host.settings.slot;
-        let crew = Crew::start("shard", workers, move || onetrip_pacing::slot(slot))
-            .expect("the system can start threads");
-        Arc::new(Shards { crew: Mutex::new(Some(crew)), host, creating: Mutex::default() })
+        let start = |number| {
+            let worker = Worker::new(host.clone(), number);
+            // Scripts recurse on the thread's own stack.
+            let builder =
+                thread::Builder::new().name(format!("shard-{number}")).stack_size(8 << 20);
+            builder.spawn(move || worker.run()).expect("the system can start threads")
+        };
+        let workers = Mutex::new((0..count).map(start).collect());
+        Arc::new(Shards { workers, host, creating: Mutex::default() })
     }
 
     /// Starts every replica on the disk. Call it once, before making any. Blocks.
+    ///
+    /// None starts until all have read their logs back, on every core. The first ones would
+    /// otherwise take the disk and the cores for their backlogs, and leave the last ones, and the
+    /// node's heartbeats, waiting far longer.
     pub fn open_saved(&self) -> Result<(), StorageError> {
+        self.host.disk.prefetch();
         let saved = self.host.disk.replicas();
-        thread::scope(|scope| {
-            let open_all =
-                |share: &[(ShardId, ReplicaId)]| share.iter().try_for_each(|&(shard, _)| self.open(shard));
-            let shares = saved.chunks(saved.len().div_ceil(self.host.inboxes.len()).max(1));
-            let threads: Vec<_> = shares.map(|share| scope.spawn(move || open_all(share))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("opening does not panic"))
-        })
+        let threads =
+            thread::available_parallelism().map_or(1, usize::from).max(self.host.inboxes.len());
+        let loaded: Vec<_> = thread::scope(|scope| {
+            let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
+                share.iter().map(|&(shard, _)| self.load(shard)).collect()
+            };
+            let shares = saved.chunks(saved.len().div_ceil(threads).max(1));
+            let threads: Vec<_> =
+                shares.map(|share| scope.spawn(move || load_all(share))).collect();
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("loading does not panic"))
+                .collect()
+        });
+        let events = loaded.into_iter().collect::<Result<Vec<_>, _>>()?;
+        saved
+            .iter()
+            .zip(events)
+            .for_each(|(&(shard, _), event)| self.host.inbox(shard).tell(event));
+        Ok(())
     }
 
-    /// Makes this node's first replicas of a new cluster, all in one log batch. Each shard comes with
-    /// its voters by region. Shards that have a replica here are skipped. Blocks.
-    pub fn found(&self, shards: Vec<(ShardId, Vec<ReplicaId>)>) -> Result<(), StorageError> {
-        let founder = |(shard, voters): (ShardId, Vec<ReplicaId>)| NewReplica {
+    /// Makes this node's first replicas of a new cluster, all in one log batch. Each shard comes
+    /// with its voters by region. Shards that have a replica here are skipped. Blocks.
+    pub fn bootstrap(&self, shards: Vec<(ShardId, Vec<ReplicaId>)>) -> Result<(), StorageError> {
+        let bootstrap_node = |(shard, voters): (ShardId, Vec<ReplicaId>)| NewReplica {
             shard,
             id: voters[usize::from(self.host.settings.region)],
-            state: Some(codec::encode(&State::founding(voters))),
+            state: Some(codec::encode(&State::initial(voters))),
         };
-        self.create(shards.into_iter().map(founder).collect()).map(drop)
+        self.create(shards.into_iter().map(bootstrap_node).collect()).map(drop)
     }
 
     /// Makes an empty replica under a fresh id, unless the shard has one here. Blocks.
@@ -194,9 +172,14 @@ impl Shards {
     }
 
     /// `owners` is by shard, then by region.
-    pub fn set_surroundings(&self, geography: Geography, owners: Vec<Vec<NodeId>>, leaving: Vec<NodeId>) {
-        let world = Arc::new(World { geography, owners, leaving });
-        self.tell_all(|| Event::World(world.clone()));
+    pub fn set_surroundings(
+        &self,
+        geography: Geography,
+        owners: Vec<Vec<NodeId>>,
+        health: Arc<Health>,
+    ) {
+        let cluster = Arc::new(ClusterInfo { geography, owners: owners.into(), health });
+        self.tell_all(|| Event::ClusterInfo(cluster.clone()));
     }
 
     /// As of the last tick, in order of shard.
@@ -207,13 +190,28 @@ impl Shards {
         all
     }
 
+    /// By worker: its effort so far, and the longest that a client's message waited for it during
+    /// the last tick.
+    pub fn worker_times(&self) -> Vec<(WorkerTime, Duration)> {
+        let reports = self.host.reports.iter().map(|report| report.lock());
+        reports
+            .map(|report| (report.time_spent, Duration::from_micros(report.queue_delay_us)))
+            .collect()
+    }
+
+    /// How long ago the worker that is furthest behind last ticked.
+    pub fn stuck_for(&self) -> Duration {
+        let oldest = self.host.reports.iter().filter_map(|report| report.lock().made).min();
+        oldest.map_or(Duration::ZERO, |made| made.elapsed())
+    }
+
     /// If this node leads the shard, has all its replicas hash their cells at one index.
     pub fn request_digest(&self, shard: ShardId, id: u64) {
         self.host.inbox(shard).tell(Event::RequestDigest { shard, id });
     }
 
     pub fn digest(&self, shard: ShardId, id: u64) -> Option<Digest> {
-        self.host.digests.get(shard, mark::Mark::fit(id))
+        self.host.digests.get(shard, id)
     }
 
     pub fn stats(&self) -> ShardsStats {
@@ -229,13 +227,17 @@ impl Shards {
 
     /// Stops the workers and flushes the store, so that the next start replays little. Blocks.
     pub fn stop(&self) {
-        self.crew.lock().take().into_iter().for_each(Crew::stop);
+        self.host.is_stopping.store(true, Ordering::Relaxed);
+        self.workers
+            .lock()
+            .drain(..)
+            .for_each(|worker| worker.join().expect("a panic ends the process"));
         // A failure has been reported through the disk's alarm, and the log has everything anyway.
         let _ = self.host.disk.flush();
     }
 
     pub fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
-        inbox::deliver(&self.host.inboxes, Source::Peer(from, lane), &frame);
+        self.host.deliver(Source::Peer(from, lane), &frame);
     }
 
     pub fn peer_hung_up(&self, node: NodeId) {
@@ -243,7 +245,7 @@ impl Shards {
     }
 
     pub fn client_frame(&self, from: ClientId, frame: Frame) {
-        inbox::deliver(&self.host.inboxes, Source::Client(from), &frame);
+        self.host.deliver(Source::Client(from), &frame);
     }
 
     /// Tells the client which shards this node leads.
@@ -267,14 +269,25 @@ impl Shards {
     }
 
     fn open(&self, shard: ShardId) -> Result<(), StorageError> {
+        self.load(shard).map(|event| self.host.inbox(shard).tell(event))
+    }
+
+    /// Reads the replica back, and returns the event that starts it.
+    fn load(&self, shard: ShardId) -> Result<Event, StorageError> {
         let host = &self.host;
         let found = host.disk.load(shard)?.expect("only its worker removes a replica");
         let settings = host.settings.replica.clone();
-        let replica =
-            Replica::open(found.id, shard, settings, found.saved, found.log, rand::random(), host.now())
-                .map_err(|damaged| StorageError::Corrupt(format!("shard {shard}: {damaged}")))?;
-        host.inbox(shard).tell(Event::Open { shard, replica: Box::new(replica), cells: found.cells });
-        Ok(())
+        let replica = Replica::open(
+            found.id,
+            shard,
+            settings,
+            found.saved,
+            found.log,
+            rand::random(),
+            host.now(),
+        )
+        .map_err(|damaged| StorageError::Corrupt(format!("shard {shard}: {damaged}")))?;
+        Ok(Event::Open { shard, replica: Box::new(replica), cells: found.cells })
     }
 
     fn tell_all(&self, event: impl Fn() -> Event) {

@@ -1,4 +1,4 @@
-//! All that one turn of a worker produced, gathered into one batch for each destination.
+//! All that one round of a worker produced, gathered into one batch for each destination.
 
 use std::hash::Hash;
 use std::mem;
@@ -8,10 +8,10 @@ use foldhash::HashMap;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
 use onetrip_storage::{CellsId, ShardSave};
-use onetrip_transport::{Batch, Endpoint, strand};
+use onetrip_transport::{Addressee, Batch, Endpoint, stripe};
 
-use super::Host;
-use super::inbox::{Event, SyncedSave};
+use super::event::{Event, SyncedSave};
+use super::host::Host;
 use super::warm::WarmJob;
 
 /// A batch this large is sent at once, and not reused.
@@ -31,26 +31,37 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(endpoint: Endpoint) -> Outgoing {
-        let (to_peers, to_clients, to_all_clients, saves, once_synced, removals, warms) = Default::default();
-        Outgoing { endpoint, to_peers, to_clients, to_all_clients, saves, once_synced, removals, warms }
+        let (to_peers, to_clients, to_all_clients, saves, once_synced, removals, warms) =
+            Default::default();
+        Outgoing {
+            endpoint,
+            to_peers,
+            to_clients,
+            to_all_clients,
+            saves,
+            once_synced,
+            removals,
+            warms,
+        }
     }
 
     pub fn send_to_peer(&mut self, shard: ShardId, message: &PeerMessage) {
         let (node, lane) = (message.to.node(), message.body.lane());
-        let batch = self.to_peers.of((node, lane, strand(lane, shard)));
+        let batch = self.to_peers.of((node, lane, stripe(lane, shard)));
         batch.push(shard, message);
-        // After a stall, one turn may have whole tails to send. Only the link puts a bound on that.
+        // After a stall, one round may have whole tails to send. Only the link puts a bound on
+        // that.
         if batch.as_bytes().len() >= FULL_BATCH_BYTES {
             self.endpoint.send(node, lane, &mem::take(batch));
         }
     }
 
     pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
-        self.to_clients.of(client).push(shard, message);
+        self.to_clients.of(client).push_for(Addressee::Client, shard, message);
     }
 
     pub fn announce(&mut self, shard: ShardId, message: &ToClient) {
-        self.to_all_clients.push(shard, message);
+        self.to_all_clients.push_for(Addressee::Client, shard, message);
     }
 
     pub fn save(&mut self, save: ShardSave, synced: SyncedSave) {
@@ -71,7 +82,7 @@ impl Outgoing {
     }
 
     /// Messages go first, since saving may have to wait for a slow disk.
-    pub fn hand_over(&mut self, host: &Arc<Host>, worker: usize) {
+    pub fn dispatch(&mut self, host: &Arc<Host>, worker: usize) {
         // Views before the answers that name them.
         if !self.to_all_clients.is_empty() {
             self.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
@@ -87,7 +98,7 @@ impl Outgoing {
             host.disk.remove(shard, cells);
         }
         for job in self.warms.drain(..) {
-            host.warmers.start(host, job);
+            host.warmers.start(host.disk.clone(), host.inbox(job.shard).clone(), job);
         }
     }
 }

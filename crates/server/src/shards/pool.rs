@@ -43,16 +43,15 @@ impl<S: Default + 'static> Pool<S> {
             let shared = self.shared.clone();
             // Scripts recurse on the thread's own stack.
             let builder = thread::Builder::new().name(self.name.into()).stack_size(8 << 20);
-            let start = move || {
-                onetrip_pacing::run_anywhere();
-                serve(&shared.0, &shared.1)
-            };
-            builder.spawn(start).expect("the system can start a thread");
+            builder
+                .spawn(move || serve(&shared.0, &shared.1))
+                .expect("the system can start a thread");
         }
     }
 }
 
 fn serve<S: Default>(state: &Mutex<State<S>>, filled: &Condvar) {
+    onetrip_pacing::run_on_any_core();
     let mut own = S::default();
     loop {
         let mut state = state.lock();

@@ -1,16 +1,18 @@
-//! One shard on one node or three, with real disks and real threads, and a client that speaks in raw frames.
+//! One shard on one node or three, with real disks and real threads, and a client that speaks in
+//! raw frames.
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
+use onetrip_protocol::health::{Condition, Health};
+use onetrip_protocol::ids::Region;
 use onetrip_protocol::message::{ClientBody, ToClient, ToReplica};
+use onetrip_protocol::settings::ReplicaSettings;
 use onetrip_storage::DiskSettings;
-use onetrip_transport::{Batch, Caller, Handler, IoPool, LinkEvents, Membership, Peer, Security};
+use onetrip_transport::{Batch, Handler, IoPool, LinkEvents, NodeIdentity, Peer, Security};
 
 use super::*;
-
-const CLIENT: ClientId = 7;
 
 /// Passes on the tickets of answered probes.
 struct Probes(Sender<u64>);
@@ -20,7 +22,9 @@ impl LinkEvents for Probes {
 
     fn frame(&self, _: NodeId, frame: Frame) {
         for (_, message) in frame.slices() {
-            if let Ok(ToClient { body: ClientBody::Probed { ticket, .. }, .. }) = codec::decode(message) {
+            if let Ok(ToClient { body: ClientBody::Probed { ticket, .. }, .. }) =
+                codec::decode(message)
+            {
                 self.0.send(ticket).unwrap();
             }
         }
@@ -43,39 +47,45 @@ impl Handler for Peers {
         self.0.stream(from, stream)
     }
 
-    fn call(&self, _: Caller, _: Bytes) -> BoxFuture<Bytes> {
+    fn call(&self, _: Bytes) -> BoxFuture<Bytes> {
         Box::pin(async { Bytes::new() })
     }
 }
 
-/// Founds the shard's replica on `node`, which is the only one of its region.
+/// Creates the shard's replica on `node`, which is the only one of its region.
 fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
-    let disk = Disk::open(dir, DiskSettings::new(8 << 20), Arc::new(|error| panic!("{error}"))).unwrap();
+    let disk =
+        Disk::open(dir, DiskSettings::new(8 << 20), Arc::new(|error| panic!("{error}"))).unwrap();
     let region = node as Region;
-    let membership = Membership { cluster: Some(1), node, region, boot: 1 };
-    let endpoint =
-        Endpoint::new(membership, Security::default(), IoPool::start(1, Duration::ZERO).unwrap(), 1 << 20);
+    let identity = NodeIdentity { cluster: Some(1), node, region, boot: 1 };
+    let endpoint = Endpoint::new(
+        identity,
+        Security::default(),
+        IoPool::start(1, Duration::ZERO).unwrap(),
+        1 << 20,
+    );
     let settings = ShardsSettings {
         node,
         region,
         shards: 1,
         workers: 1,
-        slot: Duration::ZERO,
+        own_shards: 1,
+        batch_interval: Duration::ZERO,
         replica: ReplicaSettings::new(nodes.into()),
         inbox_bytes: 1 << 20,
         snapshot_bytes_per_s: 1 << 30,
     };
     let shards = Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")));
-    shards.set_surroundings(Geography::default(), vec![(0..nodes).collect()], Vec::new());
+    shards.set_surroundings(Geography::default(), vec![(0..nodes).collect()], Arc::default());
     let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
-    shards.found(vec![(0, voters.collect())]).unwrap();
+    shards.bootstrap(vec![(0, voters.collect())]).unwrap();
     shards
 }
 
 fn start(dir: &Path) -> (Arc<Shards>, Receiver<u64>) {
     let shards = start_node(dir, 0, 1);
     let (tell, probed) = mpsc::channel();
-    shards.host.endpoint.local_link(CLIENT, Arc::new(Probes(tell)));
+    shards.host.endpoint.host_client(Arc::new(Probes(tell)));
     eventually(|| serves(&shards));
     (shards, probed)
 }
@@ -102,10 +112,13 @@ fn serves(shards: &Shards) -> bool {
 }
 
 /// By telling all that the other two are leaving.
-fn hand_over(nodes: &[Arc<Shards>; 3], to: NodeId) {
+fn hand_off(nodes: &[Arc<Shards>; 3], to: NodeId) {
     for shards in nodes {
-        let leaving = (0..3).filter(|&node| node != to).collect();
-        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], leaving);
+        let mut health = Health::default();
+        (0..3)
+            .filter(|&node| node != to)
+            .for_each(|node| health.set_condition(node, Condition::Leaving));
+        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], Arc::new(health));
     }
     eventually(|| (0..).zip(nodes).all(|(node, shards)| serves(shards) == (node == to)));
 }
@@ -119,7 +132,10 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 }
 
 fn probe(shards: &Shards, ticket: u64) {
-    shards.client_frame(CLIENT, Batch::of(0, &ToReplica::Probe { ticket }).into());
+    shards.client_frame(
+        shards.host.endpoint.client_id(),
+        Batch::of(0, &ToReplica::Probe { ticket }).into(),
+    );
 }
 
 #[test]
@@ -127,9 +143,11 @@ fn messages_that_do_not_decode_or_name_no_shard_are_dropped() {
     let dir = tempfile::tempdir().unwrap();
     let (shards, probed) = start(dir.path());
     let mut batch = Batch::of(9, &ToReplica::Probe { ticket: 1 });
-    [&b""[..], b"\xff\xff\xff", b"\x01\x02"].iter().for_each(|garbage| batch.push_encoded(0, garbage));
+    [&b""[..], b"\xff\xff\xff", b"\x01\x02"]
+        .iter()
+        .for_each(|garbage| batch.push_encoded(0, garbage));
     shards.peer_frame(1, Lane::Control, batch.clone().into());
-    shards.client_frame(CLIENT, batch.into());
+    shards.client_frame(shards.host.endpoint.client_id(), batch.into());
     probe(&shards, 2);
     assert_eq!(probed.recv(), Ok(2));
     assert_eq!(shards.stats().malformed, 6);
@@ -137,45 +155,54 @@ fn messages_that_do_not_decode_or_name_no_shard_are_dropped() {
 }
 
 #[tokio::test]
-async fn a_cut_is_sealed_only_if_its_leader_kept_silent_until_told() {
+async fn a_marker_is_confirmed_only_if_its_leader_withheld_replies_until_told() {
     let dir = tempfile::tempdir().unwrap();
     let (shards, probed) = start(dir.path());
 
-    // Nobody ends this silence, so the answer comes only when the leader gives up on the cut.
+    // Nobody ends this pause, so the answer comes only when the leader gives up on the backup.
     let began = Instant::now();
-    assert!(shards.await_cut(1, &[0]) && shards.cut(1, &[0]).await);
+    assert!(shards.host.backups.await_marker(1, &[0]) && shards.log_backup_marker(1, &[0]).await);
     probe(&shards, 1);
     assert_eq!(probed.recv(), Ok(1));
-    assert!(began.elapsed() >= Duration::from_millis(900), "it spoke during the silence");
-    shards.end_silence(1, true);
+    assert!(began.elapsed() >= Duration::from_millis(900), "it replied during the pause");
+    shards.resume_replies(1, true);
 
-    assert!(shards.await_cut(2, &[0]) && shards.cut(2, &[0]).await);
-    shards.end_silence(2, true);
-    eventually(|| !shards.sealed_shards(2).is_empty());
-    assert!(shards.read_cut(2, 0, Bytes::new()).await.is_ok());
-    assert!(shards.read_cut(1, 0, Bytes::new()).await.is_err(), "a broken silence was sealed");
+    assert!(shards.host.backups.await_marker(2, &[0]) && shards.log_backup_marker(2, &[0]).await);
+    shards.resume_replies(2, true);
+    eventually(|| !shards.confirmed_shards(2).is_empty());
+    assert!(shards.read_page(2, 0, Bytes::new()).await.is_ok());
+    assert!(
+        shards.read_page(1, 0, Bytes::new()).await.is_err(),
+        "a pause that timed out was confirmed"
+    );
     shards.stop();
 }
 
-/// On a machine too slow for two hand-overs within the longest silence, the cut fails for that reason.
+/// On a machine too slow for two handoffs within the longest pause, the backup fails for that
+/// reason.
 #[tokio::test]
-async fn a_cut_is_not_sealed_if_its_leaders_term_went_away_and_came_back() {
+async fn a_marker_is_not_confirmed_if_its_leaders_term_went_away_and_came_back() {
     let dir = tempfile::tempdir().unwrap();
     let nodes = start_three(dir.path());
     let shards = &nodes[0];
-    let cut = async |id| {
-        assert!(shards.await_cut(id, &[0]) && shards.cut(id, &[0]).await);
+    let backup = async |id| {
+        assert!(
+            shards.host.backups.await_marker(id, &[0]) && shards.log_backup_marker(id, &[0]).await
+        );
     };
-    hand_over(&nodes, 0);
+    hand_off(&nodes, 0);
 
-    cut(1).await;
-    hand_over(&nodes, 1);
-    hand_over(&nodes, 0);
-    shards.end_silence(1, true);
+    backup(1).await;
+    hand_off(&nodes, 1);
+    hand_off(&nodes, 0);
+    shards.resume_replies(1, true);
 
-    cut(2).await;
-    shards.end_silence(2, true);
-    eventually(|| !shards.sealed_shards(2).is_empty());
-    assert!(shards.sealed_shards(1).is_empty(), "another leader may have answered during that cut");
+    backup(2).await;
+    shards.resume_replies(2, true);
+    eventually(|| !shards.confirmed_shards(2).is_empty());
+    assert!(
+        shards.confirmed_shards(1).is_empty(),
+        "another leader may have answered during that pause"
+    );
     nodes.iter().for_each(|shards| shards.stop());
 }

@@ -6,9 +6,10 @@ use onetrip_commands::Executor;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::{Store, Warm};
 use onetrip_storage::CellsId;
+use onetrip_storage::Disk;
 
-use super::Host;
-use super::inbox::{Done, Event};
+use super::event::{Done, Event};
+use super::inbox::Inbox;
 use super::pool::Pool;
 
 /// A disk needs several reads in flight to reach its rate.
@@ -29,13 +30,13 @@ impl Warmers {
         Warmers(Pool::new("warm", (workers * THREADS_A_WORKER).min(64)))
     }
 
-    pub fn start(&self, host: &Arc<Host>, WarmJob { shard, id, cells, warm }: WarmJob) {
-        let host = host.clone();
+    pub fn start(&self, disk: Arc<Disk>, inbox: Arc<Inbox>, job: WarmJob) {
+        let WarmJob { shard, id, cells, warm } = job;
         self.0.run(move |executor| {
-            let view = host.disk.view(cells);
+            let view = disk.view(cells);
             view.allow_disk_reads(true);
             warm.run(executor, &view);
-            host.inbox(shard).tell(Event::Done { shard, id, what: Done::Warmed(warm.token) });
+            inbox.tell(Event::Done { shard, id, what: Done::Warmed(warm.id) });
         });
     }
 }

@@ -1,53 +1,47 @@
-//! A share of the replicas, run by one thread at a time.
+//! One thread, and its share of the replicas.
 //!
-//! It works in turns: take what is waiting, step the replicas, flush those that were touched, then hand
-//! over one batch for each destination and one for the log. The workers are the desks of a crew, so
-//! under load a turn starts only once a slot, and many requests share its wake-up and its fsync.
+//! It works in rounds: take what is waiting, step the replicas, flush those that were touched, then
+//! hand over one batch for each destination and one for the log. Under load the rounds are spaced
+//! out by a [`Pacer`], so that many requests share a wake-up and an fsync.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
-use onetrip_pacing::{Desk, Visit};
+use onetrip_pacing::Pacer;
 use onetrip_protocol::codec;
-use onetrip_protocol::geography::Geography;
-use onetrip_protocol::ids::{NodeId, Now, ReplicaId, ShardId};
+use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
 use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient};
 use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
+use onetrip_transport::Addressee;
 
-use super::hosted::{Hosted, Step};
-use super::inbox::{Arrival, Event, Source, Turn};
+use super::event::{ClusterInfo, Event};
+use super::host::Host;
+use super::hosted::{HostedReplica, Step};
+use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
-use super::{Host, ReplicaStatus};
+use super::status::Report;
+use super::worker_time::{RoundTimer, WorkerTime};
 
-/// What the node knows, for all shards.
-#[derive(Default)]
-pub struct World {
-    pub geography: Geography,
-    pub owners: Vec<Vec<NodeId>>,
-    pub leaving: Vec<NodeId>,
-}
-
-/// Published at each tick.
-#[derive(Default)]
-pub struct Report {
-    pub replicas: Vec<ReplicaStatus>,
-    pub queue_delay_us: u64,
-}
+/// A worker takes one portion of log traffic for each fsync. If fsyncs take longer than this, that
+/// would never keep up with the leaders, so it takes one this often.
+const SLOW_SYNC_US: u64 = 10_000;
 
 pub struct Worker {
     host: Arc<Host>,
     number: usize,
     /// By shard. Other workers' shards stay empty.
-    replicas: Vec<Option<Box<Hosted>>>,
-    turn: Turn,
+    replicas: Vec<Option<Box<HostedReplica>>>,
     outgoing: Outgoing,
-    world: Arc<World>,
+    cluster: Arc<ClusterInfo>,
     now: Now,
     next_tick_us: u64,
     saves_in_flight: usize,
+    /// When [`RoundInput::log_bytes`] was last set to zero.
+    log_taken_from_us: u64,
+    time_spent: WorkerTime,
     /// The most that a client's message has waited since the last tick.
     queue_delay_us: u64,
 }
@@ -56,12 +50,13 @@ impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
         Worker {
             replicas: (0..host.settings.shards).map(|_| None).collect(),
-            turn: Turn::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
-            world: Arc::default(),
+            cluster: Arc::default(),
             now: host.now(),
             next_tick_us: 0,
             saves_in_flight: 0,
+            log_taken_from_us: 0,
+            time_spent: WorkerTime::default(),
             queue_delay_us: 0,
             number,
             host,
@@ -76,55 +71,60 @@ impl Worker {
             .fold(self.next_tick_us, u64::min)
     }
 
-    /// Waits up to `patience` if there is no input.
-    fn serve(&mut self, patience: Duration, executor: &mut Executor) -> Visit {
-        let mut turn = std::mem::take(&mut self.turn);
-        let behind = self.host.inboxes[self.number].take(patience, &mut turn);
-        self.now = self.host.now();
-        let has_work =
-            !turn.events.is_empty() || !turn.arrivals.is_empty() || self.due_us() <= self.now.mono_us;
-        if has_work {
-            self.take_turn(&mut turn, executor);
-        }
-        self.turn = turn;
-        match (behind, has_work) {
-            (true, _) => Visit::Behind,
-            (false, true) => Visit::Worked,
-            (false, false) => Visit::Idle,
+    /// Returns once the host is stopping.
+    pub fn run(mut self) {
+        let (mut executor, mut round) = (Executor::paced(), RoundInput::default());
+        let mut pacer = Pacer::new(self.host.settings.batch_interval);
+        while !self.host.is_stopping.load(Ordering::Relaxed) {
+            let timeout =
+                Duration::from_micros(self.due_us().saturating_sub(self.host.now().mono_us));
+            round.is_control_only = self.host.disk.is_log_behind();
+            let is_behind = self.host.inboxes[self.number].take(timeout, &mut round);
+            self.now = self.host.now();
+            let clock = RoundTimer::start();
+            self.run_round(&mut round, &mut executor);
+            clock.stop(&mut self.time_spent);
+            if !is_behind && self.due_us() > self.now.mono_us {
+                pacer.end_round();
+            }
         }
     }
 
-    fn take_turn(&mut self, turn: &mut Turn, executor: &mut Executor) {
+    fn run_round(&mut self, round: &mut RoundInput, executor: &mut Executor) {
         let began = Instant::now();
-        let has_synced = turn.events.iter().any(|event| matches!(event, Event::Synced(_)));
-        for event in turn.events.drain(..) {
+        let has_synced = round.events.iter().any(|event| matches!(event, Event::Synced(_)));
+        for event in round.events.drain(..) {
             self.handle_event(event, executor);
         }
-        for arrival in turn.arrivals.drain(..) {
+        for arrival in round.arrivals.drain(..) {
             self.handle_arrival(&arrival, began, executor);
         }
-        // After the input, so that a worker that was held up hears its leaders before it doubts them.
+        // After the input, so that a worker that was held up hears its leaders before it doubts
+        // them.
         let ticking = self.now.mono_us >= self.next_tick_us;
         if ticking {
             self.tick(executor);
         }
         let mut step = Step { host: &self.host, now: self.now, executor };
-        for place in &mut self.replicas {
-            if let Some(hosted) = place.as_mut().filter(|hosted| hosted.needs_flush(step.now)) {
+        for entry in &mut self.replicas {
+            if let Some(hosted) = entry.as_mut().filter(|hosted| hosted.needs_flush(step.now)) {
                 hosted.flush(&mut step, &mut self.outgoing);
             }
-            if let Some(ended) = place.take_if(|hosted| hosted.has_ended()) {
+            if let Some(ended) = entry.take_if(|hosted| hosted.has_ended()) {
                 ended.close(&mut self.outgoing);
             }
         }
         self.saves_in_flight += usize::from(self.outgoing.has_saves());
-        self.outgoing.hand_over(&self.host, self.number);
-        if has_synced || self.saves_in_flight == 0 {
-            turn.log_bytes = 0;
+        self.outgoing.dispatch(&self.host, self.number);
+        if has_synced
+            || self.saves_in_flight == 0
+            || self.now.mono_us > self.log_taken_from_us + SLOW_SYNC_US
+        {
+            (round.log_bytes, self.log_taken_from_us) = (0, self.now.mono_us);
         }
         if ticking {
             self.publish();
-            self.host.cuts.drop_expired();
+            self.host.backups.drop_expired();
         }
     }
 
@@ -132,15 +132,18 @@ impl Worker {
         let mut step = Step { host: &self.host, now: self.now, executor };
         match event {
             Event::Open { shard, replica, cells } => {
-                let mut hosted = Hosted::new(&self.host, shard, *replica, cells);
-                hosted.surroundings = surroundings(&self.world, shard);
+                // Replicas have no locks, and two of one shard would write to the same log.
+                assert_eq!(self.host.worker_of(shard), self.number, "a shard has one worker");
+                assert!(self.replicas[usize::from(shard)].is_none(), "shard {shard} runs already");
+                let mut hosted = HostedReplica::new(&self.host, shard, *replica, cells);
+                hosted.surroundings = surroundings(&self.cluster, shard);
                 self.replicas[usize::from(shard)] = Some(Box::new(hosted));
             }
-            Event::World(world) => {
+            Event::ClusterInfo(cluster) => {
                 for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.surroundings = surroundings(&world, hosted.shard);
+                    hosted.surroundings = surroundings(&cluster, hosted.shard);
                 }
-                self.world = world;
+                self.cluster = cluster;
             }
             Event::ClientConnected(client) => {
                 for hosted in self.replicas.iter().flatten() {
@@ -151,7 +154,9 @@ impl Worker {
                 }
             }
             Event::HungUp(node) => {
-                for hosted in self.replicas.iter_mut().flatten().filter(|hosted| !hosted.has_ended()) {
+                for hosted in
+                    self.replicas.iter_mut().flatten().filter(|hosted| !hosted.has_ended())
+                {
                     hosted.step(&mut step, |replica, cx| replica.handle_hang_up(cx, node));
                 }
             }
@@ -160,14 +165,20 @@ impl Worker {
                     hosted.request_digest(&mut step, id);
                 }
             }
-            Event::Cut { shard, id, done } => {
-                let did = of_shard(&mut self.replicas, shard).is_some_and(|hosted| hosted.cut(&mut step, id));
-                // If nobody listens, the silence ends by itself.
+            Event::LogMarker { shard, id, done } => {
+                let did = of_shard(&mut self.replicas, shard)
+                    .is_some_and(|hosted| hosted.log_backup_marker(&mut step, id));
+                // If the coordinator has given up, the pause ends at its time limit.
                 let _ = done.send(did);
             }
-            Event::EndSilence { id, seal } => {
+            Event::ResumeReplies { id, confirm } => {
                 for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.end_silence(&mut step, id, seal);
+                    hosted.resume_replies(&mut step, id, confirm);
+                }
+            }
+            Event::Feed { shard, query } => {
+                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
+                    hosted.answer_feed(&mut step, query);
                 }
             }
             Event::Synced(saves) => {
@@ -175,7 +186,8 @@ impl Worker {
                 for save in saves {
                     save.replaced.inspect(|&cells| self.host.disk.discard(cells));
                     if let Some(hosted) = with_id(&mut self.replicas, save.shard, save.id) {
-                        hosted.step(&mut step, |replica, cx| replica.handle_synced(cx, save.number));
+                        hosted
+                            .step(&mut step, |replica, cx| replica.handle_synced(cx, save.number));
                     }
                 }
             }
@@ -193,7 +205,7 @@ impl Worker {
             self.queue_delay_us = self.queue_delay_us.max(waited_us);
         }
         let mut step = Step { host: &self.host, now: self.now, executor };
-        for (shard, bytes) in arrival.frame.slices() {
+        for (shard, bytes) in arrival.frame.slices_for(Addressee::Node) {
             let Some(hosted) = of_shard(&mut self.replicas, shard) else { continue };
             let handled = match arrival.source {
                 Source::Client(client) => codec::decode(bytes).ok().map(|message| {
@@ -202,7 +214,9 @@ impl Worker {
                 Source::Peer(node, _) => codec::decode::<PeerMessage>(bytes)
                     .ok()
                     .filter(|message| message.from.node() == node)
-                    .map(|message| hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))),
+                    .map(|message| {
+                        hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))
+                    }),
             };
             if handled.is_none() {
                 self.host.malformed.fetch_add(1, Ordering::Relaxed);
@@ -211,49 +225,59 @@ impl Worker {
     }
 
     fn tick(&mut self, executor: &mut Executor) {
-        // On a common grid, so that all workers' heartbeats share packets. Missed ticks are skipped.
+        // On a common grid, so that all workers' heartbeats share packets. Missed ticks are
+        // skipped.
         self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
+        let spare_cache_bytes = self.spare_cache_bytes();
         let mut step = Step { host: &self.host, now: self.now, executor };
         for hosted in self.replicas.iter_mut().flatten() {
+            hosted.surroundings.spare_cache_bytes = spare_cache_bytes;
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
+    }
+
+    /// Each leader's part of the cache memory that this thread's followers do not use.
+    fn spare_cache_bytes(&self) -> usize {
+        let replicas = || self.replicas.iter().flatten();
+        let leaders = replicas().filter(|hosted| hosted.is_leader()).count();
+        let unused_bytes = (replicas().count() - leaders) * self.host.settings.replica.cache_bytes;
+        unused_bytes / leaders.max(1)
     }
 
     fn publish(&mut self) {
         let replicas = self.replicas.iter().flatten().map(|hosted| hosted.report()).collect();
         let queue_delay_us = std::mem::take(&mut self.queue_delay_us);
-        *self.host.reports[self.number].lock() = Report { replicas, queue_delay_us };
+        *self.host.reports[self.number].lock() = Report {
+            replicas,
+            queue_delay_us,
+            time_spent: self.time_spent,
+            made: Some(Instant::now()),
+        };
     }
 }
 
-impl Desk for Worker {
-    type Tools = Executor;
-
-    fn tools() -> Executor {
-        Executor::paced()
-    }
-
-    fn wait(&mut self, executor: &mut Executor) {
-        self.serve(Duration::from_micros(self.due_us().saturating_sub(self.host.now().mono_us)), executor);
-    }
-
-    fn visit(&mut self, executor: &mut Executor) -> Visit {
-        self.serve(Duration::ZERO, executor)
-    }
-}
-
-fn of_shard(replicas: &mut [Option<Box<Hosted>>], shard: ShardId) -> Option<&mut Hosted> {
+fn of_shard(
+    replicas: &mut [Option<Box<HostedReplica>>],
+    shard: ShardId,
+) -> Option<&mut HostedReplica> {
     replicas.get_mut(usize::from(shard))?.as_deref_mut().filter(|hosted| !hosted.has_ended())
 }
 
-fn with_id(replicas: &mut [Option<Box<Hosted>>], shard: ShardId, id: ReplicaId) -> Option<&mut Hosted> {
+fn with_id(
+    replicas: &mut [Option<Box<HostedReplica>>],
+    shard: ShardId,
+    id: ReplicaId,
+) -> Option<&mut HostedReplica> {
     of_shard(replicas, shard).filter(|hosted| hosted.id == id)
 }
 
-fn surroundings(world: &World, shard: ShardId) -> Surroundings {
+fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
     Surroundings {
-        geography: world.geography.clone(),
-        owners: world.owners.get(usize::from(shard)).cloned().unwrap_or_default(),
-        leaving: world.leaving.clone(),
+        geography: cluster.geography.clone(),
+        owners: cluster.owners.get(usize::from(shard)).cloned().unwrap_or_default(),
+        owners_by_shard: cluster.owners.clone(),
+        health: cluster.health.clone(),
+        // Each tick sets it.
+        spare_cache_bytes: 0,
     }
 }

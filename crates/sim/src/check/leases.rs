@@ -1,9 +1,10 @@
 //! Linearizability of one key that is overwritten, deleted and expired.
 //!
-//! Every reply names the value that was there before, which strings the operations into *runs*: from one
-//! that found the key absent to the last that saw what came of it. A run cannot be interrupted, so only
-//! the order of the runs is open. One whose value is gone in time for all the others can go first without
-//! loss. That leaves a choice only where a write with no answer must explain why a value vanished.
+//! Every reply names the value that was there before, which strings the operations into *runs*:
+//! from one that found the key absent to the last that saw what came of it. A run cannot be
+//! interrupted, so only the order of the runs is open. One whose value is gone in time for all the
+//! others can go first without loss. That leaves a choice only where a write with no answer must
+//! explain why a value vanished.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +26,8 @@ struct Use {
     stream: u64,
     began: Moment,
     /// Absent if the client never learnt the outcome, so that it may not have happened at all.
+    ended: Option<Moment>,
+    /// Absent then too, and for a flush, which does not say what it found.
     reply: Option<Reply>,
 }
 
@@ -39,7 +42,7 @@ struct Reply {
 pub fn check(history: &History, key: KeyId) -> Result<(), Violation> {
     let uses = uses_of(history, key);
     let seen: Vec<_> = uses.iter().filter_map(|used| used.reply?.holder).collect();
-    let is_known = |used: &Use| used.reply.is_some() || seen.contains(&used.operation);
+    let is_known = |used: &Use| used.ended.is_some() || seen.contains(&used.operation);
     let (known, unheard): (Vec<_>, _) = uses.iter().copied().partition(is_known);
     assert!(known.len() <= MAX_USES);
     let search = runs_of(&known).map(|runs| Search { runs, unheard, dead_ends: BTreeSet::new() });
@@ -54,7 +57,7 @@ pub fn check(history: &History, key: KeyId) -> Result<(), Violation> {
             history.describe(used.operation),
             reply.holder
         ),
-        None => format!("{}.. {}", used.began, history.describe(used.operation)),
+        None => format!("{}..{:?} {}", used.began, used.ended, history.describe(used.operation)),
     });
     let lines: Vec<_> = lines.collect();
     Err(Promise::Serializable.broken(format!(
@@ -70,22 +73,25 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
         let Some(step) = details.steps.iter().position(|step| step.key == key) else { continue };
         let Some(began) = history.began(operation) else { continue };
         let action = details.steps[step].action;
-        let reply = match history.acknowledged(operation).map(|(answer, seen)| (answer, seen.get(step))) {
-            Some((answer, Some(&Seen::Holder(holder)))) => Some(Reply {
-                at: answer.at,
-                holder,
-                earliest_clock_ms: *answer.clocks_ms.start(),
-                latest_clock_ms: *answer.clocks_ms.end(),
-            }),
-            None if action.writes() => None,
-            _ => continue,
-        };
+        let reply =
+            match history.acknowledged(operation).map(|(answer, seen)| (answer, seen.get(step))) {
+                Some((answer, Some(&Seen::Holder(holder)))) => Some(Reply {
+                    at: answer.at,
+                    holder,
+                    earliest_clock_ms: *answer.clocks_ms.start(),
+                    latest_clock_ms: *answer.clocks_ms.end(),
+                }),
+                Some((_, Some(Seen::Cleared))) => None,
+                None if action.writes() => None,
+                _ => continue,
+            };
         // An operation that was sent several times belongs to no one pipeline.
         let stream = match details.sends[..] {
             [send] => history.sends[send].stream,
             _ => !began,
         };
-        uses.push(Use { operation, action, stream, began, reply });
+        let ended = history.acknowledged(operation).map(|(answer, _)| answer.at);
+        uses.push(Use { operation, action, stream, began, ended, reply });
     }
     uses.sort_by_key(|used| used.began);
     uses
@@ -93,7 +99,7 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
 
 impl Use {
     fn precedes(&self, other: &Use) -> bool {
-        self.reply.is_some_and(|reply| reply.at < other.began)
+        self.ended.is_some_and(|ended| ended < other.began)
             || self.stream == other.stream && self.began < other.began
     }
 
@@ -119,14 +125,17 @@ fn runs_of(uses: &[Use]) -> Option<Vec<Run>> {
     let mut runs = Vec::new();
     // By use: its run, and its rank there. Reads of one value share a rank.
     let mut places = vec![None; uses.len()];
-    for first in (0..uses.len()).filter(|&at| uses[at].reply.is_none_or(|reply| reply.holder.is_none())) {
+    for first in
+        (0..uses.len()).filter(|&at| uses[at].reply.is_none_or(|reply| reply.holder.is_none()))
+    {
         let (mut last, mut rank) = (first, 0);
         places[first] = Some((runs.len(), rank));
         while matches!(uses[last].action, Action::Swap { .. }) {
             let value = &uses[last];
             let mut replaced_by = None;
             for (at, used) in uses.iter().enumerate() {
-                let Some(reply) = used.reply.filter(|reply| reply.holder == Some(value.operation)) else {
+                let Some(reply) = used.reply.filter(|reply| reply.holder == Some(value.operation))
+                else {
                     continue;
                 };
                 if value.until_ms() < reply.earliest_clock_ms
@@ -143,7 +152,9 @@ fn runs_of(uses: &[Use]) -> Option<Vec<Run>> {
     }
     let places: Vec<_> = places.into_iter().collect::<Option<_>>()?;
     for (earlier, &(earlier_run, earlier_rank)) in uses.iter().zip(&places) {
-        for (_, &(run, rank)) in uses.iter().zip(&places).filter(|(later, _)| earlier.precedes(later)) {
+        for (_, &(run, rank)) in
+            uses.iter().zip(&places).filter(|(later, _)| earlier.precedes(later))
+        {
             if run != earlier_run {
                 runs[run].after |= 1 << earlier_run;
             } else if rank < earlier_rank {
@@ -164,7 +175,8 @@ struct Search {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Position {
     placed: Set,
-    /// The last run left a value that cannot have expired in time for all that are yet to find none.
+    /// The last run left a value that cannot have expired in time for all that are yet to find
+    /// none.
     is_occupied: bool,
     /// How many vanishings have been put down to unheard writes.
     excuses: usize,
@@ -186,8 +198,9 @@ impl Search {
             let mut to = Position { placed: from.placed | 1 << next, is_occupied, ..from };
             match start {
                 Some(start) if from.is_occupied => {
-                    let is_excuse =
-                        |write: &&Use| write.began < start.at && write.until_ms() <= start.latest_clock_ms;
+                    let is_excuse = |write: &&Use| {
+                        write.began < start.at && write.until_ms() <= start.latest_clock_ms
+                    };
                     to.excuses += 1;
                     if to.excuses > self.unheard.iter().filter(is_excuse).count() {
                         continue;
@@ -196,7 +209,8 @@ impl Search {
                 Some(_) if !is_occupied => return self.can_finish(to),
                 _ => {}
             }
-            // A run that may replace any value is best spent on an occupied key, and saved otherwise.
+            // A run that may replace any value is best spent on an occupied key, and saved
+            // otherwise.
             moves.push((start.is_none() != from.is_occupied, to));
         }
         moves.sort();

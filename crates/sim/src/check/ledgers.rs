@@ -1,19 +1,15 @@
 //! Strict serializability of everything that touched a ledger.
 //!
-//! A ledger's last value lists its writes in order, and each reply says how many of them an operation
-//! saw. That fixes the order of any two conflicting operations. Add real time and each pipeline's
-//! order: one serial order explains it all exactly if these leave no cycle.
+//! A ledger's last value lists its writes in order, and each reply says how many of them an
+//! operation saw. That fixes the order of any two conflicting operations. Add real time and each
+//! pipeline's order: one serial order explains it all exactly if these leave no cycle.
 
 use std::collections::BTreeMap;
-
-use onetrip_commands::limits::WATCH_ABSENT_MS;
 
 use super::order::Order;
 use super::{Promise, Violation};
 use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
 
-/// No less than the time from a WATCH to its EXEC.
-const LONGEST_RUN_MS: u64 = 20_000;
 const REAL_TIME: &str = "was answered before the sending of";
 
 pub fn check(history: &History) -> Result<(), Violation> {
@@ -33,7 +29,8 @@ pub fn check(history: &History) -> Result<(), Violation> {
     checker.require_pipelines();
     let Some(cycle) = checker.order.contradiction() else { return Ok(()) };
     let links = cycle.iter().filter(|(node, _)| *node < history.operations.len());
-    let links: Vec<_> = links.map(|&(node, reason)| format!("{} {reason}", history.describe(node))).collect();
+    let links: Vec<_> =
+        links.map(|&(node, reason)| format!("{} {reason}", history.describe(node))).collect();
     Err(Promise::Serializable.broken(format!("no order fits: {} the first", links.join(" "))))
 }
 
@@ -73,15 +70,25 @@ impl Checker<'_> {
         for key in 0..self.ledgers.len() {
             let ledger = self.ledgers[key];
             for (position, &operation) in ledger.iter().enumerate() {
-                let steps = self.history.operations.get(operation).map_or(&[][..], |found| &found.steps);
+                let steps =
+                    self.history.operations.get(operation).map_or(&[][..], |found| &found.steps);
                 if !steps.iter().any(|step| step.key == key && step.action.writes()) {
-                    return Err(
-                        Promise::Serializable.broken(format!("nobody wrote {operation} in {ledger:?}"))
-                    );
+                    return Err(Promise::Serializable
+                        .broken(format!("nobody wrote {operation} in {ledger:?}")));
                 } else if ledger[..position].contains(&operation) {
-                    return Err(self.blame(Promise::AtMostOnce, operation, key, "was applied twice"));
+                    return Err(self.blame(
+                        Promise::AtMostOnce,
+                        operation,
+                        key,
+                        "was applied twice",
+                    ));
                 } else if self.history.began(operation).is_none() {
-                    return Err(self.blame(Promise::RefusalIsFinal, operation, key, "was told to try again"));
+                    return Err(self.blame(
+                        Promise::RefusalIsFinal,
+                        operation,
+                        key,
+                        "was told to try again",
+                    ));
                 } else if position > 0 {
                     self.order.require(ledger[position - 1], operation, "is in a ledger before");
                 }
@@ -93,17 +100,26 @@ impl Checker<'_> {
 
     fn check_reply(&mut self, operation: OpId) -> Result<(), Violation> {
         let Some((_, replies)) = self.history.acknowledged(operation) else { return Ok(()) };
-        for (&Step { key, .. }, seen) in self.history.operations[operation].steps.iter().zip(replies) {
+        for (&Step { key, .. }, seen) in
+            self.history.operations[operation].steps.iter().zip(replies)
+        {
             let (ledger, position) = (self.ledgers[key], self.position(operation, key));
             let (fits, at_least, at_most) = match *seen {
-                Seen::Holder(_) => continue,
+                Seen::Holder(_) | Seen::Cleared => continue,
                 Seen::AppendedAt(at) => (position == Some(at), at, Some(at)),
-                Seen::Ledger(ref found) => (ledger.starts_with(found), found.len(), Some(found.len())),
+                Seen::Ledger(ref found) => {
+                    (ledger.starts_with(found), found.len(), Some(found.len()))
+                }
                 Seen::Length(length) => (position.is_none(), length, Some(length)),
                 Seen::NotEmpty => (position.is_none(), 1, None),
             };
             if !fits || at_least > ledger.len() {
-                return Err(self.blame(Promise::Durable, operation, key, &format!("was answered {seen:?}")));
+                return Err(self.blame(
+                    Promise::Durable,
+                    operation,
+                    key,
+                    &format!("was answered {seen:?}"),
+                ));
             }
             if at_least > 0 {
                 self.order.require(ledger[at_least - 1], operation, "was seen by");
@@ -117,11 +133,15 @@ impl Checker<'_> {
 
     fn check_atomic(&self, operation: OpId) -> Result<(), Violation> {
         let mut steps = self.history.operations[operation].steps.iter();
-        match steps.find(|step| step.action == Action::Append && self.position(operation, step.key).is_none())
-        {
-            Some(step) if self.applied[operation] => {
-                Err(self.blame(Promise::Atomic, operation, step.key, "was applied to other keys only"))
-            }
+        match steps.find(|step| {
+            step.action == Action::Append && self.position(operation, step.key).is_none()
+        }) {
+            Some(step) if self.applied[operation] => Err(self.blame(
+                Promise::Atomic,
+                operation,
+                step.key,
+                "was applied to other keys only",
+            )),
             _ => Ok(()),
         }
     }
@@ -134,14 +154,8 @@ impl Checker<'_> {
             self.history.acknowledged(write).is_none_or(|(answer, _)| answer.at > watched.since)
         };
         let ran_at = match self.history.acknowledged(operation) {
-            Some((_, [])) if self.applied[operation] => return blame("was applied though EXEC said no"),
-            // The documented exception: a watch of a missing key lapses, by whichever clock runs ahead.
-            Some((answer, []))
-                if watched.length == 0
-                    && answer.clocks_ms.end() - answer.clocks_ms.start() + LONGEST_RUN_MS
-                        >= WATCH_ABSENT_MS =>
-            {
-                None
+            Some((_, [])) if self.applied[operation] => {
+                return blame("was applied though EXEC said no");
             }
             Some((_, [])) if !self.ledgers[key].iter().any(may_be_since) => {
                 return blame("was refused though its watched key had not changed");
@@ -160,8 +174,11 @@ impl Checker<'_> {
         let mut moments = Vec::new();
         for operation in 0..self.history.operations.len() {
             moments.extend(self.history.began(operation).map(|at| (at, operation, false)));
-            moments
-                .extend(self.history.acknowledged(operation).map(|(answer, _)| (answer.at, operation, true)));
+            moments.extend(
+                self.history
+                    .acknowledged(operation)
+                    .map(|(answer, _)| (answer.at, operation, true)),
+            );
         }
         moments.sort_unstable();
         let mut latest = self.order.add_node();
@@ -186,8 +203,10 @@ impl Checker<'_> {
             if send.acknowledgement().is_none() && !(alone && self.applied[send.operation]) {
                 continue;
             }
-            for step in
-                operation.steps.iter().filter(|step| self.history.keys[step.key].kind != KeyKind::Lease)
+            for step in operation
+                .steps
+                .iter()
+                .filter(|step| self.history.keys[step.key].kind != KeyKind::Lease)
             {
                 let earlier = earlier.entry((send.stream, step.key)).or_default();
                 if alone {

@@ -14,17 +14,22 @@ use crate::history::{History, KeyKind};
 pub enum Promise {
     /// An acknowledged write stays, with the effect that its reply told of.
     Durable,
-    /// One order of all operations explains every reply, and agrees with real time and with pipelines.
+    /// One order of all operations explains every reply, and agrees with real time and with
+    /// pipelines.
     Serializable,
     Atomic,
     AtMostOnce,
     /// TRYAGAIN means not applied, now or later.
     RefusalIsFinal,
     ReplicasAgree,
+    /// A write that could have been acknowledged is replayed with the same reply and effects.
+    ReplayAgrees,
     /// Only a disk that has forgotten something is set aside.
     SoundDisksStay,
     /// Once faults stop, all is answered, witnesses and locks are empty, and every region votes.
     Settles,
+    /// While a minority stays dead, hung or partly cut off, the other regions are served.
+    Progress,
     /// No assertion fails, in the protocol or in its dealings with the host.
     NoPanic,
 }
@@ -51,7 +56,8 @@ impl fmt::Display for Violation {
 pub fn check(history: &History) -> Result<(), Violation> {
     check_repeats(history)?;
     ledgers::check(history)?;
-    let mut leases = (0..history.keys.len()).filter(|&key| history.keys[key].kind == KeyKind::Lease);
+    let mut leases =
+        (0..history.keys.len()).filter(|&key| history.keys[key].kind == KeyKind::Lease);
     leases.try_for_each(|key| leases::check(history, key))
 }
 

@@ -29,7 +29,8 @@ impl Order {
     pub fn contradiction(&self) -> Option<Vec<(usize, Reason)>> {
         let mut waits_for = vec![0usize; self.after.len()];
         self.after.iter().flatten().for_each(|&(later, _)| waits_for[later] += 1);
-        let mut free: Vec<usize> = (0..self.after.len()).filter(|&node| waits_for[node] == 0).collect();
+        let mut free: Vec<usize> =
+            (0..self.after.len()).filter(|&node| waits_for[node] == 0).collect();
         while let Some(node) = free.pop() {
             for &(later, _) in &self.after[node] {
                 waits_for[later] -= 1;

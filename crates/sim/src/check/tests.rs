@@ -1,4 +1,5 @@
-//! Each check fails on the smallest history that breaks its promise, and passes on its lawful twin.
+//! Each check fails on the smallest history that breaks its promise, and passes on its lawful
+//! incoming voter.
 
 use super::{Promise, check};
 use crate::history::{Action, History, KeyKind, KeySpec, OpId, Outcome, Seen, Step};
@@ -54,7 +55,9 @@ fn an_acknowledged_write_must_be_there_once() {
 
 #[test]
 fn only_an_unknown_write_may_turn_up() {
-    for (outcome, broken) in [(Outcome::Unknown, None), (Outcome::TryAgain, Some(Promise::RefusalIsFinal))] {
+    for (outcome, broken) in
+        [(Outcome::Unknown, None), (Outcome::TryAgain, Some(Promise::RefusalIsFinal))]
+    {
         let mut story = Story::new();
         let write = story.send(1, &[(X, Action::Append)]);
         story.answer(write, outcome);
@@ -87,7 +90,11 @@ fn a_pipeline_keeps_its_order() {
 
 #[test]
 fn transactions_are_whole_and_in_one_order() {
-    let cases = [(&[0, 1][..], None), (&[0], Some(Promise::Atomic)), (&[1, 0], Some(Promise::Serializable))];
+    let cases = [
+        (&[0, 1][..], None),
+        (&[0], Some(Promise::Atomic)),
+        (&[1, 0], Some(Promise::Serializable)),
+    ];
     for (y, broken) in cases {
         let mut story = Story::new();
         story.send(1, &[(X, Action::Append), (Y, Action::Append)]);
@@ -102,7 +109,8 @@ fn a_lease_ends_no_sooner_than_its_time_and_never_comes_back() {
         [(100, false, true), (49, false, true), (101, false, false), (100, true, false)]
     {
         let mut story = Story::new();
-        let write = story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
+        let write =
+            story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
         story.call(LEASE, Action::Read, Seen::Holder(None));
         story.call(LEASE, Action::Read, Seen::Holder(comes_back.then_some(write)));
         assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
@@ -113,7 +121,8 @@ fn a_lease_ends_no_sooner_than_its_time_and_never_comes_back() {
 fn a_lease_is_not_seen_once_every_clock_is_past_it() {
     for (until_ms, is_lawful) in [(50, true), (49, false)] {
         let mut story = Story::new();
-        let write = story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
+        let write =
+            story.call(LEASE, Action::Swap { until_ms: Some(until_ms) }, Seen::Holder(None));
         story.call(LEASE, Action::Read, Seen::Holder(Some(write)));
         assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
     }
@@ -138,7 +147,9 @@ fn sixty_concurrent_leases_are_checked_at_once() {
         let mut story = Story::new();
         let swap = |stream| [(LEASE, Action::Swap { until_ms: (stream >= lasting).then_some(60) })];
         let writes: Vec<_> = (0..60).map(|stream| story.send(stream, &swap(stream))).collect();
-        writes.into_iter().for_each(|write| story.answer(write, Outcome::Done(vec![Seen::Holder(None)])));
+        writes
+            .into_iter()
+            .for_each(|write| story.answer(write, Outcome::Done(vec![Seen::Holder(None)])));
         assert_eq!(story.ends(&[], &[]).is_none(), is_lawful);
     }
 }

@@ -1,9 +1,11 @@
 //! A client that keeps none of the rules.
 //!
-//! It may harm its own sessions and its own keys. It must not stop a replica, leave anything stuck in one,
-//! or touch a key that it does not declare: the honest clients' promises are checked as always.
+//! It may harm its own sessions and its own keys. It must not stop a replica, leave anything stuck
+//! in one, or touch a key that it does not declare: the honest clients' promises are checked as
+//! always.
 
 use bytes::Bytes;
+use onetrip_commands::flush::Flush;
 use onetrip_commands::{Command, Key, Moment};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, Regions, RequestId, SessionId, ShardId};
@@ -14,7 +16,7 @@ use crate::dice::Dice;
 use crate::world::{EPOCH_MS, Host, Message, World};
 
 /// Its answers go to a gateway that does not exist.
-const CLIENT: ClientId = Host::MAX as ClientId - 1;
+pub const CLIENT: ClientId = Host::MAX as ClientId - 1;
 const MESSAGES_PER_ATTACK: usize = 24;
 
 /// The last ones name an honest player's key, which the request will not declare.
@@ -52,9 +54,11 @@ pub fn attack(world: &mut World, dice: &mut Dice) {
 
 fn message(dice: &mut Dice) -> ToReplica {
     let born_ms = dice.pick(&[EPOCH_MS, EPOCH_MS, EPOCH_MS + 1, 0, u64::MAX - 1, u64::MAX]);
-    let session = SessionId { client: if dice.chance(0.97) { CLIENT } else { dice.bits() }, born_ms };
+    let session =
+        SessionId { client: if dice.chance(0.97) { CLIENT } else { dice.bits() }, born_ms };
     let follows = (0..dice.pick(&[0, 0, 1, 3])).map(|_| number(dice)).collect();
-    let view = ViewVersion { term: number(dice), index: number(dice) };
+    let view =
+        ViewVersion { term: number(dice), index: Some(number(dice)).filter(|&index| index > 0) };
     match dice.below(10) {
         0 => ToReplica::Probe { ticket: number(dice) },
         1..=3 => {
@@ -63,6 +67,7 @@ fn message(dice: &mut Dice) -> ToReplica {
                 ticket: number(dice),
                 began_at: number(dice),
                 follows,
+                origin: None,
                 command: command(dice),
             };
             ToReplica::Read { read, view }
@@ -74,17 +79,23 @@ fn message(dice: &mut Dice) -> ToReplica {
                 completed_below: dice.pick(&[0, 0, 1, any]),
                 follows,
                 region: dice.pick(&[0, 0, 1, 2, 4, 5, 7, 255]),
+                origin: None,
                 command: command(dice),
             };
             let execute = Execute { view, witnesses: Regions(dice.bits() as u8) };
             let request = maybe_mangle(codec::encode(&request), 0.1, dice);
             // Declaring an honest key is a way to write it, and no offence.
             let is_honest = |key: &Key| {
-                key.user_name().is_some_and(|name| name.starts_with(b"{p") || name.starts_with(b"p"))
+                key.user_name()
+                    .is_some_and(|name| name.starts_with(b"{p") || name.starts_with(b"p"))
             };
-            if codec::decode::<Request>(&request)
-                .is_ok_and(|request| request.command.keys.iter().any(is_honest))
-            {
+            // Nor is a flush, which a node's transport takes only from other nodes.
+            let is_flush = |command: &Command| {
+                Flush::is_command(command) && command.keys.iter().any(Key::is_system)
+            };
+            if codec::decode::<Request>(&request).is_ok_and(|request| {
+                request.command.keys.iter().any(is_honest) || is_flush(&request.command)
+            }) {
                 return ToReplica::AskView;
             }
             ToReplica::Write {

@@ -1,6 +1,6 @@
 //! Keeps leaders and voters on the move, so that the other faults meet them halfway.
 //!
-//! An ordinary schedule has one or two hand-overs, and no clock wrong enough to expire an abort.
+//! An ordinary schedule has one or two handoffs, and no clock wrong enough to expire an abort.
 
 use onetrip_commands::limits::ABORT_RECORD_MS;
 
@@ -14,7 +14,10 @@ impl Faults {
 
     pub(super) fn unsettle(&mut self, world: &mut World, longest_gap_us: u64) {
         let (now_us, victim) = (world.env.now_us, self.draw_victim(world));
-        self.agenda.plan(now_us + self.dice.between(1_000..=longest_gap_us), Plan::Unsettle(longest_gap_us));
+        self.agenda.plan(
+            now_us + self.dice.between(1_000..=longest_gap_us),
+            Plan::Unsettle(longest_gap_us),
+        );
         world.env.note(format_args!("UNREST at n{victim}"));
         match self.dice.below(30) {
             0 | 1 => self.strike(world, Fault::MoveShards, victim),
@@ -23,7 +26,7 @@ impl Faults {
                 let error_ms = 2 * ABORT_RECORD_MS as i64 * self.dice.pick(&[-1, 0, 1]);
                 world.set_wall_error(self.dice.pick(&[Host::Node(victim), gateway]), error_ms);
             }
-            3 => world.env.awaited.push(Cue::Bequest),
+            3 => world.env.awaited.push(Cue::Handoff),
             _ => {
                 let until_us = now_us + self.dice.between(50_000..=200_000);
                 world.machines[usize::from(victim)].unwilling_until_us = until_us;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use onetrip_commands::{Key, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 
 use super::words::Words;
@@ -20,17 +21,40 @@ pub struct Calls {
     lines: Vec<String>,
 }
 
+/// The key that a story's name stands for. Neighbouring letters have slots in the same range, but
+/// stories want `x` and `y` apart, so a name is given a tag in the shard of its slot modulo
+/// `shards`.
+fn placed(name: &str, shards: u16) -> String {
+    let key = Key::user(name.as_bytes());
+    let retagged = (0..).map(|number| format!("{{{}{number}}}/{name}", key.tag().escape_ascii()));
+    let is_placed =
+        |name: &String| Key::user(name.as_bytes()).shard(shards) == slot_of_tag(key.tag()) % shards;
+    std::iter::once(name.into()).chain(retagged).find(is_placed).expect("numbers are endless")
+}
+
+/// Undoes `placed`.
+fn told(key: &str) -> &str {
+    key.split_once('/').map_or(key, |(_, name)| name)
+}
+
 impl Calls {
     /// `words` are those after the gateway's name.
     pub fn send(&mut self, world: &mut World, gateway: usize, mut words: Words) {
         let mut verb = words.word();
         let stream = if verb == "aside" { 2 } else { 1 };
         verb = if verb == "aside" { words.word() } else { verb };
-        let once = verb == "once";
-        verb = if once { words.word() } else { verb };
-        let value = if verb == "read" { "" } else { words.word() };
+        let (once, shares_token) = (verb == "once", verb == "briefly");
+        verb = if once || shares_token { words.word() } else { verb };
+        let value = if ["read", "flush"].contains(&verb) { "" } else { words.word() };
         let operation = if verb == "repeat" {
-            *self.values.iter().find(|(_, known)| *known == value).unwrap_or_else(|| words.reject(value)).0
+            *self
+                .values
+                .iter()
+                .find(|(_, known)| *known == value)
+                .unwrap_or_else(|| words.reject(value))
+                .0
+        } else if verb == "flush" {
+            self.recorder.add_flush(world.map.shards())
         } else {
             let action = match verb {
                 "read" => Action::Read,
@@ -38,14 +62,18 @@ impl Calls {
                 "lease" => {
                     let (_for, time) = (words.word(), words.word());
                     Action::Swap {
-                        until_ms: Some(world.gateway_clock_ms(gateway) + words.duration_us(time) / 1000),
+                        until_ms: Some(
+                            world.gateway_clock_ms(gateway) + words.duration_us(time) / 1000,
+                        ),
                     }
                 }
                 _ => words.reject(verb),
             };
             let kind = if verb == "lease" { KeyKind::Lease } else { KeyKind::Text };
             let names = words.by_ref().filter(|word| !["to", "in"].contains(word));
-            let steps = names.map(|name| Step { key: self.key(name, kind), action }).collect();
+            let steps = names
+                .map(|name| Step { key: self.key(&placed(name, world.map.shards()), kind), action })
+                .collect();
             self.recorder.add_operation(
                 steps,
                 match verb {
@@ -56,6 +84,9 @@ impl Calls {
                 None,
             )
         };
+        if shares_token {
+            self.recorder.share_token(operation);
+        }
         self.values.insert(operation, value.into());
         self.lines.push(words.line.into());
         self.recorder.send(world, operation, Caller { gateway, stream });
@@ -76,10 +107,11 @@ impl Calls {
         result: &Result<Completion, Failure>,
     ) -> Result<String, Violation> {
         self.recorder.record(world, ticket, result)?;
-        let send =
-            &self.recorder.history.sends[self.recorder.calls[ticket].send.expect("stories do not watch")];
+        let send = &self.recorder.history.sends
+            [self.recorder.calls[ticket].send.expect("stories do not watch")];
         let seen = send.acknowledgement().into_iter().flat_map(|(_, seen)| seen);
         let seen = seen.map(|seen| self.describe(seen)).collect::<Vec<_>>().join(", ");
+        let seen = if send.was_refused() { "the token is in use".into() } else { seen };
         let answer = match result {
             Ok(Completion { path: Path::Fast, .. }) => format!("{seen} (fast)"),
             Ok(Completion { path: Path::Ordered, .. }) => format!("{seen} (ordered)"),
@@ -94,21 +126,27 @@ impl Calls {
         let history = &self.recorder.history;
         (0..keys).filter_map(move |key| {
             let seen = history.sends.iter().rev().find_map(|send| {
-                let step =
-                    history.operations[send.operation].steps.iter().position(|step| step.key == key)?;
+                let step = history.operations[send.operation]
+                    .steps
+                    .iter()
+                    .position(|step| step.key == key)?;
                 send.acknowledgement()?.1.get(step)
             })?;
-            Some(format!("{} ends as {}", history.keys[key].name, self.describe(seen)))
+            Some(format!("{} ends as {}", told(&history.keys[key].name), self.describe(seen)))
         })
     }
 
     fn describe(&self, seen: &Seen) -> String {
         match seen {
             Seen::Ledger(writes) => {
-                format!("[{}]", writes.iter().map(|write| &*self.values[write]).collect::<Vec<_>>().join(" "))
+                format!(
+                    "[{}]",
+                    writes.iter().map(|write| &*self.values[write]).collect::<Vec<_>>().join(" ")
+                )
             }
             Seen::Length(_) => "declined".into(),
             Seen::AppendedAt(position) => format!("length {}", position + 1),
+            Seen::Cleared => "cleared".into(),
             Seen::NotEmpty => "not empty".into(),
             Seen::Holder(holder) => holder.map_or("nil", |write| &self.values[&write]).into(),
         }

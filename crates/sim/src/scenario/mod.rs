@@ -1,7 +1,8 @@
-//! Runs that are written by hand. Each file in `scenarios/` tells one story; its README has the language.
+//! Runs that are written by hand. Each file in `scenarios/` tells one story; its README has the
+//! language.
 //!
-//! Commands go above `---` and what they brought about below it. Whatever a story prints, it ends as a
-//! random schedule does, with every promise checked.
+//! Commands go above `---` and what they brought about below it. Whatever a story prints, it ends
+//! as a random schedule does, with every promise checked.
 
 mod calls;
 mod stage;
@@ -27,8 +28,10 @@ pub struct Performance {
 
 pub fn files() -> Vec<PathBuf> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios");
-    let entries = std::fs::read_dir(folder).expect("the scenarios are beside the simulator's source");
-    let mut files: Vec<_> = entries.map(|entry| entry.expect("the folder can be listed").path()).collect();
+    let entries =
+        std::fs::read_dir(folder).expect("the scenarios are beside the simulator's source");
+    let mut files: Vec<_> =
+        entries.map(|entry| entry.expect("the folder can be listed").path()).collect();
     files.retain(|file| file.extension().is_some_and(|extension| extension == "txt"));
     files.sort();
     files

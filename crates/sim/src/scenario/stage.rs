@@ -14,7 +14,7 @@ use crate::setup::Setup;
 use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
 
 /// How long `elect` and `until` wait.
-const PATIENCE_US: u64 = 15_000_000;
+const TIMEOUT_US: u64 = 15_000_000;
 const STEP_US: u64 = 1_000;
 /// Less than the quickest sync.
 const SHARP_STEP_US: u64 = 100;
@@ -23,23 +23,42 @@ const SHARP_STEP_US: u64 = 100;
 pub fn read_setup(mut words: Words) -> Setup {
     assert_eq!(words.word(), "cluster", "a scenario's first command is `cluster`");
     let mut setup = Setup::calm(
-        [1, 3].into_iter().find(|count| words.line.contains(&format!("regions={count}"))).unwrap_or(5),
+        [1, 3]
+            .into_iter()
+            .find(|count| words.line.contains(&format!("regions={count}")))
+            .unwrap_or(5),
     );
     setup.replica.leader_regions = Regions::NONE.with(0);
     setup.replica.placement_delay_us = 40_000_000;
+    (setup.client.leaders_assist, setup.client.leaders_stage) = (false, false);
     while let Some((name, value)) = words.option() {
         match (name, value) {
+            ("leaders_stage", "yes") => {
+                (setup.client.leaders_assist, setup.client.leaders_stage) = (true, true)
+            }
+            ("leaders_assist", "yes") => setup.client.leaders_assist = true,
             ("regions", "1" | "3" | "5") => {}
             ("write_path", "textbook") => setup.replica.write_path = WritePath::Textbook,
             ("write_path", "direct") => setup.replica.write_path = WritePath::Direct,
+            ("neighbour_of", _) => {
+                setup.forwards = true;
+                setup.gateways.push(words.number(&value[1..]) as u8);
+            }
+            ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
             ("in_flight_bytes", _) => setup.replica.in_flight_bytes = words.number(value) as usize,
+            ("swept_per_step", _) => {
+                setup.replica.bounds.swept_per_step = words.number(value) as usize
+            }
             ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
             ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
             ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
-            ("checkpoint_delay", _) => setup.replica.checkpoint_delay_us = words.duration_us(value),
+            ("tail_bytes_of_n1", _) => setup.tail_bytes_of_n1 = Some(words.number(value) as usize),
+            ("outage_log_bytes", _) => setup.replica.outage_log_bytes = words.number(value),
+            ("apply_delay", _) => setup.replica.apply_delay_us = words.duration_us(value),
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
+            ("token_life", _) => setup.replica.token_life_ms = words.duration_us(value) / 1000,
             ("give_up", _) => setup.client.give_up_after_us = words.duration_us(value),
             ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
@@ -81,21 +100,21 @@ impl<'a> Stage<'a> {
                 self.run(words.duration_us(time), |_| false)?;
             }
             "until" if words.line.ends_with("settled") => {
-                if !self
-                    .run(PATIENCE_US, |world| world.leader(0).is_some_and(|(_, status)| status.settled))?
-                {
+                if !self.run(TIMEOUT_US, |world| {
+                    world.leader(0).is_some_and(|(_, status)| status.settled)
+                })? {
                     self.print(format!("waited in vain: {}", words.line));
                 }
             }
             "until" => {
                 self.world.env.awaited.push(match words.line.split_whitespace().nth(1) {
                     Some("members-change") => Cue::VotersChanging,
-                    Some("swap-ends") => Cue::SwapEnding,
-                    Some("bequest") => Cue::Bequest,
+                    Some("joint-ends") => Cue::LeavingJoint,
+                    Some("handoff") => Cue::Handoff,
                     _ => Cue::Sent(words.kinds()[0]),
                 });
                 let step_us = if words.line.ends_with("sharp") { SHARP_STEP_US } else { STEP_US };
-                if !self.run_in_steps(step_us, PATIENCE_US, |world| world.env.awaited.is_empty())? {
+                if !self.run_in_steps(step_us, TIMEOUT_US, |world| world.env.awaited.is_empty())? {
                     self.print(format!("waited in vain: {}", words.line));
                 }
             }
@@ -156,7 +175,13 @@ impl<'a> Stage<'a> {
     fn act_on(&mut self, verb: &str, host: Host) -> Option<()> {
         let world = &mut self.world;
         let node = match host {
-            Host::Gateway(gateway) => return (verb == "crash").then(|| world.restart_gateway(gateway)),
+            Host::Gateway(gateway) if verb == "change-owners" => {
+                world.gateways[gateway].change_owners(&mut world.env);
+                return Some(());
+            }
+            Host::Gateway(gateway) => {
+                return (verb == "crash").then(|| world.restart_gateway(gateway));
+            }
             Host::Node(node) => node,
         };
         let machine = &mut world.machines[usize::from(node)];
@@ -165,6 +190,7 @@ impl<'a> Stage<'a> {
             "start" => world.start(node),
             "pause" => world.pause(node),
             "resume" => world.resume(node),
+            "trust-disk" => world.trust_disk(node),
             "stop" => world.ask_to_stop(node),
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
@@ -173,13 +199,18 @@ impl<'a> Stage<'a> {
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
             "replace" | "move-back" => {
-                let drained = world.map.nodes.iter().find(|node| node.state == MemberState::Draining);
+                let drained =
+                    world.map.nodes.iter().find(|node| node.state == MemberState::Draining);
                 let name = if verb == "replace" {
                     format!("n{}", world.machines.len())
                 } else {
                     drained?.name.clone()
                 };
-                world.change_map(&MapChange::Replace { old: host.to_string(), address: name.clone(), name });
+                world.change_map(&MapChange::Replace {
+                    old: host.to_string(),
+                    address: name.clone(),
+                    name,
+                });
                 (0..world.machines.len() as NodeId).for_each(|node| world.show_map(node));
             }
             _ => return None,
@@ -190,9 +221,14 @@ impl<'a> Stage<'a> {
     /// Lets nobody else ask for votes until that node leads, with the log that the story left it.
     fn elect(&mut self, node: NodeId) -> Result<(), Violation> {
         let from = Hosts::from_iter([Host::Node(node)]).others();
-        let gag =
-            self.world.env.network.add_filter(Filter::losing(&[Kind::Vote, Kind::Sponsor], from, Hosts::ALL));
-        if !self.run(PATIENCE_US, |world| world.leader(0).is_some_and(|(leader, _)| leader == node))? {
+        let gag = self.world.env.network.add_filter(Filter::losing(
+            &[Kind::Vote, Kind::PreVoteCatchUp],
+            from,
+            Hosts::ALL,
+        ));
+        if !self
+            .run(TIMEOUT_US, |world| world.leader(0).is_some_and(|(leader, _)| leader == node))?
+        {
             self.print(format!("n{node} was not elected"));
         }
         self.world.lift_filters(|id, _| id == gag);
@@ -200,7 +236,11 @@ impl<'a> Stage<'a> {
     }
 
     /// True if it stopped early because `is_done`.
-    fn run(&mut self, duration_us: u64, is_done: impl Fn(&World) -> bool) -> Result<bool, Violation> {
+    fn run(
+        &mut self,
+        duration_us: u64,
+        is_done: impl Fn(&World) -> bool,
+    ) -> Result<bool, Violation> {
         self.run_in_steps(STEP_US, duration_us, is_done)
     }
 
@@ -254,7 +294,11 @@ impl<'a> Stage<'a> {
         self.has_ended = true;
         let keys = self.calls.recorder.history.keys.len();
         let verdict = settle_and_check(&mut self.world, &mut self.calls.recorder);
-        self.calls.last_values(keys).collect::<Vec<_>>().into_iter().for_each(|line| self.print(line));
+        self.calls
+            .last_values(keys)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|line| self.print(line));
         verdict
     }
 

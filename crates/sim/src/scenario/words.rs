@@ -23,7 +23,10 @@ impl<'a> Words<'a> {
     }
 
     pub fn reject(&self, word: &str) -> ! {
-        panic!("cannot make sense of `{word}` in `{}`; scenarios/README.md has the language", self.line)
+        panic!(
+            "cannot make sense of `{word}` in `{}`; scenarios/README.md has the language",
+            self.line
+        )
     }
 
     pub fn word(&mut self) -> &'a str {
@@ -64,7 +67,10 @@ impl<'a> Words<'a> {
     pub fn kinds(&mut self) -> Vec<Kind> {
         let names = self.word().split(',').filter(|&name| name != "all");
         let kind = |name| {
-            Kind::ALL.iter().find(|kind| format!("{kind:?}") == name).unwrap_or_else(|| self.reject(name))
+            Kind::ALL
+                .iter()
+                .find(|kind| format!("{kind:?}") == name)
+                .unwrap_or_else(|| self.reject(name))
         };
         names.map(kind).copied().collect()
     }

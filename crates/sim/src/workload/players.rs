@@ -5,7 +5,7 @@ use onetrip_commands::shard_of_tag;
 use crate::check::leases::MAX_USES;
 use crate::dice::Dice;
 use crate::history::{Action, History, KeyId, KeyKind, KeySpec, Step};
-use crate::redis::Form;
+use crate::redis::{FLUSHED_SHARD, Form};
 use crate::setup::Setup;
 
 pub struct Player {
@@ -36,13 +36,23 @@ impl Players {
         let kinds = dice.swarm(&[(KeyKind::Text, 4), (KeyKind::Hash, 1), (KeyKind::Lease, 2)]);
         let guild_chance = dice.pick(&[0.0, 0.2, 0.5, 1.0]);
         let player = |number| {
-            let tag = format!("p{number}");
-            let more_kinds: Vec<_> = (0..dice.below(3)).map(|_| dice.weighted(&kinds)).collect();
+            let mut tag = format!("p{number}");
+            let mut more_kinds: Vec<_> =
+                (0..dice.below(3)).map(|_| dice.weighted(&kinds)).collect();
+            let is_flushed =
+                |tag: &str| shard_of_tag(tag.as_bytes(), setup.shards) == FLUSHED_SHARD;
+            if setup.hardships.flushes {
+                more_kinds.extend([KeyKind::Lease; 2]);
+                while is_flushed(&tag) {
+                    tag.push('+');
+                }
+            }
             let (first, shard) = (history.keys.len(), shard_of_tag(tag.as_bytes(), setup.shards));
             for (position, kind) in [KeyKind::Text].into_iter().chain(more_kinds).enumerate() {
                 let mut name = format!("{{{tag}}}{position}");
                 // A lease with a tag of its own leaves the tag empty when it goes.
-                if kind == KeyKind::Lease && dice.chance(0.5) {
+                if kind == KeyKind::Lease && (dice.chance(0.5) || setup.hardships.flushes) {
+                    let shard = if setup.hardships.flushes { FLUSHED_SHARD } else { shard };
                     let mut names = (0..).map(|suffix| format!("{tag}.{position}.{suffix}"));
                     name = names
                         .find(|name| shard_of_tag(name.as_bytes(), setup.shards) == shard)
@@ -56,10 +66,16 @@ impl Players {
             }
         };
         let all = (0..setup.players).map(player).collect();
-        let shapes = [(Shape::OwnKeys, 2), (Shape::SeveralPlayers, 3), (Shape::Script, 2), (Shape::Mget, 1)];
+        let shapes =
+            [(Shape::OwnKeys, 2), (Shape::SeveralPlayers, 3), (Shape::Script, 2), (Shape::Mget, 1)];
         let mut shapes = dice.swarm(&shapes);
         shapes.push((Shape::OneKey, 10));
-        Players { all, shapes, read_chance: dice.pick(&[0.1, 0.3, 0.5]), uses: vec![0; history.keys.len()] }
+        Players {
+            all,
+            shapes,
+            read_chance: dice.pick(&[0.1, 0.3, 0.5]),
+            uses: vec![0; history.keys.len()],
+        }
     }
 
     /// An operation whose first key is that player's.
@@ -83,19 +99,29 @@ impl Players {
         let only_reads = dice.chance(self.read_chance);
         let all = |action| keys.iter().map(|&key| Step { key, action }).collect();
         match shape {
-            Shape::Script if keys.iter().copied().all(text) => {
-                (all(Action::Append), Form::Script { is_long: history.operations.len().is_multiple_of(4) })
-            }
+            Shape::Script if keys.iter().copied().all(text) => (
+                all(Action::Append),
+                Form::Script { is_long: history.operations.len().is_multiple_of(4) },
+            ),
             Shape::Mget if keys.iter().copied().all(text) => (all(Action::Read), Form::Mget),
             _ => {
                 let step = |&key: &KeyId| {
                     let reads = only_reads || keys.len() > 1 && dice.chance(0.25);
                     Step {
                         key,
-                        action: draw_action(history.keys[key].kind, reads, keys.len() == 1, now_ms, dice),
+                        action: draw_action(
+                            history.keys[key].kind,
+                            reads,
+                            keys.len() == 1,
+                            now_ms,
+                            dice,
+                        ),
                     }
                 };
-                (keys.iter().map(step).collect(), if keys.len() == 1 { Form::Plain } else { Form::Block })
+                (
+                    keys.iter().map(step).collect(),
+                    if keys.len() == 1 { Form::Plain } else { Form::Block },
+                )
             }
         }
     }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::node::{DiskId, Record};
+use onetrip_protocol::replica::raft::{Entry, HardState};
 use onetrip_protocol::replica::{LogReader, Save, Saved};
 use onetrip_protocol::state::STATE_CELL;
+use onetrip_protocol::tokens::SavedTokens;
 use parking_lot::Mutex;
-use raft::eraftpb::{Entry, HardState};
 
 use super::store::{Contents, Store};
 use crate::dice::Dice;
@@ -21,11 +22,11 @@ pub type Progress = (DiskId, u64);
 #[derive(Default)]
 pub struct Disk {
     pub record: Option<Record>,
-    /// What the node had heard of its peers' disks when it saved `record`. The simulator's own note,
-    /// from which it tells whether an old copy of a peer's disk ought to be found out.
+    /// What the node had heard of its peers' disks when it saved `record`. The simulator's own
+    /// note, from which it tells whether an old copy of a peer's disk ought to be found out.
     pub heard: BTreeMap<NodeId, Progress>,
     /// Rises with every sync.
-    pub stamp: u64,
+    pub lsn: u64,
     pub replicas: BTreeMap<ShardId, ReplicaFiles>,
     unsynced: VecDeque<(ShardId, Save)>,
 }
@@ -41,13 +42,13 @@ impl Disk {
             stores_replaced: 0,
         };
         assert!(self.replicas.insert(shard, files).is_none(), "a second replica of shard {shard}");
-        self.stamp += 1;
+        self.lsn += 1;
     }
 
     pub fn delete(&mut self, shard: ShardId) {
         self.replicas.remove(&shard);
         self.unsynced.retain(|(owner, _)| *owner != shard);
-        self.stamp += 1;
+        self.lsn += 1;
     }
 
     pub fn append(&mut self, shard: ShardId, save: Save) {
@@ -65,12 +66,12 @@ impl Disk {
             numbers.insert(shard, save.number);
             self.replicas.get_mut(&shard).expect("its saves go with a deleted replica").apply(save);
         }
-        self.stamp += u64::from(!numbers.is_empty());
+        self.lsn += u64::from(!numbers.is_empty());
         numbers
     }
 
-    /// With luck, some of what was not synced survives. The log and each store have their own luck, as
-    /// separate files do.
+    /// With luck, some of what was not synced survives. The log and each store have their own luck,
+    /// as separate files do.
     pub fn crash(&mut self, mut luck: Option<&mut Dice>) {
         self.sync(luck.as_mut().map_or(0, |dice| dice.prefix(self.unsynced.len())));
         *self = self.copy(luck);
@@ -81,7 +82,7 @@ impl Disk {
         Disk {
             record: self.record.clone(),
             heard: self.heard.clone(),
-            stamp: self.stamp,
+            lsn: self.lsn,
             replicas: self
                 .replicas
                 .iter()
@@ -97,8 +98,8 @@ pub struct ReplicaFiles {
     pub log: Log,
     pub hard_state: HardState,
     records: VecDeque<(u64, Bytes)>,
-    /// The first is the one that a restart finds. The others are snapshots whose install is not synced
-    /// yet, and the running replica uses the last.
+    /// The first is the one that a restart finds. The others are snapshots whose install is not
+    /// synced yet, and the running replica uses the last.
     stores: VecDeque<Store>,
     stores_replaced: usize,
 }
@@ -108,6 +109,7 @@ impl ReplicaFiles {
         let log = self.log.0.lock();
         Saved {
             state: self.stores[0].contents.get(STATE_CELL),
+            tokens: SavedTokens::read(&self.stores[0].contents, self.id.0),
             hard_state: self.hard_state.clone(),
             log: log.front().zip(log.back()).map(|(first, last)| (first.index, last.index)),
             records: self.records.iter().cloned().collect(),
@@ -141,7 +143,10 @@ impl ReplicaFiles {
         }
         if let Some(first) = save.entries.first() {
             while log.pop_back_if(|last| last.index >= first.index).is_some() {}
-            assert!(log.back().is_none_or(|last| last.index + 1 == first.index), "a gap in the saved log");
+            assert!(
+                log.back().is_none_or(|last| last.index + 1 == first.index),
+                "a gap in the saved log"
+            );
             log.extend(save.entries);
         }
         if let Some(hard_state) = save.hard_state {
@@ -151,7 +156,10 @@ impl ReplicaFiles {
             while log.pop_front_if(|first| first.index < below).is_some() {}
         }
         if let Some((number, batch)) = save.records {
-            assert!(self.records.back().is_none_or(|last| last.0 + 1 == number), "a gap in record batches");
+            assert!(
+                self.records.back().is_none_or(|last| last.0 + 1 == number),
+                "a gap in record batches"
+            );
             self.records.push_back((number, batch));
         }
         if let Some(below) = save.drop_records_below {
@@ -171,7 +179,8 @@ impl ReplicaFiles {
     }
 }
 
-/// The synced entries, shared with the replica that reads them back, and where the pages begin that it has had fetched.
+/// The synced entries, shared with the replica that reads them back, and where the pages begin that
+/// it has had fetched.
 #[derive(Clone, Default)]
 pub struct Log(Arc<Mutex<VecDeque<Entry>>>, Arc<Mutex<BTreeSet<Index>>>);
 
@@ -195,7 +204,8 @@ impl LogReader for Log {
 
     fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
         let mut fetched = self.1.lock();
-        let found = if fetched.remove(&from) { self.entries(from, until, max_bytes) } else { Vec::new() };
+        let found =
+            if fetched.remove(&from) { self.entries(from, until, max_bytes) } else { Vec::new() };
         fetched.insert(from + found.len() as Index);
         found
     }

@@ -11,10 +11,12 @@ use super::agenda::Agenda;
 use super::machine::Local;
 use super::message::{Host, Kind, Message};
 use super::network::{Network, Packet};
+use super::replays::Replays;
 use super::store::Cache;
 use crate::check::{Promise, Violation};
 use crate::coverage::{Coverage, Stat};
 use crate::dice::Dice;
+use crate::fingerprint::Fingerprint;
 use crate::setup::{Setup, Weather};
 
 pub enum Event {
@@ -39,12 +41,12 @@ pub enum Cue {
     FastWrite,
     /// A change of members is being saved.
     VotersChanging,
-    /// The entry that ends a swap of voters is being saved.
-    SwapEnding,
-    /// The entry that passes a term on is being saved: first by the leader, then by its heir.
-    Bequest,
+    /// The entry that leaves a joint configuration is being saved.
+    LeavingJoint,
+    /// The entry that passes a term on is being saved: first by the leader, then by its transferee.
+    Handoff,
     SnapshotStaged,
-    Checkpointed,
+    BatchApplied,
 }
 
 /// News for whoever drives the world.
@@ -60,6 +62,11 @@ pub enum Notice {
 pub struct Env<'a> {
     pub setup: &'a Setup,
     pub weather: Weather,
+    /// How busy a node would say it was if it led all its shards. It would say half as much if it
+    /// led none.
+    pub load: f32,
+    /// The share of its commands that a node would say span shards.
+    pub share_across_shards: f32,
     pub now_us: u64,
     pub dice: Dice,
     pub agenda: Agenda<Event>,
@@ -74,8 +81,10 @@ pub struct Env<'a> {
     /// Some shard has had a leader.
     pub has_had_leader: bool,
     pub notices: Vec<Notice>,
+    pub replays: Replays,
     pub coverage: Coverage,
     pub trace: Option<String>,
+    pub fingerprint: Option<Fingerprint>,
     /// The first store to reach each index, and the digest of its cells there.
     digests: HashMap<(ShardId, Index), (NodeId, u64)>,
 }
@@ -86,6 +95,8 @@ impl<'a> Env<'a> {
             setup,
             weather: setup.weather,
             has_had_leader: false,
+            load: 0.0,
+            share_across_shards: 0.0,
             now_us: 0,
             cache: Cache::new(dice.fork()),
             dice,
@@ -95,15 +106,22 @@ impl<'a> Env<'a> {
             awaited: Vec::new(),
             executed_by: vec![0; setup.shards.into()],
             notices: Vec::new(),
+            replays: Replays::default(),
             coverage: Coverage::default(),
             trace: None,
+            fingerprint: None,
             digests: HashMap::default(),
         }
     }
 
     pub fn note(&mut self, line: fmt::Arguments) {
         if let Some(trace) = &mut self.trace {
-            let _ = writeln!(trace, "{:>3}.{:06} {line}", self.now_us / 1_000_000, self.now_us % 1_000_000);
+            let _ = writeln!(
+                trace,
+                "{:>3}.{:06} {line}",
+                self.now_us / 1_000_000,
+                self.now_us % 1_000_000
+            );
         }
     }
 
@@ -117,6 +135,9 @@ impl<'a> Env<'a> {
     pub fn send(&mut self, from: Host, to: Host, message: Message) {
         let kind = message.kind();
         self.coverage.count_message(kind);
+        if let Some(fingerprint) = &mut self.fingerprint {
+            fingerprint.note_message(self.now_us, from, to, &message);
+        }
         if let Host::Node(node) = from {
             self.cue(Cue::Sent(kind), node);
             if let (Kind::Executed, Message::Answer(shard, ..)) = (kind, &message) {
@@ -132,7 +153,9 @@ impl<'a> Env<'a> {
         if self.dice.chance(self.weather.loss_chance) {
             return;
         }
-        if self.dice.chance(self.weather.repeat_chance) {
+        // A link sends nothing twice, and an owner's refusal is final only because no second copy
+        // can follow it.
+        if self.dice.chance(self.weather.repeat_chance) && kind != Kind::Forward {
             self.launch(Box::new(Packet { message: packet.message.clone(), ..*packet }));
         }
         self.launch(packet);
@@ -144,11 +167,15 @@ impl<'a> Env<'a> {
     }
 
     pub fn compare_cells(&mut self, shard: ShardId, index: Index, node: NodeId, digest: u64) {
+        if let Some(fingerprint) = &mut self.fingerprint {
+            fingerprint.note_store(node, shard, index, digest);
+        }
         let (first, expected) = *self.digests.entry((shard, index)).or_insert((node, digest));
         self.coverage.add(Stat::StoresCompared, u64::from(first != node));
         if digest != expected {
-            let detail =
-                format!("n{node} and n{first} have different cells at index {index} of shard {shard}");
+            let detail = format!(
+                "n{node} and n{first} have different cells at index {index} of shard {shard}"
+            );
             self.notices.push(Notice::Broken(Promise::ReplicasAgree.broken(detail)));
         }
     }

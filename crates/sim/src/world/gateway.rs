@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use onetrip_commands::{Command, Key, Placement};
 use onetrip_protocol::client::{self, Completion, Failure, Path};
-use onetrip_protocol::ids::{ClientId, Now, Region, ShardId};
+use onetrip_protocol::forwarding::Forwarding;
+use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::transaction::{self, Coordinator, Sessions, Token};
@@ -31,10 +32,19 @@ pub struct Gateway {
     shards: Vec<Sessions<Ticket>>,
     coordinator: Coordinator<Ticket>,
     map_version: u64,
+    /// Shifts which of its region's gateways it takes for each shard's owner. Gateways need not
+    /// agree.
+    owner_shift: usize,
 }
 
 impl Gateway {
-    pub fn new(env: &mut Env, number: usize, region: Region, clock: Clock, map: &ClusterMap) -> Gateway {
+    pub fn new(
+        env: &mut Env,
+        number: usize,
+        region: Region,
+        clock: Clock,
+        map: &ClusterMap,
+    ) -> Gateway {
         let coordinator = Coordinator::new(0, map.shards(), env.setup.client.clone());
         let mut gateway = Gateway {
             number,
@@ -45,6 +55,7 @@ impl Gateway {
             shards: Vec::new(),
             coordinator,
             map_version: 0,
+            owner_shift: 0,
         };
         gateway.restart(env, map);
         gateway
@@ -55,17 +66,53 @@ impl Gateway {
         self.clock.started_us = env.now_us;
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
+        let settings = env.setup.client_settings(&mut env.dice);
         let client = |shard| {
-            Sessions::new(self.client, self.region, map.owners(shard).to_vec(), env.setup.client.clone())
+            Sessions::new(
+                self.client,
+                self.region,
+                shard,
+                map.owners(shard).to_vec(),
+                settings.clone(),
+            )
         };
         self.shards = (0..map.shards()).map(client).collect();
-        self.coordinator = Coordinator::new(self.client, map.shards(), env.setup.client.clone());
-        env.note(format_args!("c{} starts in region {} as client {}", self.number, self.region, self.client));
+        self.coordinator = Coordinator::new(self.client, map.shards(), settings);
+        env.note(format_args!(
+            "c{} starts in region {} as client {}",
+            self.number, self.region, self.client
+        ));
         for node in &map.nodes {
             env.send(Host::Gateway(self.number), Host::Node(node.id), Message::Connect);
         }
         let first_tick_us = env.now_us + env.dice.between(0..=TICK_US);
-        env.agenda.plan(first_tick_us, Event::GatewayTick { gateway: self.number, life: self.life });
+        env.agenda
+            .plan(first_tick_us, Event::GatewayTick { gateway: self.number, life: self.life });
+    }
+
+    /// Takes other gateways for the owners, as when shards move or a node falls behind.
+    pub fn change_owners(&mut self, env: &mut Env) {
+        self.owner_shift += 1;
+        self.choose_owners(env, None);
+    }
+
+    /// Sees the link to that gateway close. It is up again by the next tick.
+    pub fn hear_hang_up(&mut self, env: &mut Env, gateway: usize) {
+        self.choose_owners(env, Some(gateway));
+    }
+
+    /// A real owner is the gateway on the replica's node. Here gateways are machines of their own,
+    /// so that each can fail apart from any replica, and those of one region share the shards out.
+    fn choose_owners(&mut self, env: &mut Env, unreachable: Option<usize>) {
+        let regions = env.setup.gateways.iter().enumerate().filter(|_| env.setup.forwards);
+        let neighbours: Vec<_> = regions.filter(|(_, region)| **region == self.region).collect();
+        let now = self.clock.read(env.now_us);
+        for shard in (0..env.setup.shards).filter(|_| neighbours.len() > 1) {
+            let (owner, _) = neighbours[(usize::from(shard) + self.owner_shift) % neighbours.len()];
+            let owner =
+                (owner != self.number && Some(owner) != unreachable).then_some(owner as NodeId);
+            self.step(env, shard, |client, out| client.forward_to(now, owner, out));
+        }
     }
 
     pub fn pending(&self) -> usize {
@@ -99,14 +146,16 @@ impl Gateway {
                 .zip(&mut self.shards)
                 .for_each(|(shard, client)| client.set_owners(map.owners(shard).to_vec()));
         }
+        self.choose_owners(env, None);
         let now = self.clock.read(env.now_us);
         for shard in 0..env.setup.shards {
             self.step(env, shard, |client, out| client.tick(now, out));
         }
-        // A real node patrols the shards that it leads. Here the gateways share them out.
+        // A real node resolves abandoned locks in the shards that it leads. Here the gateways share
+        // them out.
         let (number, gateways, shards) = (self.number, env.setup.gateways.len(), env.setup.shards);
-        let patrols = |shard| shards > 1 && usize::from(shard) % gateways == number;
-        self.coordinate(env, |coordinator, host| coordinator.tick(now, &patrols, host));
+        let resolves = |shard| shards > 1 && usize::from(shard) % gateways == number;
+        self.coordinate(env, |coordinator, host| coordinator.tick(now, &resolves, host));
     }
 
     pub fn receive(&mut self, env: &mut Env, Packet { from, message, .. }: Packet) {
@@ -118,6 +167,13 @@ impl Gateway {
             {
                 self.step(env, shard, |client, out| client.handle(now, answer, out));
             }
+            (Host::Gateway(from), Message::Forwarding(shard, client, message))
+                if client.is_none_or(|client| client == self.client) =>
+            {
+                self.step(env, shard, |client, out| {
+                    client.handle_forwarding(now, from as NodeId, message, out)
+                });
+            }
             (Host::Node(node), Message::Connect) => {
                 for shard in 0..env.setup.shards {
                     self.step(env, shard, |client, out| client.handle_reconnect(now, node, out));
@@ -127,7 +183,12 @@ impl Gateway {
         }
     }
 
-    fn step(&mut self, env: &mut Env, shard: ShardId, call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox)) {
+    fn step(
+        &mut self,
+        env: &mut Env,
+        shard: ShardId,
+        call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox),
+    ) {
         self.drive(env, |_, driver| driver.step(shard, call));
     }
 
@@ -142,7 +203,8 @@ impl Gateway {
     /// Makes one call, and then gives the coordinator the outcome of each step that has ended.
     fn drive(&mut self, env: &mut Env, call: impl FnOnce(&mut Coordinator<Ticket>, &mut Driver)) {
         let (now, sender) = (self.clock.read(env.now_us), (self.number, self.client));
-        let mut driver = Driver { env, now, sender, shards: &mut self.shards, steps: VecDeque::new() };
+        let mut driver =
+            Driver { env, now, sender, shards: &mut self.shards, steps: VecDeque::new() };
         call(&mut self.coordinator, &mut driver);
         while let Some((ticket, result)) = driver.steps.pop_front() {
             self.coordinator.handle(now, ticket, result, &mut driver);
@@ -166,13 +228,26 @@ impl Driver<'_, '_> {
         let (mut out, (number, client)) = (Outbox::default(), self.sender);
         call(&mut self.shards[usize::from(shard)], &mut out);
         for (node, request) in out.to_nodes {
-            self.env.send(Host::Gateway(number), Host::Node(node), Message::Request(shard, client, request));
+            self.env.send(
+                Host::Gateway(number),
+                Host::Node(node),
+                Message::Request(shard, client, request),
+            );
+        }
+        for (owner, message) in out.to_owners {
+            let message = Message::Forwarding(shard, None, Forwarding::ToOwner(message));
+            self.env.send(Host::Gateway(number), Host::Gateway(owner.into()), message);
+        }
+        for (gateway, message) in out.to_gateways {
+            let message = Message::Forwarding(shard, Some(gateway), Forwarding::ToGateway(message));
+            self.env.send(Host::Gateway(number), Host::of_client(gateway), message);
         }
         for (token, result) in out.done {
             match token {
                 Token::Step(ticket) => self.steps.push_back((ticket, result)),
                 Token::Caller(ticket) => {
-                    if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. })) {
+                    if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. }))
+                    {
                         self.env.cue(Cue::FastWrite, self.env.executed_by[usize::from(shard)]);
                     }
                     transaction::Host::finish(self, ticket, result);
@@ -201,6 +276,9 @@ impl transaction::Host<Ticket> for Driver<'_, '_> {
             (Err(Failure::TryAgain(_)), _) => Stat::TryAgains,
             (Err(Failure::Unknown(_)), _) => Stat::Unknowns,
         });
+        if let Some(fingerprint) = &mut self.env.fingerprint {
+            fingerprint.note_answer(self.env.now_us, ticket.number, &result);
+        }
         self.env.notices.push(Notice::Answered(ticket.number, result));
     }
 }

@@ -1,10 +1,14 @@
 //! A server: its disk, its clock, and the process that drives the node's state machine.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use onetrip_protocol::codec;
+use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
-use onetrip_protocol::node::{Action, ClusterMap, Holding, Node, NodeSettings, Phase};
+use onetrip_protocol::node::{
+    Action, ClusterMap, Holding, Node, NodeSettings, Phase, Sample, Vitals,
+};
 use onetrip_protocol::replica::{Status, Surroundings};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
@@ -37,8 +41,6 @@ pub struct Machine {
     pub disk: Disk,
     /// The disk is an old copy, so the node is right to give it up.
     pub rolled_back: bool,
-    /// Outlasts the disk.
-    has_seen_growth: bool,
     /// It will never start again.
     pub destroyed: bool,
     pub process: Option<Process>,
@@ -48,7 +50,7 @@ pub struct Machine {
     pub backlog: Option<Vec<Event>>,
     pub log_stalled_until_us: u64,
     pub store_stalled_until_us: u64,
-    /// Until then it hands over whatever it leads, as if placement had found a better region.
+    /// Until then it hands off whatever it leads, as if placement had found a better region.
     pub unwilling_until_us: u64,
 }
 
@@ -63,8 +65,10 @@ pub struct Process {
     /// The disk's threads report late, but in order.
     reports_until_us: u64,
     ticks: u64,
+    /// The last tick at which the disk was working.
+    disk_worked_us: u64,
     /// What the node's heartbeats say of its log, and what its peers' have said.
-    told_stamp: u64,
+    told_lsn: u64,
     heard: BTreeMap<NodeId, Progress>,
 }
 
@@ -76,7 +80,6 @@ impl Machine {
             clock,
             disk: Disk::default(),
             rolled_back: false,
-            has_seen_growth: false,
             destroyed: false,
             process: None,
             life: 0,
@@ -96,19 +99,27 @@ impl Machine {
         self.clock.started_us = env.now_us;
         let mut actions = Vec::new();
         let settings = NodeSettings {
-            has_seen_growth: self.has_seen_growth,
+            shards_on_disk: self.disk.replicas.keys().copied().collect(),
             ..env.setup.node_settings(self.id, self.region)
         };
         let random = [env.dice.bits(), env.dice.bits()];
         self.process = Some(Process {
-            node: Node::open(settings, self.disk.record.clone(), self.disk.stamp, random, 0, &mut actions),
+            node: Node::open(
+                settings,
+                self.disk.record.clone(),
+                self.disk.lsn,
+                random,
+                0,
+                &mut actions,
+            ),
             replicas: BTreeMap::new(),
             surroundings: vec![Surroundings::default(); env.setup.shards.into()],
             is_syncing: false,
             stop_by_us: None,
             reports_until_us: 0,
             ticks: 0,
-            told_stamp: self.disk.stamp,
+            disk_worked_us: env.now_us,
+            told_lsn: self.disk.lsn,
             heard: self.disk.heard.clone(),
         });
         let first_tick_us = env.now_us + env.dice.between(0..=TICK_US);
@@ -121,7 +132,10 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         env.note(format_args!("n{} crashes with {} saves unsynced", self.id, self.disk.unsynced()));
         env.coverage.count(Stat::Crashes);
-        process.replicas.values().for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
+        process
+            .replicas
+            .values()
+            .for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
         self.backlog = None;
         self.disk.crash(is_lucky.then_some(&mut env.dice));
     }
@@ -135,8 +149,14 @@ impl Machine {
     }
 
     /// Calls the node's state machine, if the process can run, and does what it asks.
-    pub fn drive_node(&mut self, env: &mut Env, call: impl FnOnce(&mut Node, u64, &mut Vec<Action>)) {
-        let Some(process) = self.process.as_mut().filter(|_| self.backlog.is_none()) else { return };
+    pub fn drive_node(
+        &mut self,
+        env: &mut Env,
+        call: impl FnOnce(&mut Node, u64, &mut Vec<Action>),
+    ) {
+        let Some(process) = self.process.as_mut().filter(|_| self.backlog.is_none()) else {
+            return;
+        };
         let mut actions = Vec::new();
         call(&mut process.node, self.clock.read(env.now_us).mono_us, &mut actions);
         self.act(env, actions);
@@ -171,14 +191,19 @@ impl Machine {
     pub(super) fn begin_sync(&mut self, env: &mut Env) {
         let Some(process) = &mut self.process else { return };
         if self.disk.unsynced() > 0 && !std::mem::replace(&mut process.is_syncing, true) {
-            let at_us = env.now_us + env.dice.spread(200..=env.weather.sync_us);
+            let slow_us = env.network.slowness[usize::from(self.id)].sync_us;
+            let at_us = env.now_us + slow_us + env.dice.spread(200..=env.weather.sync_us);
             self.plan(env, at_us, Local::Synced(self.disk.unsynced()));
         }
     }
 
     fn finish_sync(&mut self, env: &mut Env, saves: usize) {
         if env.now_us < self.log_stalled_until_us {
-            return self.plan(env, self.log_stalled_until_us.min(env.now_us + TICK_US), Local::Synced(saves));
+            return self.plan(
+                env,
+                self.log_stalled_until_us.min(env.now_us + TICK_US),
+                Local::Synced(saves),
+            );
         }
         for (shard, number) in self.disk.sync(saves) {
             let at_us = self.report_at_us(env.now_us, &mut env.dice, env.weather.report_us);
@@ -202,15 +227,22 @@ impl Machine {
             let heard = process.heard.entry(peer).or_insert(progress);
             *heard = if heard.0 == progress.0 { progress.max(*heard) } else { progress };
         }
-        self.drive_node(env, |node, now_us, out| node.handle_heartbeat(now_us, now_us, heartbeat, out));
+        self.drive_node(env, |node, now_us, out| {
+            node.handle_heartbeat(now_us, now_us, heartbeat, out)
+        });
     }
 
     fn tick(&mut self, env: &mut Env) {
         self.plan(env, env.now_us + TICK_US * 1000 / self.clock.speed, Local::Tick);
-        let stamp = self.disk.stamp;
+        let lsn = self.disk.lsn;
         let Some(process) = &mut self.process else { return };
         process.ticks += 1;
-        process.told_stamp = stamp;
+        process.told_lsn = lsn;
+        if env.now_us >= self.log_stalled_until_us.max(self.store_stalled_until_us) {
+            process.disk_worked_us = env.now_us;
+        }
+        let vitals = Vitals { stuck_us: env.now_us - process.disk_worked_us };
+        process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         if process.ticks % HOLDINGS_EVERY == 0 {
             let holding = |(&shard, hosted): (&ShardId, &Hosted)| Holding {
                 shard,
@@ -218,14 +250,20 @@ impl Machine {
             };
             let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
+            self.take_sample(env);
         }
-        self.drive_node(env, |node, now_us, out| node.tick(now_us, stamp, out));
+        // The operator's `onetrip bootstrap`, which runs until the cluster serves.
+        if !env.has_had_leader && usize::from(self.id) + 1 == env.setup.bootstrap_nodes.len() {
+            self.drive_node(env, |node, now_us, _| _ = node.request_bootstrap(now_us));
+        }
+        self.drive_node(env, |node, now_us, out| node.tick(now_us, lsn, out));
         self.look_around(env.now_us);
         for shard in 0..env.setup.shards {
             self.step(env, shard, |replica, cx| replica.tick(cx));
         }
-        let leads =
-            |process: &Process| process.replicas.values().any(|hosted| hosted.replica.status().is_leader);
+        let leads = |process: &Process| {
+            process.replicas.values().any(|hosted| hosted.replica.status().is_leader)
+        };
         if self.process.as_ref().is_some_and(|process| {
             process.stop_by_us.is_some_and(|by_us| env.now_us >= by_us || !leads(process))
         }) {
@@ -234,40 +272,79 @@ impl Machine {
         }
     }
 
+    fn take_sample(&mut self, env: &mut Env) {
+        let Some(process) = self.process.as_mut().filter(|it| it.node.phase() == Phase::Running)
+        else {
+            return;
+        };
+        let statuses: Vec<Status> =
+            process.replicas.values().map(|hosted| hosted.replica.status()).collect();
+        let (replicas, leaders) =
+            (statuses.len(), statuses.iter().filter(|status| status.is_leader).count());
+        let slowness = env.network.slowness[usize::from(self.id)];
+        let sample = Sample {
+            busy: env.load * (1.0 + leaders as f32 / replicas.max(1) as f32) / 2.0,
+            replicas,
+            leaders,
+            core_wait_us: slowness.cores_us,
+            stop_us: 0,
+            offered: (1000.0 * env.load) as u64,
+            across_shards: (1000.0 * env.load * env.share_across_shards) as u64,
+            sync_us: slowness.sync_us,
+            is_behind: statuses.iter().any(|status| status.is_behind),
+        };
+        let now_us = self.clock.read(env.now_us).mono_us;
+        process.node.handle_sample(now_us, sample);
+        let is_slow = process.node.health(now_us).condition(self.id) == Condition::Slow;
+        env.coverage.add(Stat::SlowSamples, is_slow.into());
+    }
+
     fn look_around(&mut self, now_us: u64) {
         let Some(Process { node, surroundings, .. }) = &mut self.process else { return };
         let Some(map) = node.map() else { return };
+        let mut health = node.health(self.clock.read(now_us).mono_us);
+        if now_us < self.unwilling_until_us {
+            health.set_condition(self.id, Condition::Leaving);
+        }
+        let health = Arc::new(health);
+        let owners: Arc<[_]> = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
         for (shard, surroundings) in (0..).zip(surroundings) {
+            surroundings.owners_by_shard = owners.clone();
             surroundings.geography.clone_from(node.geography());
             map.owners(shard).clone_into(&mut surroundings.owners);
-            surroundings.leaving = node.leaving();
-            surroundings.leaving.extend((now_us < self.unwilling_until_us).then_some(self.id));
+            surroundings.health = health.clone();
         }
     }
 
     fn act(&mut self, env: &mut Env, actions: Vec<Action>) {
         for action in actions {
             let Some(process) = &mut self.process else { return };
-            let is_rare = matches!(action, Action::Run | Action::Found(_) | Action::Join(_))
+            let is_rare = matches!(action, Action::Run | Action::Bootstrap(_) | Action::Join(_))
                 || matches!(action, Action::Save(_)) && process.node.phase() != Phase::Running;
             match action {
-                Action::Send(to, _) if !process.node.contacts().iter().any(|node| node.id == to) => {}
+                Action::Send(to, _)
+                    if !process.node.contacts().iter().any(|node| node.id == to) => {}
                 Action::Send(to, heartbeat) => {
-                    let progress = (process.node.boot().disk, process.told_stamp);
+                    let progress = (process.node.boot().disk, process.told_lsn);
                     let progress = (process.node.phase() == Phase::Running).then_some(progress);
-                    env.send(Host::Node(self.id), Host::Node(to), Message::Heartbeat(heartbeat, progress));
+                    env.send(
+                        Host::Node(self.id),
+                        Host::Node(to),
+                        Message::Heartbeat(heartbeat, progress),
+                    );
                 }
-                Action::Save(record) => {
+                Action::SaveInBackground(_) if env.now_us < self.log_stalled_until_us => {}
+                Action::Save(record) | Action::SaveInBackground(record) => {
                     self.disk.record = Some(record);
                     self.disk.heard.clone_from(&process.heard);
                 }
-                Action::NoteGrowth => self.has_seen_growth = true,
                 Action::Run => self.run(env),
-                Action::Found(replicas) => {
+                Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];
                         let mut contents = Contents::default();
-                        contents.write(STATE_CELL.into(), Some(codec::encode(&State::founding(voters))));
+                        contents
+                            .write(STATE_CELL.into(), Some(codec::encode(&State::initial(voters))));
                         self.disk.create(shard, id, contents);
                         self.open(env, shard);
                     }
@@ -306,6 +383,15 @@ impl Machine {
         }
         self.exit(env);
         self.disk = Disk::default();
+    }
+
+    pub(super) fn stop_diverged(&mut self, env: &mut Env, shard: ShardId, index: u64) {
+        let detail = format!(
+            "n{} stops: its leader has committed another entry {index} in s{shard}",
+            self.id
+        );
+        env.notices.push(Notice::Broken(Promise::ReplicasAgree.broken(detail)));
+        self.exit(env);
     }
 
     fn exit(&mut self, env: &mut Env) {

@@ -3,10 +3,12 @@
 use std::fmt;
 
 use onetrip_protocol::codec;
+use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, PeerBody, PeerMessage, Request, ToClient, ToReplica};
 use onetrip_protocol::node::Heartbeat;
-use raft::eraftpb::MessageType;
+use onetrip_protocol::replica::raft::MessageType;
+use onetrip_protocol::shard_message::ShardBody;
 
 use super::disk::Progress;
 use super::store::Contents;
@@ -59,6 +61,8 @@ pub enum Message {
     Request(ShardId, ClientId, ToReplica),
     /// For one client, or for whichever is at that gateway.
     Answer(ShardId, Option<ClientId>, ToClient),
+    /// Between two gateways, and addressed like an answer.
+    Forwarding(ShardId, Option<ClientId>, Forwarding),
 }
 
 #[derive(Clone, Debug)]
@@ -82,10 +86,12 @@ macro_rules! kinds {
 }
 
 kinds! {
-    NodeHeartbeat Append Appended Heartbeat Vote Voted Sponsor
-    ListRecords RecordIds FetchRecords Records Orphans Forwarded Knock Snapshot
+    NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp
+    ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
+    LockNews Release Peek Peeked PeekCheck PeekChecked
     Connect Execute Record Read Probe AskView
     Executed ReadValue Recorded Matched Committed Probed View Full
+    Forward Ended Check Working
 }
 
 impl Message {
@@ -96,6 +102,7 @@ impl Message {
             | Message::Snapshot(shard, _)
             | Message::SnapshotReceived { shard, .. }
             | Message::Request(shard, ..)
+            | Message::Forwarding(shard, ..)
             | Message::Answer(shard, ..) => Some(shard),
         }
     }
@@ -109,19 +116,33 @@ impl Message {
                     MessageType::MsgAppend => Kind::Append,
                     MessageType::MsgAppendResponse => Kind::Appended,
                     MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Kind::Vote,
-                    MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                        Kind::Voted
-                    }
+                    MessageType::MsgRequestPreVoteResponse
+                    | MessageType::MsgRequestVoteResponse => Kind::Voted,
                     _ => Kind::Heartbeat,
                 },
-                PeerBody::Sponsor(_) => Kind::Sponsor,
+                PeerBody::KeepLog { .. } => Kind::Heartbeat,
+                PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,
                 PeerBody::ListRecords { .. } => Kind::ListRecords,
                 PeerBody::RecordIds { .. } => Kind::RecordIds,
                 PeerBody::FetchRecords { .. } => Kind::FetchRecords,
                 PeerBody::Records { .. } => Kind::Records,
                 PeerBody::Orphans { .. } => Kind::Orphans,
                 PeerBody::Forwarded { .. } => Kind::Forwarded,
-                PeerBody::Knock | PeerBody::Invite | PeerBody::NotMember { .. } => Kind::Knock,
+                PeerBody::FromShard(message) | PeerBody::ForwardedFromShard(message) => {
+                    match message.body {
+                        ShardBody::Lock { .. }
+                        | ShardBody::Wanted(_)
+                        | ShardBody::StopWaiting(_) => Kind::LockNews,
+                        ShardBody::Release(_) => Kind::Release,
+                        ShardBody::Peek { .. } => Kind::Peek,
+                        ShardBody::Peeked { .. } => Kind::Peeked,
+                        ShardBody::Check { .. } => Kind::PeekCheck,
+                        ShardBody::Checked { .. } => Kind::PeekChecked,
+                    }
+                }
+                PeerBody::JoinRequest | PeerBody::JoinInvitation | PeerBody::NotMember { .. } => {
+                    Kind::JoinRequest
+                }
             },
             Message::Snapshot(..) | Message::SnapshotReceived { .. } => Kind::Snapshot,
             Message::Connect => Kind::Connect,
@@ -131,6 +152,12 @@ impl Message {
                 ToReplica::Read { .. } => Kind::Read,
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
+            },
+            Message::Forwarding(_, _, message) => match message {
+                Forwarding::ToOwner(ToOwner::Forward(..)) => Kind::Forward,
+                Forwarding::ToOwner(ToOwner::Check(..)) => Kind::Check,
+                Forwarding::ToGateway(ToGateway::Ended(..)) => Kind::Ended,
+                Forwarding::ToGateway(ToGateway::Working { .. }) => Kind::Working,
             },
             Message::Answer(_, _, answer) => match answer.body {
                 ClientBody::Executed { .. } => Kind::Executed,
@@ -152,9 +179,18 @@ impl fmt::Display for Message {
             Message::Peer(shard, PeerMessage { body: PeerBody::Raft(raft), to, .. }) => {
                 let rejected = if raft.reject { " rejected" } else { "" };
                 write!(f, "s{shard} {to:?} {:?}{rejected} term={}", raft.msg_type, raft.term)?;
-                write!(f, " index={} entries={} commit={}", raft.index, raft.entries.len(), raft.commit)
+                write!(
+                    f,
+                    " index={} entries={} commit={}",
+                    raft.index,
+                    raft.entries.len(),
+                    raft.commit
+                )
             }
-            Message::Peer(shard, PeerMessage { body: PeerBody::Records { term, requests }, .. }) => {
+            Message::Peer(
+                shard,
+                PeerMessage { body: PeerBody::Records { term, requests }, .. },
+            ) => {
                 write!(f, "s{shard} Records term={term} count={}", requests.len())
             }
             Message::Peer(shard, message) => write!(f, "s{shard} {:?}", message.body),
@@ -162,8 +198,12 @@ impl fmt::Display for Message {
                 let Ok(request) = codec::decode::<Request>(request) else {
                     return write!(f, "a malformed write");
                 };
-                let Request { id, follows, completed_below, command, .. } = request;
-                write!(f, "s{shard} Write {id:?} follows={follows:?} completed_below={completed_below}")?;
+                let Request { id, follows, completed_below, origin, command, .. } = request;
+                write!(
+                    f,
+                    "s{shard} Write {id:?} follows={follows:?} completed_below={completed_below}"
+                )?;
+                origin.iter().try_for_each(|origin| write!(f, " {origin:?}"))?;
                 write!(f, " record={record} execute={} keys={:?}", execute.is_some(), command.keys)
             }
             Message::Request(shard, _, ToReplica::Read { read, .. }) => {
@@ -175,8 +215,16 @@ impl fmt::Display for Message {
             }
             Message::Request(shard, _, request) => write!(f, "s{shard} {request:?}"),
             Message::Answer(shard, _, answer) => write!(f, "s{shard} {:?}", answer.body),
-            Message::Snapshot(shard, snapshot) => write!(f, "s{shard} Snapshot term={}", snapshot.term),
-            Message::SnapshotReceived { shard, ok, .. } => write!(f, "s{shard} SnapshotReceived ok={ok}"),
+            Message::Forwarding(shard, _, Forwarding::ToOwner(ToOwner::Forward(_, forward))) => {
+                write!(f, "s{shard} Forward {:?} {:?}", forward.id, forward.origin)
+            }
+            Message::Forwarding(shard, _, message) => write!(f, "s{shard} {message:?}"),
+            Message::Snapshot(shard, snapshot) => {
+                write!(f, "s{shard} Snapshot term={}", snapshot.term)
+            }
+            Message::SnapshotReceived { shard, ok, .. } => {
+                write!(f, "s{shard} SnapshotReceived ok={ok}")
+            }
             Message::Heartbeat(..) | Message::Connect => write!(f, "{:?}", self.kind()),
         }
     }

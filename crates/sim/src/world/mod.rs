@@ -12,13 +12,15 @@ mod hosting;
 mod machine;
 mod message;
 mod network;
+mod replays;
 mod store;
 
 use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
-use onetrip_protocol::ids::{NodeId, Region, ShardId};
-use onetrip_protocol::node::{ClusterMap, MapChange};
+use onetrip_protocol::entry::Marker;
+use onetrip_protocol::ids::{NodeId, Region, Regions, ShardId};
+use onetrip_protocol::node::{ClusterMap, MapChange, Phase};
 use onetrip_protocol::replica::Status;
 
 pub use self::agenda::Agenda;
@@ -29,7 +31,7 @@ pub use self::env::{Cue, Env, Notice};
 pub use self::gateway::Gateway;
 pub use self::machine::Machine;
 pub use self::message::{Host, Kind, Message};
-pub use self::network::{Filter, FilterId, Hosts};
+pub use self::network::{Filter, FilterId, Hosts, Slowness};
 use crate::coverage::{Coverage, Stat};
 use crate::dice::Dice;
 use crate::setup::{Setup, Weather};
@@ -37,8 +39,8 @@ use crate::setup::{Setup, Weather};
 /// Ends a run that would never end. The longest healthy one seen took 1.4 million.
 const MAX_EVENTS: u64 = 20_000_000;
 
-/// As long as the server waits for its hand-overs.
-const STOP_PATIENCE_US: u64 = 8_000_000;
+/// As long as the server waits for its handoffs.
+const STOP_TIMEOUT_US: u64 = 8_000_000;
 
 pub struct World<'a> {
     pub env: Env<'a>,
@@ -52,11 +54,16 @@ pub struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    /// Starts the founders on empty disks.
-    pub fn new(setup: &'a Setup, dice: Dice, executor: &'a mut Executor, traced: bool) -> World<'a> {
+    /// Starts the bootstrap nodes on empty disks.
+    pub fn new(
+        setup: &'a Setup,
+        dice: Dice,
+        executor: &'a mut Executor,
+        traced: bool,
+    ) -> World<'a> {
         let mut env = Env::new(setup, dice, executor);
         env.trace = traced.then(String::new);
-        let map = setup.charter().map(0);
+        let map = setup.bootstrap_config().map(0);
         let mut world = World {
             env,
             machines: Vec::new(),
@@ -82,7 +89,10 @@ impl<'a> World<'a> {
             };
             self.env.now_us = at_us;
             self.env.coverage.count(Stat::Events);
-            assert!(self.env.coverage.total(Stat::Events) < MAX_EVENTS, "something is busy for ever");
+            assert!(
+                self.env.coverage.total(Stat::Events) < MAX_EVENTS,
+                "something is busy for ever"
+            );
             self.dispatch(event);
         }
     }
@@ -94,7 +104,9 @@ impl<'a> World<'a> {
             Event::GatewayTick { gateway, .. } => Host::Gateway(*gateway),
         };
         match (host, event) {
-            (Host::Node(node), event) => self.machines[usize::from(node)].handle(&mut self.env, event),
+            (Host::Node(node), event) => {
+                self.machines[usize::from(node)].handle(&mut self.env, event)
+            }
             (Host::Gateway(gateway), Event::Arrival(packet)) => {
                 if let Some(gateway) = self.gateways.get_mut(gateway) {
                     gateway.receive(&mut self.env, *packet);
@@ -118,6 +130,11 @@ impl<'a> World<'a> {
     pub fn restart_gateway(&mut self, gateway: usize) {
         self.env.coverage.count(Stat::ClientDeaths);
         self.gateways[gateway].restart(&mut self.env, &self.map);
+    }
+
+    /// The other gateways see the links from `gateway` close, whether or not it has died.
+    pub fn hang_up_gateway(&mut self, gateway: usize) {
+        self.gateways.iter_mut().for_each(|other| other.hear_hang_up(&mut self.env, gateway));
     }
 
     pub fn start(&mut self, node: NodeId) {
@@ -151,6 +168,10 @@ impl<'a> World<'a> {
         }
     }
 
+    pub fn slow_down(&mut self, node: NodeId, slowness: Slowness) {
+        self.env.network.slowness[usize::from(node)] = slowness;
+    }
+
     /// Ends all cuts, stalls, pauses and bad weather. Nodes that are down stay down.
     pub fn heal(&mut self) {
         self.lift_filters(|_, _| true);
@@ -158,6 +179,7 @@ impl<'a> World<'a> {
         for node in 0..self.machines.len() {
             self.machines[node].log_stalled_until_us = 0;
             self.machines[node].store_stalled_until_us = 0;
+            self.slow_down(node as NodeId, Slowness::default());
             self.resume(node as NodeId);
         }
     }
@@ -179,7 +201,11 @@ impl<'a> World<'a> {
     /// Stops the node, and gives it an empty disk or an old copy.
     pub fn replace_disk(&mut self, node: NodeId, copy: Option<Disk>) {
         self.crash(node);
-        self.env.coverage.count(if copy.is_some() { Stat::DisksRolledBack } else { Stat::DisksWiped });
+        self.env.coverage.count(if copy.is_some() {
+            Stat::DisksRolledBack
+        } else {
+            Stat::DisksWiped
+        });
         let machine = &mut self.machines[usize::from(node)];
         machine.rolled_back = copy.is_some();
         machine.disk = copy.unwrap_or_default();
@@ -191,23 +217,66 @@ impl<'a> World<'a> {
         self.machines[usize::from(node)].destroyed = true;
     }
 
+    /// What `onetrip trust-disks` does.
+    pub fn trust_disk(&mut self, node: NodeId) {
+        self.env.coverage.count(Stat::DisksTrusted);
+        self.machines[usize::from(node)]
+            .drive_node(&mut self.env, |node, _, _| _ = node.trust_disk());
+    }
+
+    /// True if that node is in the one wait that is promised: it is starting, a node of another
+    /// region is gone for good, and one of its shards has no majority of running voters in the
+    /// other regions.
+    pub fn waits_for_the_dead(&self, node: NodeId) -> bool {
+        let machine = &self.machines[usize::from(node)];
+        let Some(map) = machine.map() else { return false };
+        let others = || {
+            map.present()
+                .map(|it| &self.machines[usize::from(it.id)])
+                .filter(|it| it.region != machine.region)
+        };
+        let lacks_voters = |shard: ShardId| {
+            let votes = |other: &&Machine| {
+                let owner =
+                    &self.machines[usize::from(map.owners(shard)[usize::from(other.region)])];
+                !owner.destroyed && other.status(shard).is_some_and(|status| status.is_voter)
+            };
+            let voting: Regions = others().filter(votes).map(|other| other.region).collect();
+            voting.len() <= self.env.setup.regions() / 2
+        };
+        let initial_map = self.env.setup.bootstrap_config().map(0);
+        let initial = initial_map.shards_of(node).filter(|_| machine.disk.lsn == 0);
+        machine.process.as_ref().is_some_and(|process| process.node.phase() == Phase::Checking)
+            && others().any(|other| other.destroyed)
+            && machine
+                .disk
+                .replicas
+                .keys()
+                .copied()
+                .chain(initial)
+                .chain(machine.disk.replicas.is_empty().then_some(0))
+                .any(lacks_voters)
+    }
+
     /// What SIGTERM does.
     pub fn ask_to_stop(&mut self, node: NodeId) {
         let machine = &mut self.machines[usize::from(node)];
         machine.drive_node(&mut self.env, |node, now_us, out| node.leave(now_us, out));
         if let Some(process) = machine.process.as_mut().filter(|_| machine.backlog.is_none()) {
-            process.stop_by_us.get_or_insert(self.env.now_us + STOP_PATIENCE_US);
+            process.stop_by_us.get_or_insert(self.env.now_us + STOP_TIMEOUT_US);
         }
     }
 
-    /// What `onetrip verify` does. Here all stores are compared at every checkpoint, asked or not.
+    /// What `onetrip verify` does. Here all stores are compared at every apply batch, asked or not.
     pub fn request_digests(&mut self, node: NodeId) {
         let machine = &mut self.machines[usize::from(node)];
         if machine.backlog.is_some() {
             return;
         }
         for shard in 0..self.env.setup.shards {
-            machine.step(&mut self.env, shard, |replica, cx| _ = replica.request_digest(cx, 0));
+            machine.step(&mut self.env, shard, |replica, cx| {
+                _ = replica.log_marker(cx, Marker::Digest(0))
+            });
         }
     }
 
@@ -223,7 +292,8 @@ impl<'a> World<'a> {
         if !self.env.has_had_leader {
             return false;
         }
-        let Some(cluster) = self.machines.iter().find_map(|machine| Some(machine.map()?.cluster)) else {
+        let Some(cluster) = self.machines.iter().find_map(|machine| Some(machine.map()?.cluster))
+        else {
             return false;
         };
         let Ok(map) = self.map.changed(change) else { return false };
@@ -245,7 +315,8 @@ impl<'a> World<'a> {
     }
 
     pub fn set_wall_error(&mut self, host: Host, error_ms: i64) {
-        self.wall_errors_ms = (self.wall_errors_ms.0.min(error_ms), self.wall_errors_ms.1.max(error_ms));
+        self.wall_errors_ms =
+            (self.wall_errors_ms.0.min(error_ms), self.wall_errors_ms.1.max(error_ms));
         match host {
             Host::Node(node) => self.machines[usize::from(node)].clock.wall_error_ms = error_ms,
             Host::Gateway(gateway) => self.gateways[gateway].clock.wall_error_ms = error_ms,
@@ -258,14 +329,17 @@ impl<'a> World<'a> {
 
     /// Bounds on all that any clock has shown since that true time.
     pub fn clocks_since(&self, since_us: u64) -> RangeInclusive<u64> {
-        let read =
-            |wall_error_ms, at_us| Clock { speed: 1000, started_us: 0, wall_error_ms }.read(at_us).wall_ms;
+        let read = |wall_error_ms, at_us| {
+            Clock { speed: 1000, started_us: 0, wall_error_ms }.read(at_us).wall_ms
+        };
         read(self.wall_errors_ms.0, since_us)..=read(self.wall_errors_ms.1, self.env.now_us)
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {
         let nodes = self.machines.iter().map(|machine| (Host::Node(machine.id), machine.region));
-        nodes.chain(self.gateways.iter().map(|gateway| (Host::Gateway(gateway.number), gateway.region)))
+        nodes.chain(
+            self.gateways.iter().map(|gateway| (Host::Gateway(gateway.number), gateway.region)),
+        )
     }
 
     /// The shard's leader, unless some disk has a later term than it.
@@ -280,7 +354,8 @@ impl<'a> World<'a> {
     fn draw_clock(&mut self) -> Clock {
         let Setup { clock_drift, clock_skew_ms, .. } = *self.env.setup;
         let speed = self.env.dice.between(1000 - clock_drift..=1000 + clock_drift);
-        let wall_error_ms = self.env.dice.between(0..=2 * clock_skew_ms) as i64 - clock_skew_ms as i64;
+        let wall_error_ms =
+            self.env.dice.between(0..=2 * clock_skew_ms) as i64 - clock_skew_ms as i64;
         Clock { speed, started_us: 0, wall_error_ms }
     }
 

@@ -34,7 +34,8 @@ impl fmt::Debug for Hosts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (listed, heading) =
             if self.0.count_ones() > 16 { (self.others(), "all but ") } else { (*self, "") };
-        let hosts = (0..Host::MAX).flat_map(|number| [Host::Node(number as u16), Host::Gateway(number)]);
+        let hosts =
+            (0..Host::MAX).flat_map(|number| [Host::Node(number as u16), Host::Gateway(number)]);
         let names: Vec<_> =
             hosts.filter(|&host| listed.contains(host)).map(|host| host.to_string()).collect();
         write!(f, "{heading}[{}]", names.join(" "))
@@ -55,13 +56,31 @@ pub struct Filter {
     pub from: Hosts,
     pub to: Hosts,
     pub only_shard: Option<ShardId>,
-    /// Messages are kept until the filter is lifted, as a stalled connection keeps them, or else lost.
+    /// Messages are kept until the filter is lifted, as a stalled connection keeps them, or else
+    /// lost.
     pub holds: bool,
 }
 
 impl Filter {
     pub fn losing(kinds: &[Kind], from: Hosts, to: Hosts) -> Filter {
         Filter { kinds: kinds.to_vec(), from, to, only_shard: None, holds: false }
+    }
+}
+
+/// How much longer than usual one machine takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Slowness {
+    /// For a shard's thread to get to a message.
+    pub cores_us: u64,
+    pub sync_us: u64,
+    /// For anything to reach it.
+    pub link_us: u64,
+}
+
+impl Slowness {
+    pub fn random(dice: &mut Dice) -> Slowness {
+        let mut draw = || dice.pick(&[0, 0, 30_000, 100_000]);
+        Slowness { cores_us: draw(), sync_us: draw(), link_us: draw() }
     }
 }
 
@@ -72,6 +91,10 @@ pub struct Network {
     delay_us: [[u64; MAX_REGIONS]; MAX_REGIONS],
     /// By host number.
     regions: [Region; 2 * Host::MAX],
+    /// By node.
+    pub slowness: [Slowness; Host::MAX],
+    /// Added for log entries alone, as on links that the log saturates.
+    pub append_delay_us: u64,
     filters: Vec<(FilterId, Filter, Vec<Packet>)>,
     filters_added: FilterId,
     /// When the last message that was sent so far arrives.
@@ -86,7 +109,15 @@ impl Network {
                 delay_us[from][to] = (rtt_ms * 500).max(100);
             }
         }
-        Network { delay_us, regions: [0; _], filters: Vec::new(), filters_added: 0, quiet_at_us: 0 }
+        Network {
+            delay_us,
+            regions: [0; _],
+            slowness: [Slowness::default(); _],
+            append_delay_us: 0,
+            filters: Vec::new(),
+            filters_added: 0,
+            quiet_at_us: 0,
+        }
     }
 
     pub fn place(&mut self, host: Host, region: Region) {
@@ -118,9 +149,22 @@ impl Network {
         None
     }
 
-    pub fn arrival_us(&mut self, packet: &Packet, now_us: u64, weather: &Weather, dice: &mut Dice) -> u64 {
+    pub fn arrival_us(
+        &mut self,
+        packet: &Packet,
+        now_us: u64,
+        weather: &Weather,
+        dice: &mut Dice,
+    ) -> u64 {
         let region = |host: Host| usize::from(self.regions[host.number()]);
         let mut at_us = now_us + self.delay_us[region(packet.from)][region(packet.to)];
+        if let Host::Node(node) = packet.to {
+            let slowness = self.slowness[usize::from(node)];
+            at_us += slowness.link_us + packet.message.shard().map_or(0, |_| slowness.cores_us);
+        }
+        if self.append_delay_us > 0 && packet.message.kind() == Kind::Append {
+            at_us += self.append_delay_us;
+        }
         if weather.jitter_us > 0 {
             at_us += dice.between(0..=weather.jitter_us);
         }

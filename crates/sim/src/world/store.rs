@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foldhash::quality::FixedState;
 use onetrip_commands::Cells;
 use onetrip_protocol::ids::Index;
-use onetrip_protocol::replica::{self, Checkpoint};
+use onetrip_protocol::replica::{self, ApplyBatch};
 
 use crate::dice::Dice;
 
@@ -38,7 +38,9 @@ impl Contents {
 
     pub fn write(&mut self, cell: Bytes, value: Option<Bytes>) -> Option<Bytes> {
         let hash = |value: &Option<Bytes>| {
-            value.as_ref().map_or(0, |value| FixedState::default().hash_one((&cell[..], &value[..])))
+            value
+                .as_ref()
+                .map_or(0, |value| FixedState::default().hash_one((&cell[..], &value[..])))
         };
         let added = hash(&value);
         let old = match value {
@@ -50,11 +52,23 @@ impl Contents {
     }
 }
 
+impl Cells for Contents {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        Contents::get(self, cell)
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.cells
+            .range::<[u8], _>((Included(from), Excluded(until)))
+            .all(|(cell, value)| visit(cell, value));
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Store {
     pub contents: Contents,
-    queued: VecDeque<Checkpoint>,
-    /// For each checkpoint that is applied and would not survive a power loss.
+    queued: VecDeque<ApplyBatch>,
+    /// For each apply batch that is applied and would not survive a power loss.
     volatile: VecDeque<(Index, Undo)>,
 }
 
@@ -63,25 +77,25 @@ impl Store {
         Store { contents, ..Store::default() }
     }
 
-    pub fn queue(&mut self, checkpoint: Checkpoint) {
-        self.queued.push_back(checkpoint);
+    pub fn queue(&mut self, apply_batch: ApplyBatch) {
+        self.queued.push_back(apply_batch);
     }
 
     pub fn apply_next(&mut self) -> Option<Index> {
-        let checkpoint = self.queued.pop_front()?;
-        let undo = checkpoint.writes().map(|(cell, value)| {
+        let apply_batch = self.queued.pop_front()?;
+        let undo = apply_batch.writes().map(|(cell, value)| {
             let cell = Bytes::copy_from_slice(cell);
             (cell.clone(), self.contents.write(cell, value.map(Bytes::copy_from_slice)))
         });
-        self.volatile.push_back((checkpoint.index, undo.collect()));
-        Some(checkpoint.index)
+        self.volatile.push_back((apply_batch.index, undo.collect()));
+        Some(apply_batch.index)
     }
 
     pub fn make_durable(&mut self, up_to: Index) {
         self.volatile.retain(|(index, _)| *index > up_to);
     }
 
-    /// What a crash leaves: all that is durable, and with luck some checkpoints after that.
+    /// What a crash leaves: all that is durable, and with luck some apply batches after that.
     pub fn after_crash(&self, luck: Option<&mut Dice>) -> Store {
         let kept = luck.map_or(0, |dice| dice.prefix(self.volatile.len()));
         let mut contents = self.contents.clone();
@@ -113,7 +127,8 @@ pub struct Reader<'a> {
 
 impl Reader<'_> {
     fn misses(&self) -> bool {
-        let misses = !self.cache.disk_allowed.get() && self.cache.dice.borrow_mut().chance(self.miss_chance);
+        let misses =
+            !self.cache.disk_allowed.get() && self.cache.dice.borrow_mut().chance(self.miss_chance);
         self.cache.missed.set(self.cache.missed.get() || misses);
         misses
     }
@@ -128,7 +143,8 @@ impl Cells for Reader<'_> {
         if from >= until || self.misses() {
             return;
         }
-        for (cell, value) in self.contents.cells.range::<[u8], _>((Included(from), Excluded(until))) {
+        for (cell, value) in self.contents.cells.range::<[u8], _>((Included(from), Excluded(until)))
+        {
             if !visit(cell, value) || self.misses() {
                 return;
             }

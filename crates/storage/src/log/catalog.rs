@@ -1,8 +1,9 @@
 //! What the log holds, and the proof that it still holds all of it.
 //!
 //! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the node's own values, and the
-//! [`Head`]. Each replica has two more groups, for its entries and for its witness batches. Batches are
-//! stored as entries because raft-engine keeps keyed values in memory. No group number is ever reused.
+//! [`Head`]. Each replica has two more groups, for its entries and for its witness batches. Batches
+//! are stored as entries because raft-engine keeps keyed values in memory. No group number is ever
+//! reused.
 //!
 //! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
 //! checksum over all the keyed values, and those in turn say which entries must exist.
@@ -11,11 +12,11 @@ use std::collections::{BTreeMap, HashSet};
 
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
-use raft::eraftpb::HardState;
+use onetrip_protocol::replica::raft::HardState;
 use raft_engine::{Command, LogBatch};
 use serde::{Deserialize, Serialize};
 
-use super::Engine;
+use super::engine::Engine;
 use crate::{CellsId, StorageError};
 
 const CATALOG_GROUP: u64 = 0;
@@ -25,7 +26,7 @@ const VALUE_PREFIX: u8 = b'v';
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Head {
-    stamp: u64,
+    lsn: u64,
     /// The exclusive or of the checksums of all other keyed values.
     checksum: u32,
     highest_cells: CellsId,
@@ -52,6 +53,9 @@ impl Span {
 pub struct ReplicaRecord {
     pub id: ReplicaId,
     pub cells: CellsId,
+    /// The cells were flushed with a state cell before this record named them. False until a joiner
+    /// has its snapshot.
+    pub has_state: bool,
     pub term: Term,
     pub vote: u64,
     pub commit: Index,
@@ -64,10 +68,11 @@ pub struct ReplicaRecord {
 }
 
 impl ReplicaRecord {
-    pub fn new(id: ReplicaId, cells: CellsId) -> ReplicaRecord {
+    pub fn new(id: ReplicaId, cells: CellsId, has_state: bool) -> ReplicaRecord {
         ReplicaRecord {
             id,
             cells,
+            has_state,
             term: 0,
             vote: 0,
             commit: 0,
@@ -78,9 +83,8 @@ impl ReplicaRecord {
         }
     }
 
-    /// Follows the cells, so installing a snapshot starts an empty log.
     pub fn entry_group(&self) -> u64 {
-        2 * self.cells.0
+        entry_group(self.cells)
     }
 
     pub fn hard_state(&self) -> HardState {
@@ -90,6 +94,12 @@ impl ReplicaRecord {
     pub fn groups(&self) -> [(u64, Span); 2] {
         [(self.entry_group(), self.entries), (self.witness_group, self.witness)]
     }
+}
+
+/// Each set of cells has two group numbers: an even one for entries, and the next for witness
+/// batches. Since the group follows the cells, installing a snapshot starts another log.
+pub fn entry_group(cells: CellsId) -> u64 {
+    2 * cells.0
 }
 
 /// The writer's copy of group 0, which runs one batch ahead of the engine's.
@@ -102,16 +112,25 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn recover(engine: &Engine) -> Result<Catalog, StorageError> {
-        let corrupt = |why: String| Err(StorageError::Corrupt(format!("the write-ahead log {why}")));
+        let corrupt =
+            |why: String| Err(StorageError::Corrupt(format!("the write-ahead log {why}")));
         let mut catalog = Catalog::default();
         if let Some(head) = engine.get(CATALOG_GROUP, HEAD_KEY) {
-            let Ok(head) = codec::decode(&head) else { return corrupt("has an unreadable head".into()) };
+            let Ok(head) = codec::decode(&head) else {
+                return corrupt("has an unreadable head".into());
+            };
             catalog.head = head;
         }
-        engine.scan_raw_messages(CATALOG_GROUP, Some(&[REPLICA_PREFIX]), None, false, |key, value| {
-            catalog.checksums.insert(key.to_vec(), checksum(key, value));
-            true
-        })?;
+        engine.scan_raw_messages(
+            CATALOG_GROUP,
+            Some(&[REPLICA_PREFIX]),
+            None,
+            false,
+            |key, value| {
+                catalog.checksums.insert(key.to_vec(), checksum(key, value));
+                true
+            },
+        )?;
         if catalog.checksums.values().fold(0, |all, one| all ^ one) != catalog.head.checksum {
             return corrupt("has lost some of its records".into());
         }
@@ -121,7 +140,9 @@ impl Catalog {
                 let Some((first, last)) = span.first_and_last() else { continue };
                 let has_first = engine.first_index(group).is_some_and(|found| found <= first);
                 if !has_first || engine.last_index(group) != Some(last) {
-                    return corrupt(format!("has lost some of shard {shard}'s entries {first} to {last}"));
+                    return corrupt(format!(
+                        "has lost some of shard {shard}'s entries {first} to {last}"
+                    ));
                 }
             }
         }
@@ -134,7 +155,8 @@ impl Catalog {
         let mut named = HashSet::from([CATALOG_GROUP]);
         for (group, span) in self.replicas.values().flat_map(ReplicaRecord::groups) {
             named.insert(group);
-            if let (Some(first), Some(last)) = (engine.first_index(group), engine.last_index(group)) {
+            if let (Some(first), Some(last)) = (engine.first_index(group), engine.last_index(group))
+            {
                 let index = if span.is_empty() { last + 1 } else { span.first };
                 if first < index {
                     batch.add_command(group, Command::Compact { index });
@@ -148,23 +170,37 @@ impl Catalog {
         Ok(())
     }
 
-    pub fn stamp(&self) -> u64 {
-        self.head.stamp
+    pub fn lsn(&self) -> u64 {
+        self.head.lsn
     }
 
     pub fn unused_cells(&self) -> CellsId {
         self.head.highest_cells.next()
     }
 
+    /// Keeps these cells' id, and so their groups, from being used again after a restart.
+    pub fn note_used(&mut self, cells: CellsId) {
+        self.head.highest_cells = self.head.highest_cells.max(cells);
+    }
+
     pub fn replica(&self, shard: ShardId) -> Option<ReplicaRecord> {
         self.replicas.get(&shard).cloned()
     }
 
-    pub fn set_replica(&mut self, batch: &mut LogBatch, shard: ShardId, record: Option<ReplicaRecord>) {
-        self.set(batch, replica_key(shard), record.as_ref().map(|record| codec::encode(record).into()));
+    pub fn set_replica(
+        &mut self,
+        batch: &mut LogBatch,
+        shard: ShardId,
+        record: Option<ReplicaRecord>,
+    ) {
+        self.set(
+            batch,
+            replica_key(shard),
+            record.as_ref().map(|record| codec::encode(record).into()),
+        );
         match record {
             Some(record) => {
-                self.head.highest_cells = self.head.highest_cells.max(record.cells);
+                self.note_used(record.cells);
                 self.replicas.insert(shard, record)
             }
             None => self.replicas.remove(&shard),
@@ -175,11 +211,11 @@ impl Catalog {
         self.set(batch, value_key(key), Some(value));
     }
 
-    /// Ends a batch, and returns its stamp.
-    pub fn seal(&mut self, batch: &mut LogBatch) -> u64 {
-        self.head.stamp += 1;
+    /// Ends a batch, and returns its LSN.
+    pub fn finish_batch(&mut self, batch: &mut LogBatch) -> u64 {
+        self.head.lsn += 1;
         put(batch, HEAD_KEY.to_vec(), codec::encode(&self.head).into());
-        self.head.stamp
+        self.head.lsn
     }
 
     fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Option<Vec<u8>>) {
@@ -237,6 +273,7 @@ fn checksum(key: &[u8], value: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(key);
     hasher.update(value);
-    // A CRC is linear, so like changes to two values could cancel out in the head. Multiplying is not.
+    // A CRC is linear, so like changes to two values could cancel out in the head. Multiplying is
+    // not.
     hasher.finalize().wrapping_mul(0x9e37_79b1)
 }

@@ -1,4 +1,5 @@
-//! Reads and writes of any size, past the page cache. Once files are reused, that halves what an fsync costs.
+//! Reads and writes of any size, past the page cache. Once files are reused, that halves what an
+//! fsync costs.
 
 use std::fs::File;
 use std::io;
@@ -33,7 +34,8 @@ pub struct DirectFile(File);
 impl DirectFile {
     /// `None` where the file system can't do it.
     pub fn open(path: &Path) -> Option<DirectFile> {
-        let file = File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).ok()?;
+        let file =
+            File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).ok()?;
         // Some agree to open, and then want larger blocks.
         file.read_at(Buffer::default().blocks(BLOCK), BLOCK as u64).ok()?;
         Some(DirectFile(file))
@@ -43,7 +45,8 @@ impl DirectFile {
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         let (skip, mut buffer) = (offset as usize % BLOCK, Buffer::default());
         let blocks = buffer.blocks(skip + into.len());
-        let count = self.0.read_at(blocks, offset - skip as u64)?.saturating_sub(skip).min(into.len());
+        let count =
+            self.0.read_at(blocks, offset - skip as u64)?.saturating_sub(skip).min(into.len());
         into[..count].copy_from_slice(&blocks[skip..][..count]);
         Ok(count)
     }
@@ -51,10 +54,13 @@ impl DirectFile {
 
 /// Appends by writing the last block again with more in it, as the page cache would.
 ///
-/// It is good only while each append succeeds and begins where the last ended, and nothing else writes the file.
+/// It is good only while each append succeeds and begins where the last ended, and nothing else
+/// writes the file.
 pub struct Appender {
     /// Begins with the bytes that the last block has so far.
     buffer: Buffer,
+    /// Where the next append must begin.
+    end: u64,
 }
 
 impl Appender {
@@ -63,7 +69,12 @@ impl Appender {
         if kept > 0 {
             file.0.read_exact_at(buffer.blocks(BLOCK), offset - kept)?;
         }
-        Ok(Appender { buffer })
+        Ok(Appender { buffer, end: offset })
+    }
+
+    /// An append that begins here leaves the blocks before this one alone.
+    pub fn block_start(offset: u64) -> u64 {
+        offset - offset % BLOCK as u64
     }
 
     /// How far an append that ends here really writes. The rest is zeros.
@@ -72,6 +83,8 @@ impl Appender {
     }
 
     pub fn append(&mut self, file: &DirectFile, bytes: &[u8], offset: u64) -> io::Result<()> {
+        assert_eq!(offset, self.end, "the buffer holds the block in which the last append ended");
+        self.end += bytes.len() as u64;
         let kept = offset as usize % BLOCK;
         let (start, filled) = (offset - kept as u64, kept + bytes.len());
         let blocks = self.buffer.blocks(filled);
@@ -97,7 +110,9 @@ mod tests {
         let Some(direct) = DirectFile::open(file.path()) else { return };
         let (mut random, mut appender, mut all) =
             (SmallRng::seed_from_u64(1), Appender::starting_at(&direct, 0).unwrap(), Vec::new());
-        for length in [BLOCK, 1, BLOCK - 1, 2 << 20].into_iter().chain((1..200).map(|n| n * n % 9000)) {
+        for length in
+            [BLOCK, 1, BLOCK - 1, 2 << 20].into_iter().chain((1..200).map(|n| n * n % 9000))
+        {
             let bytes: Vec<u8> = (0..length).map(|_| random.random()).collect();
             if random.random_bool(0.2) {
                 appender = Appender::starting_at(&direct, all.len() as u64).unwrap();

@@ -1,44 +1,55 @@
 //! raft-engine's way to the disk, with the guards that it lacks.
 //!
 //! On opening, raft-engine cuts a file off at the first batch that it can't read, taking it for a
-//! write that a crash tore. If that batch had been synced, the node would carry on having forgotten a
-//! vote or a witness record. [`Files`] forbids the cut in all but the newest file, and [`super::stamp`]
-//! notices it there.
+//! write that a crash tore. If that batch had been synced, the node would carry on having forgotten
+//! a vote or a witness record. [`Files`] forbids the cut in all but the newest file, and
+//! [`super::watermarks`] notices it there. That also keeps each finished file's length, since one
+//! that has lost whole batches reads well.
 
+use std::cell::Cell;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise, posix_fallocate};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
-use crate::error::Alarm;
+use super::watermarks::LengthWatermarks;
+use crate::alarm::Alarm;
 use crate::{StorageError, folder};
 
 pub struct Files {
     /// The newest file of each of raft-engine's two queues, as found on opening.
     newest: Vec<PathBuf>,
+    lengths: Arc<LengthWatermarks>,
     alarm: Arc<Alarm>,
 }
 
 impl Files {
     pub fn scan(dir: &Path, alarm: Arc<Alarm>) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
-        let paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        let newest_of =
-            |queue| paths.iter().filter(|path| path.extension().is_some_and(|end| end == queue)).max();
+        let paths =
+            fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        let newest_of = |queue| {
+            paths.iter().filter(|path| path.extension().is_some_and(|end| end == queue)).max()
+        };
         let newest: Vec<PathBuf> =
             ["raftlog", "rewrite"].into_iter().filter_map(newest_of).cloned().collect();
-        // A killed process leaves writes that are readable but not yet durable. We will act on them.
+        // A killed process leaves writes that are readable but not yet durable. We will act on
+        // them.
         for path in &newest {
             File::open(path)?.sync_data()?;
         }
+        let lengths = Arc::new(LengthWatermarks::open(dir)?);
         folder::sync_dir(dir)?;
-        Ok(Files { newest, alarm })
+        paths.iter().try_for_each(|path| lengths.check(path))?;
+        paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
+        Ok(Files { newest, lengths, alarm })
     }
 
     pub fn found_none(&self) -> bool {
@@ -50,9 +61,10 @@ impl Files {
         Ok(LogFile {
             file: options.open(path)?,
             direct: is_appended_to(path).then(|| DirectFile::open(path)).flatten(),
-            has_writer: AtomicBool::new(false),
+            written_from: AtomicU64::new(NO_WRITER),
             path: path.to_owned(),
             may_be_torn,
+            lengths: self.lengths.clone(),
             alarm: self.alarm.clone(),
         })
     }
@@ -63,17 +75,42 @@ fn is_appended_to(path: &Path) -> bool {
     path.extension().is_some_and(|queue| queue == "raftlog")
 }
 
+/// A start visits every batch, and then each replica reads its own entries out of them. Written
+/// directly, none is cached, so that takes thousands of scattered reads. A disk with few operations
+/// a second is much quicker in order.
+fn read_ahead(path: &Path) -> io::Result<()> {
+    /// The kernel ignores advice beyond its own window.
+    const STEP_BYTES: usize = 2 << 20;
+    let file = File::open(path)?;
+    for offset in (0..file.metadata()?.len()).step_by(STEP_BYTES) {
+        advise(&file, offset as i64, STEP_BYTES as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+    }
+    Ok(())
+}
+
+/// Zero `bytes` means up to the end of the file. The kernel may ignore advice, so a failure is
+/// ignored too.
+fn advise(file: &File, offset: i64, bytes: i64, advice: PosixFadviseAdvice) {
+    _ = posix_fadvise(file.as_raw_fd(), offset, bytes, advice);
+}
+
 impl FileSystem for Files {
     type Handle = LogFile;
     type Reader = Cursor;
-    type Writer = Pen;
+    type Writer = FileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.handle(path.as_ref(), File::options().read(true).write(true).create(true).truncate(false))
+        self.handle(
+            path.as_ref(),
+            File::options().read(true).write(true).create(true).truncate(false),
+        )
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.handle(path.as_ref(), File::options().read(true).write(permission == Permission::ReadWrite))
+        self.handle(
+            path.as_ref(),
+            File::options().read(true).write(permission == Permission::ReadWrite),
+        )
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -88,29 +125,50 @@ impl FileSystem for Files {
         Ok(Cursor { handle, offset: 0 })
     }
 
-    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Pen> {
-        handle.has_writer.store(true, Ordering::Release);
-        // Each direct write would otherwise have to drop the cached pages of a reused file.
-        // SAFETY: the descriptor is open for as long as `handle` lives. It is only advice.
-        unsafe { libc::posix_fadvise(handle.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<FileWriter> {
         let length = handle.file_size()? as u64;
-        Ok(Pen { cursor: Cursor { handle, offset: 0 }, length, appender: None })
+        // A file that was found on opening is appended to. Any other is new, or reused from its
+        // start.
+        let whole_blocks = if handle.may_be_torn { Appender::block_start(length) } else { 0 };
+        handle.written_from.store(whole_blocks, Ordering::Release);
+        if whole_blocks > 0 {
+            handle.forbid_reading_ahead();
+        }
+        // Each direct write would otherwise have to drop the cached pages of a reused file.
+        handle.drop_cached_pages();
+        Ok(FileWriter { cursor: Cursor { handle, offset: 0 }, length, appender: None })
     }
 }
+
+const NO_WRITER: u64 = u64::MAX;
 
 pub struct LogFile {
     file: File,
     direct: Option<DirectFile>,
-    /// While it has, reads too pass the page cache by, which could keep a block from before a write.
-    has_writer: AtomicBool,
+    /// Reads beyond this pass the page cache by, which could keep a block from before a write.
+    /// Those below must not: after a restart every replica reads the same batches for its own
+    /// entries, and each would go to the disk.
+    written_from: AtomicU64,
     path: PathBuf,
     may_be_torn: bool,
+    lengths: Arc<LengthWatermarks>,
     alarm: Arc<Alarm>,
 }
 
 impl LogFile {
+    fn drop_cached_pages(&self) {
+        advise(&self.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
+
+    /// Keeps the kernel from caching more than is asked for, which could be a block that is being
+    /// written.
+    fn forbid_reading_ahead(&self) {
+        advise(&self.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
+    }
+
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
-        match self.direct.as_ref().filter(|_| self.has_writer.load(Ordering::Acquire)) {
+        let may_change = offset + into.len() as u64 > self.written_from.load(Ordering::Acquire);
+        match self.direct.as_ref().filter(|_| may_change) {
             Some(direct) => direct.read_at(into, offset),
             None => self.file.read_at(into, offset),
         }
@@ -139,6 +197,22 @@ impl Handle for LogFile {
     }
 }
 
+/// A file's descriptor, and an offset in it.
+pub type Location = (i32, u64);
+
+thread_local! {
+    /// Set during [`locate`], and then to the location that was asked for.
+    static LOCATING: Cell<Option<Option<Location>>> = const { Cell::new(None) };
+}
+
+/// Where `read` would read the log, which raft-engine has no way to ask. The read itself fails at
+/// once.
+pub fn locate(read: impl FnOnce()) -> Option<Location> {
+    LOCATING.set(Some(None));
+    read();
+    LOCATING.take().flatten()
+}
+
 pub struct Cursor {
     handle: Arc<LogFile>,
     offset: u64,
@@ -147,19 +221,26 @@ pub struct Cursor {
 impl Read for Cursor {
     /// raft-engine takes a short read for the end of the file.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if LOCATING.get().is_some() {
+            LOCATING.set(Some(Some((self.handle.file.as_raw_fd(), self.offset))));
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let mut filled = 0;
         while filled < buffer.len() {
             match self.handle.read_at(&mut buffer[filled..], self.offset + filled as u64) {
-                // A purged file may be shredded under a slow reader. raft-engine panics on a block that is
-                // too short, but after an error the entry is looked up again.
+                // A purged file may be truncated under a slow reader. raft-engine panics on a block
+                // that is too short, but after an error the entry is looked up again.
                 Ok(0) if self.handle.file.metadata().is_ok_and(|facts| facts.nlink() == 0) => {
                     return Err(io::ErrorKind::NotFound.into());
                 }
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                // Recovery would cut the file off here, as if the data and not the read were at fault.
-                Err(error) => self.handle.alarm.halt(StorageError::io("reading the write-ahead log", &error)),
+                // Recovery would cut the file off here, as if the data and not the read were at
+                // fault.
+                Err(error) => {
+                    self.handle.alarm.halt(StorageError::io("reading the write-ahead log", &error))
+                }
             }
         }
         self.offset += filled as u64;
@@ -178,22 +259,24 @@ impl Seek for Cursor {
     }
 }
 
-pub struct Pen {
+pub struct FileWriter {
     cursor: Cursor,
     /// The file is at least this long.
     length: u64,
-    /// Invariant: present only if the last thing done with this pen was an append by it that succeeded.
+    /// Invariant: present only if the last thing done with this writer was an append by it that
+    /// succeeded.
     appender: Option<Appender>,
 }
 
-impl Write for Pen {
+impl Write for FileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Cursor { handle, offset } = &mut self.cursor;
         let (end, appender) = (*offset + bytes.len() as u64, self.appender.take());
         // Padding must not make the file longer: raft-engine would not know to cut it off.
         match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
             Some(direct) => {
-                let mut appender = appender.map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
+                let mut appender =
+                    appender.map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
                 appender.append(direct, bytes, *offset)?;
                 self.appender = Some(appender);
             }
@@ -208,20 +291,26 @@ impl Write for Pen {
     }
 }
 
-impl Seek for Pen {
+impl Seek for FileWriter {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         self.appender = None;
         self.cursor.seek(to)
     }
 }
 
-impl Drop for Pen {
+impl Drop for FileWriter {
     fn drop(&mut self) {
-        self.cursor.handle.has_writer.store(false, Ordering::Release);
+        let Cursor { handle, offset } = &self.cursor;
+        handle.written_from.store(NO_WRITER, Ordering::Release);
+        // raft-engine syncs a file before it lets go of it, and any failure of that has raised the
+        // alarm.
+        if handle.alarm.check().is_ok() {
+            handle.lengths.raise(&handle.path, *offset);
+        }
     }
 }
 
-impl WriteExt for Pen {
+impl WriteExt for FileWriter {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.length = self.seek(SeekFrom::Start(offset as u64))?;
         self.cursor.handle.file.set_len(self.length)
@@ -229,13 +318,8 @@ impl WriteExt for Pen {
 
     /// Grows the file in steps, so that most fsyncs have no new length to save.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        // SAFETY: the descriptor is open for as long as `handle` lives.
-        match unsafe {
-            libc::posix_fallocate(self.cursor.handle.file.as_raw_fd(), offset as i64, size as i64)
-        } {
-            0 => self.length = (offset + size) as u64,
-            code => return Err(io::Error::from_raw_os_error(code)),
-        }
+        posix_fallocate(self.cursor.handle.file.as_raw_fd(), offset as i64, size as i64)?;
+        self.length = (offset + size) as u64;
         Ok(())
     }
 }
@@ -245,28 +329,31 @@ mod tests {
     use super::*;
 
     fn files_in(dir: &Path) -> Files {
-        Files::scan(dir, Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}"))))).unwrap()
+        Files::scan(dir, Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}")))))
+            .unwrap()
     }
 
     #[test]
     fn a_direct_append_keeps_what_was_written_otherwise_or_after_a_seek() {
         let dir = tempfile::tempdir().unwrap();
         let (files, path) = (files_in(dir.path()), dir.path().join("1.raftlog"));
-        let mut pen = files.new_writer(Arc::new(files.create(&path).unwrap())).unwrap();
-        pen.allocate(0, 5000).unwrap();
-        pen.write_all(&[1; 100]).unwrap();
+        let mut writer = files.new_writer(Arc::new(files.create(&path).unwrap())).unwrap();
+        writer.allocate(0, 5000).unwrap();
+        writer.write_all(&[1; 100]).unwrap();
         // Too near the end of the file to be padded.
-        pen.write_all(&[2; 4100]).unwrap();
-        pen.allocate(5000, 20_000).unwrap();
-        pen.write_all(&[3; 4100]).unwrap();
-        pen.seek(SeekFrom::Start(4300)).unwrap();
-        pen.write_all(&[4; 100]).unwrap();
-        pen.truncate(4400).unwrap();
-        assert!(fs::read(path).unwrap() == [&[1; 100][..], &[2; 4100], &[3; 100], &[4; 100]].concat());
+        writer.write_all(&[2; 4100]).unwrap();
+        writer.allocate(5000, 20_000).unwrap();
+        writer.write_all(&[3; 4100]).unwrap();
+        writer.seek(SeekFrom::Start(4300)).unwrap();
+        writer.write_all(&[4; 100]).unwrap();
+        writer.truncate(4400).unwrap();
+        assert!(
+            fs::read(path).unwrap() == [&[1; 100][..], &[2; 4100], &[3; 100], &[4; 100]].concat()
+        );
     }
 
     #[test]
-    fn a_read_of_a_file_that_was_shredded_meanwhile_fails_instead_of_being_short() {
+    fn a_read_of_a_deleted_file_that_was_truncated_meanwhile_fails_instead_of_being_short() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("1.rewrite");
         fs::write(&path, [1; 100]).unwrap();

@@ -1,105 +1,71 @@
 //! The write-ahead log: one raft-engine for all shards, and one thread that commits them in groups.
 //!
-//! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is gone.
+//! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is
+//!   gone.
+//! - [`shared`]: the queue of changes, and whatever else the threads share.
 //! - [`writer`]: turns changes into synced batches.
 //! - [`reader`]: reads entries back for followers that are behind.
+//! - [`history`]: entries that no replica needs, kept for the change feed.
+//! - [`prefetch`]: reads them back for all replicas at once, at a start.
+//! - [`purging`]: frees old files.
+//! - [`engine`]: reading from raft-engine.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
-//! - [`stamp`]: how far the log is known to have got.
+//! - [`watermarks`]: how far the log is known to have got.
 
 mod catalog;
 mod direct;
+mod engine;
 mod files;
+mod history;
+mod prefetch;
+mod purging;
 mod reader;
-mod stamp;
+mod shared;
+mod watermarks;
 mod writer;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_protocol::ids::{ReplicaId, ShardId};
-use onetrip_protocol::replica::{LogReader, Save};
+use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::replica::LogReader;
 use parking_lot::{Condvar, Mutex};
-use raft::eraftpb::Entry;
-use raft_engine::{Config, MessageExt, ReadableSize};
+use raft_engine::{Config, ReadableSize};
 
 use self::catalog::{Catalog, ReplicaRecord};
+use self::engine::{Engine, read};
 use self::files::Files;
+pub use self::history::{Holds, LogPage};
+use self::prefetch::Prefetched;
 use self::reader::{Fetchers, Reader};
-use self::stamp::StampFloor;
+pub(crate) use self::shared::Change;
+pub use self::shared::ShardSave;
+use self::shared::{Shared, Synced};
+use self::watermarks::LsnWatermark;
 use self::writer::Writer;
-use crate::chore::{Chore, Rest};
-use crate::error::Alarm;
+use crate::alarm::Alarm;
+use crate::background::BackgroundThread;
 use crate::stats::SyncCounters;
+use crate::watchdog::Stopwatch;
 use crate::{CellsId, DiskSettings, DiskStats, StorageError};
 
-/// Submitters wait while this much is queued, so a stalled disk slows the shards instead of filling memory.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
-const PURGE_EVERY: Duration = Duration::from_millis(500);
-
-type Engine = raft_engine::Engine<Files>;
-type Synced = Box<dyn FnOnce() + Send>;
-
-pub struct ShardSave {
-    pub shard: ShardId,
-    pub save: Save,
-    /// The flushed cells that `save.install_snapshot` switches to.
-    pub snapshot_cells: Option<CellsId>,
-}
-
-pub(crate) enum Change {
-    Save(ShardSave),
-    Create { shard: ShardId, id: ReplicaId, cells: CellsId },
-    Remove { shard: ShardId },
-    Put { key: String, value: Vec<u8> },
-}
-
-impl Change {
-    fn bytes(&self) -> usize {
-        let Change::Save(ShardSave { save, .. }) = self else { return 0 };
-        let entries: usize = save.entries.iter().map(|entry| entry.data.len()).sum();
-        size_of::<Change>() + entries + save.records.as_ref().map_or(0, |(_, batch)| batch.len())
-    }
-}
-
-struct RaftEntry;
-
-impl MessageExt for RaftEntry {
-    type Entry = Entry;
-
-    fn index(entry: &Entry) -> u64 {
-        entry.index
-    }
-}
-
-#[derive(Default)]
-struct Queue {
-    changes: Vec<Change>,
-    waiters: Vec<Synced>,
-    bytes: usize,
-    /// The log is being dropped or has failed. Nothing more is accepted.
-    closed: bool,
-}
-
-struct Shared {
-    engine: Engine,
-    queue: Mutex<Queue>,
-    has_work: Condvar,
-    has_room: Condvar,
-    stamp: AtomicU64,
-    counters: SyncCounters,
-    alarm: Arc<Alarm>,
-}
+/// The log is behind once this much is queued. The shards then take on no more, but still answer
+/// heartbeats.
+const BEHIND_BYTES: usize = 16 << 20;
+/// Submitters wait while this much is queued, so that a stalled disk never fills the memory.
+const MAX_QUEUED_BYTES: usize = 2 * BEHIND_BYTES;
 
 pub(crate) struct Log {
     shared: Arc<Shared>,
     unused_cells: CellsId,
     writer: Option<JoinHandle<()>>,
     fetchers: Fetchers,
-    _purging: Chore,
+    /// Each replica takes its own as it is loaded.
+    prefetched: Mutex<Prefetched>,
+    _purging: BackgroundThread,
 }
 
 impl Log {
@@ -109,8 +75,7 @@ impl Log {
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
     ) -> Result<Log, StorageError> {
-        let files =
-            Files::scan(dir, alarm.clone()).map_err(|error| StorageError::io("opening the log", &error))?;
+        let files = Files::scan(dir, alarm.clone()).map_err(raft_engine::Error::Io)?;
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }
@@ -118,13 +83,14 @@ impl Log {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(settings.log_bytes / 32),
-            purge_threshold: ReadableSize(settings.log_bytes),
+            // This does not count the files of what a purge has copied, which are usually one.
+            purge_threshold: ReadableSize(settings.log_bytes - settings.log_bytes / 32),
             recovery_threads: 2,
             ..Config::default()
         };
         let engine = Engine::open_with_file_system(config, Arc::new(files))?;
         let catalog = Catalog::recover(&engine)?;
-        let floor = StampFloor::open(dir, catalog.stamp())?;
+        let watermark = LsnWatermark::open(dir, catalog.lsn())?;
         catalog.drop_unnamed(&engine)?;
 
         let unused_cells = catalog.unused_cells();
@@ -133,20 +99,27 @@ impl Log {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             has_room: Condvar::new(),
-            stamp: AtomicU64::new(catalog.stamp()),
+            lsn: AtomicU64::new(catalog.lsn()),
             counters: SyncCounters::default(),
+            totals: purging::Totals::default(),
+            stopwatch: Stopwatch::default(),
             alarm,
         });
-        let writer = Writer::new(shared.clone(), catalog, floor);
-        let (purged, sync_gap) = (shared.clone(), settings.sync_gap);
-        let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run(sync_gap));
+        let writer = Writer::new(shared.clone(), catalog, watermark);
+        let (purged, batch_interval) = (shared.clone(), settings.batch_interval);
+        let writer = thread::Builder::new()
+            .name("log-write".into())
+            .spawn(move || writer.run(batch_interval));
         let writer = Some(writer.expect("the system can start a thread"));
-        let _purging = Chore::start("log-purge", move |rest| purge(&purged, rest));
-        Ok(Log { fetchers: Fetchers::start(&shared), shared, unused_cells, writer, _purging })
+        let _purging = BackgroundThread::start("log-purge", move |sleeper| {
+            purging::run(&purged.engine, &purged.totals, &purged.alarm, sleeper)
+        });
+        let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
+        Ok(Log { fetchers, prefetched, shared, unused_cells, writer, _purging })
     }
 
-    pub fn stamp(&self) -> u64 {
-        self.shared.stamp.load(Ordering::Acquire)
+    pub fn lsn(&self) -> u64 {
+        self.shared.lsn.load(Ordering::Acquire)
     }
 
     /// The log has never named these cells or any later ones, as of its opening.
@@ -166,20 +139,37 @@ impl Log {
         catalog::read_replicas(&self.shared.engine)
     }
 
-    pub fn witness_batches(&self, record: &ReplicaRecord) -> Result<Vec<(u64, Bytes)>, StorageError> {
-        let entries = read(
-            &self.shared.engine,
-            record.witness_group,
-            record.witness.first,
-            record.witness.next,
-            u64::MAX,
-        )?;
+    /// Reads each replica's witness records, and its entries after the index that `stored` gives
+    /// for it.
+    pub fn prefetch(&self, stored: impl Fn(&ReplicaRecord) -> Index) {
+        let wanted = self.replicas().into_iter().flat_map(|(_, record)| {
+            let unstored =
+                record.entries.first.max(stored(&record).saturating_add(1))..record.entries.next;
+            [
+                (record.entry_group(), unstored),
+                (record.witness_group, record.witness.first..record.witness.next),
+            ]
+        });
+        *self.prefetched.lock() = prefetch::prefetch(&self.shared.engine, wanted.collect());
+    }
+
+    pub fn witness_batches(
+        &self,
+        record: &ReplicaRecord,
+    ) -> Result<Vec<(u64, Bytes)>, StorageError> {
+        let (group, span) = (record.witness_group, record.witness);
+        let prefetched = self.prefetched.lock().remove(&group);
+        let entries = match prefetched {
+            Some(entries) => entries.into(),
+            None => read(&self.shared.engine, group, span.first, span.next, u64::MAX)?,
+        };
         let numbers = record.first_witness_number..;
         Ok(numbers.zip(entries.into_iter().map(|entry| entry.data)).collect())
     }
 
-    pub fn reader(&self, shard: ShardId) -> Box<dyn LogReader> {
-        Box::new(Reader::new(self.shared.clone(), shard, self.fetchers.clone()))
+    pub fn reader(&self, shard: ShardId, record: &ReplicaRecord) -> Box<dyn LogReader> {
+        let prefetched = self.prefetched.lock().remove(&record.entry_group()).unwrap_or_default();
+        Box::new(Reader::new(self.shared.clone(), shard, self.fetchers.clone(), prefetched))
     }
 
     /// Each shard's save is atomic, and so is a list of other changes. If saving fails, `synced` is
@@ -199,15 +189,74 @@ impl Log {
         }
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.shared.queue.lock().bytes >= BEHIND_BYTES
+    }
+
     pub fn commit(&self, changes: Vec<Change>) -> Result<(), StorageError> {
         let (done, wait) = mpsc::sync_channel(1);
         self.submit(changes, Box::new(move || done.send(()).expect("the caller is waiting")));
-        wait.recv().map_err(|_| self.shared.alarm.check().expect_err("only a failure drops a waiter"))
+        wait.recv()
+            .map_err(|_| self.shared.alarm.check().expect_err("only a failure drops a waiter"))
+    }
+
+    pub fn stopwatch(&self) -> &Stopwatch {
+        &self.shared.stopwatch
     }
 
     pub fn report(&self, stats: &mut DiskStats) {
         self.shared.counters.report(stats);
         stats.log_bytes = self.shared.engine.get_used_size() as u64;
+    }
+
+    /// Committed entries of the replica that has these cells, from `from` and short of `until`.
+    /// Blocks.
+    ///
+    /// The replica carries on meanwhile, so a failure is damage only if the log still claims the
+    /// entries afterwards.
+    pub fn history(
+        &self,
+        (shard, cells): (ShardId, CellsId),
+        (from, until): (Index, Index),
+        max_bytes: u64,
+    ) -> Result<LogPage, StorageError> {
+        assert!(from < until);
+        let engine = &self.shared.engine;
+        let lack = || match catalog::read_replica(engine, shard)
+            .filter(|record| record.cells == cells)
+        {
+            None => Some(LogPage::Absent),
+            Some(record) if record.entries.is_empty() => Some(LogPage::Compacted { first: until }),
+            Some(record) if record.entries.next < until => Some(LogPage::Absent),
+            Some(record) => (from < record.entries.first)
+                .then_some(LogPage::Compacted { first: record.entries.first }),
+        };
+        if let Some(lack) = lack() {
+            return Ok(lack);
+        }
+        match read(engine, catalog::entry_group(cells), from, until, max_bytes) {
+            Ok(entries) if entries.is_empty() => Ok(LogPage::Absent),
+            Ok(entries) => Ok(LogPage::Entries(entries)),
+            Err(error) => lack().ok_or_else(|| self.shared.alarm.raise(error)),
+        }
+    }
+
+    /// Each replica's shard, and the indexes of the first and last entries that its log has.
+    pub fn spans(&self) -> Vec<(ShardId, (Index, Index))> {
+        let replicas = self.replicas().into_iter();
+        replicas
+            .filter_map(|(shard, record)| Some((shard, record.entries.first_and_last()?)))
+            .collect()
+    }
+
+    /// The bytes of entries and witness records that were appended since the log was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.shared.totals.appended_bytes()
+    }
+
+    /// Submits a change that nobody waits for.
+    pub fn submit_alone(&self, change: Change) {
+        self.submit(vec![change], Box::new(|| {}));
     }
 }
 
@@ -218,33 +267,4 @@ impl Drop for Log {
         // A thread that panicked has said so already.
         let _ = self.writer.take().map(JoinHandle::join);
     }
-}
-
-/// Frees old files, first copying out the little that is still live in them. That can take long, so
-/// it has a thread of its own.
-fn purge(shared: &Shared, rest: &Rest) -> Option<()> {
-    loop {
-        rest.take(PURGE_EVERY)?;
-        shared.engine.purge_expired_files().map_err(|error| shared.alarm.raise(error)).ok()?;
-    }
-}
-
-/// raft-engine looks an entry up and reads it in two steps, and a purge may move it in between
-/// (its issue 370). A lock against purges would stall the shard, so a failed read looks again.
-fn read(
-    engine: &Engine,
-    group: u64,
-    from: u64,
-    until: u64,
-    max_bytes: u64,
-) -> Result<Vec<Entry>, StorageError> {
-    let limit = usize::try_from(max_bytes).ok();
-    let attempt = || {
-        let mut entries = Vec::new();
-        if from < until {
-            engine.fetch_entries_to::<RaftEntry>(group, from, until, limit, &mut entries)?;
-        }
-        Ok::<_, raft_engine::Error>(entries)
-    };
-    Ok(attempt().or_else(|_| attempt()).or_else(|_| attempt())?)
 }

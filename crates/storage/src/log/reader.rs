@@ -1,7 +1,7 @@
 //! Reads old entries back. For a follower that has fallen behind, other threads do it.
 //!
-//! A shard's entries lie scattered among those of all others, so a page of small ones takes hundreds of
-//! reads. A leader that waited for those would go silent, and be deposed.
+//! A shard's entries lie scattered among those of all others, so a page of small ones takes
+//! hundreds of reads. A leader that waited for those would go silent, and be deposed.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
@@ -10,12 +10,17 @@ use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::replica::LogReader;
+use onetrip_protocol::replica::raft::Entry;
 use parking_lot::Mutex;
-use raft::eraftpb::Entry;
 
-use super::{Shared, catalog, read};
+use super::catalog;
+use super::engine::read;
+use super::shared::Shared;
 
 const THREADS: usize = 4;
+/// A third of a share of the cores, and a lower priority on the disk. No player waits for these
+/// reads.
+const NICER_BY: i32 = 5;
 /// For each replica: one for every follower that it can have.
 const MOST_PAGES: usize = 8;
 /// A page that is not collected in this time was for a follower that has gone.
@@ -24,7 +29,7 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 /// Empty if its entries were compacted before they could be read.
 type Page = OnceLock<(Vec<Entry>, Instant)>;
 
-struct Order {
+struct FetchRequest {
     shard: ShardId,
     from: Index,
     until: Index,
@@ -32,21 +37,23 @@ struct Order {
     page: Weak<Page>,
 }
 
-/// The threads end with the last clone of this. Each replica has at most [`MOST_PAGES`] orders waiting.
+/// The threads end with the last clone of this. Each replica has at most [`MOST_PAGES`] requests
+/// waiting.
 #[derive(Clone)]
-pub struct Fetchers(mpsc::Sender<Order>);
+pub struct Fetchers(mpsc::Sender<FetchRequest>);
 
 impl Fetchers {
     pub fn start(shared: &Arc<Shared>) -> Fetchers {
-        let (orders, waiting) = mpsc::channel::<Order>();
+        let (requests, waiting) = mpsc::channel::<FetchRequest>();
         let waiting = Arc::new(Mutex::new(waiting));
         for _ in 0..THREADS {
             let (shared, waiting) = (Arc::downgrade(shared), waiting.clone());
-            let next_order = move || waiting.lock().recv();
+            let next_request = move || waiting.lock().recv();
             let serve = move || {
-                while let Ok(order) = next_order() {
-                    if let Some((page, shared)) = order.page.upgrade().zip(shared.upgrade()) {
-                        let entries = fetch(&shared, &order);
+                onetrip_pacing::lower_priority(NICER_BY);
+                while let Ok(request) = next_request() {
+                    if let Some((page, shared)) = request.page.upgrade().zip(shared.upgrade()) {
+                        let entries = fetch(&shared, &request);
                         page.get_or_init(|| (entries, Instant::now()));
                     }
                 }
@@ -56,43 +63,63 @@ impl Fetchers {
                 .spawn(serve)
                 .expect("the system can start a thread");
         }
-        Fetchers(orders)
+        Fetchers(requests)
     }
 }
 
-/// The replica carries on meanwhile, so a failure is damage only if the log still claims the entries afterwards.
-/// The writer gives that claim up before it deletes them.
-fn fetch(shared: &Shared, order: &Order) -> Vec<Entry> {
+/// The replica carries on meanwhile, so a failure is damage only if the log still claims the
+/// entries afterwards. The writer gives that claim up before it deletes them.
+fn fetch(shared: &Shared, request: &FetchRequest) -> Vec<Entry> {
     let group_that_has_them = || {
-        let record = catalog::read_replica(&shared.engine, order.shard)?;
-        (record.entries.first <= order.from && order.until <= record.entries.next)
+        let record = catalog::read_replica(&shared.engine, request.shard)?;
+        (record.entries.first <= request.from && request.until <= record.entries.next)
             .then(|| record.entry_group())
     };
     let Some(group) = group_that_has_them() else { return Vec::new() };
-    read(&shared.engine, group, order.from, order.until, order.max_bytes).unwrap_or_else(|error| {
-        if group_that_has_them() == Some(group) { shared.alarm.halt(error) } else { Vec::new() }
-    })
+    read(&shared.engine, group, request.from, request.until, request.max_bytes).unwrap_or_else(
+        |error| {
+            if group_that_has_them() == Some(group) { shared.alarm.halt(error) } else { Vec::new() }
+        },
+    )
 }
 
 pub struct Reader {
     shared: Arc<Shared>,
     shard: ShardId,
     fetchers: Fetchers,
-    /// Each with its first index. Only committed entries are asked for, so a page is never out of date.
+    /// Each with its first index. Only committed entries are asked for, so a page is never out of
+    /// date.
     pages: Mutex<VecDeque<(Index, Arc<Page>)>>,
+    /// The entries that the store lacked at the start. The replica takes them all as it opens, so
+    /// none goes stale.
+    prefetched: Mutex<VecDeque<Entry>>,
 }
 
 impl Reader {
-    pub fn new(shared: Arc<Shared>, shard: ShardId, fetchers: Fetchers) -> Reader {
-        Reader { shared, shard, fetchers, pages: Mutex::default() }
+    pub fn new(
+        shared: Arc<Shared>,
+        shard: ShardId,
+        fetchers: Fetchers,
+        prefetched: VecDeque<Entry>,
+    ) -> Reader {
+        Reader { shared, shard, fetchers, pages: Mutex::default(), prefetched: prefetched.into() }
     }
 }
 
 impl LogReader for Reader {
     fn entries(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+        let mut prefetched = self.prefetched.lock();
+        if prefetched.front().is_some_and(|entry| entry.index == from)
+            && prefetched.back().is_some_and(|entry| entry.index < until)
+        {
+            // They are in memory already, so a bound on their size would save nothing.
+            return std::mem::take(&mut *prefetched).into();
+        }
         let Shared { engine, alarm, .. } = &*self.shared;
-        let record = catalog::read_replica(engine, self.shard).expect("a replica is removed after it stops");
-        read(engine, record.entry_group(), from, until, max_bytes).unwrap_or_else(|error| alarm.halt(error))
+        let record =
+            catalog::read_replica(engine, self.shard).expect("a replica is removed after it stops");
+        read(engine, record.entry_group(), from, until, max_bytes)
+            .unwrap_or_else(|error| alarm.halt(error))
     }
 
     fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
@@ -111,10 +138,17 @@ impl LogReader for Reader {
             .collect::<Vec<_>>();
 
         let from = from + found.len() as Index;
-        if from < until && pages.len() < MOST_PAGES && pages.iter().all(|(first, _)| *first != from) {
+        if from < until && pages.len() < MOST_PAGES && pages.iter().all(|(first, _)| *first != from)
+        {
             let page = Arc::default();
-            let order = Order { shard: self.shard, from, until, max_bytes, page: Arc::downgrade(&page) };
-            self.fetchers.0.send(order).expect("the threads outlive their senders");
+            let request = FetchRequest {
+                shard: self.shard,
+                from,
+                until,
+                max_bytes,
+                page: Arc::downgrade(&page),
+            };
+            self.fetchers.0.send(request).expect("the threads outlive their senders");
             pages.push_back((from, page));
         }
         found

@@ -1,4 +1,8 @@
 //! Group commit: whatever was submitted during one fsync shares the next.
+//!
+//! One thread takes all queued changes, turns them into raft-engine batches, syncs each, and only
+//! then tells the submitters. Every batch also rewrites the catalog's head, which holds its log
+//! sequence number (LSN).
 
 use std::mem;
 use std::sync::Arc;
@@ -6,22 +10,26 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_pacing::Seat;
+use onetrip_pacing::Pacer;
 use onetrip_protocol::ids::ShardId;
-use raft::eraftpb::Entry;
+use onetrip_protocol::replica::raft::Entry;
 use raft_engine::{Command, LogBatch};
 
-use super::catalog::{Catalog, ReplicaRecord, Span};
-use super::stamp::StampFloor;
-use super::{Change, Queue, RaftEntry, ShardSave, Shared, Synced};
-use crate::StorageError;
+use super::catalog::{Catalog, ReplicaRecord, Span, entry_group};
+use super::engine::RaftEntry;
+use super::history::{History, Holds};
+use super::purging::GroupSizes;
+use super::shared::{Change, Queue, ShardSave, Shared, Synced};
+use super::watermarks::LsnWatermark;
+use crate::{CellsId, StorageError};
 
-/// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large commit
-/// is written as several batches of about this size. Smaller ones would starve the log on a slow disk, which
-/// takes nearly as long over each.
+/// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large
+/// commit is written as several batches of about this size.
 const BATCH_BYTES: usize = 1 << 20;
-/// With no work for this long, the thread gives up its core.
-const IDLE_AFTER: Duration = Duration::from_millis(100);
+/// Each batch needs an fsync. A disk that takes longer than this over one gets larger batches in
+/// proportion, or the log's rate would be limited by how late the disk answers and not by how much
+/// it can take.
+const QUICK_SYNC: Duration = Duration::from_millis(5);
 
 /// A group, and what is to go from it.
 type Deletion = (u64, Command);
@@ -29,42 +37,37 @@ type Deletion = (u64, Command);
 pub struct Writer {
     shared: Arc<Shared>,
     catalog: Catalog,
-    floor: StampFloor,
+    watermark: LsnWatermark,
     batch: LogBatch,
+    last_sync: Duration,
+    sizes: GroupSizes,
+    history: History,
 }
 
 impl Writer {
-    pub fn new(shared: Arc<Shared>, catalog: Catalog, floor: StampFloor) -> Writer {
-        Writer { shared, catalog, floor, batch: LogBatch::default() }
+    pub fn new(shared: Arc<Shared>, catalog: Catalog, watermark: LsnWatermark) -> Writer {
+        let (batch, sizes, history) = Default::default();
+        Writer { shared, catalog, watermark, batch, last_sync: Duration::ZERO, sizes, history }
     }
 
-    pub fn run(mut self, sync_gap: Duration) {
+    pub fn run(mut self, batch_interval: Duration) {
         let (mut changes, mut waiters) = (Vec::new(), Vec::new());
-        onetrip_pacing::prefer_short_turns();
-        let mut seat = Seat::of_this_thread();
-        while self.take_work(&mut changes, &mut waiters, &mut seat) {
-            let started = Instant::now();
+        let mut pacer = Pacer::new(batch_interval);
+        while self.take_work(&mut changes, &mut waiters) {
             if let Err(error) = self.commit(&mut changes) {
                 self.shared.alarm.raise(error);
                 return;
             }
             waiters.drain(..).for_each(|synced| synced());
-            seat.keep(started);
-            std::thread::sleep(onetrip_pacing::slot(sync_gap).saturating_sub(started.elapsed()));
+            pacer.end_round();
         }
     }
 
-    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>, seat: &mut Seat) -> bool {
+    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
         let mut queue = self.shared.queue.lock();
-        while queue.waiters.is_empty() && !queue.closed {
-            if self.shared.has_work.wait_for(&mut queue, IDLE_AFTER).timed_out()
-                && queue.waiters.is_empty()
-                && !queue.closed
-            {
-                seat.leave();
-                self.shared.has_work.wait(&mut queue);
-            }
-        }
+        self.shared
+            .has_work
+            .wait_while(&mut queue, |queue| queue.waiters.is_empty() && !queue.closed);
         mem::swap(changes, &mut queue.changes);
         mem::swap(waiters, &mut queue.waiters);
         queue.bytes = 0;
@@ -73,25 +76,43 @@ impl Writer {
     }
 
     fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
+        let is_only_holds =
+            !changes.is_empty() && changes.iter().all(|change| matches!(change, Change::Hold(_)));
         for change in changes.drain(..) {
-            if matches!(change, Change::Save(_)) && self.batch.approximate_size() >= BATCH_BYTES {
+            if matches!(change, Change::Save(_))
+                && self.batch.approximate_size() >= self.full_batch_bytes()
+            {
                 self.write_batch()?;
             }
             self.add(change)?;
         }
-        self.write_batch()
+        // A node sets its holds before its peers have vouched for its disk, and until then the
+        // LSN must not rise.
+        if is_only_holds && self.batch.is_empty() { Ok(()) } else { self.write_batch() }
     }
 
-    /// Invariant: each batch is synced before the next is written. On opening, raft-engine looks for a torn
-    /// write only in the last one, and a hole in an earlier one would look like damage.
+    fn full_batch_bytes(&self) -> usize {
+        BATCH_BYTES * (self.last_sync.div_duration_f32(QUICK_SYNC) as usize).clamp(1, 16)
+    }
+
+    /// Invariant: each batch is synced before the next is written. On opening, raft-engine looks
+    /// for a torn write only in the last one, and a hole in an earlier one would look like damage.
     fn write_batch(&mut self) -> Result<(), StorageError> {
         self.shared.alarm.check()?;
-        let (started, stamp) = (Instant::now(), self.catalog.seal(&mut self.batch));
-        let bytes = self.shared.engine.write(&mut self.batch, true)?;
-        self.shared.counters.record(started.elapsed(), bytes);
-        self.floor.raise(stamp)?;
-        // Before anyone is told, so that no message about this batch can carry an older stamp.
-        self.shared.stamp.store(stamp, Ordering::Release);
+        let (started, lsn) = (Instant::now(), self.catalog.finish_batch(&mut self.batch));
+        self.shared.stopwatch.time(|| {
+            let bytes = self.shared.engine.write(&mut self.batch, true)?;
+            self.shared.counters.record(started.elapsed(), bytes);
+            self.watermark.raise(lsn)
+        })?;
+        self.last_sync = started.elapsed();
+        // Before anyone is told, so that no message about this batch can carry an older LSN.
+        let previous = self.shared.lsn.swap(lsn, Ordering::Release);
+        assert_eq!(
+            lsn,
+            previous + 1,
+            "peers take an LSN that falls for a disk that is an old copy"
+        );
         Ok(())
     }
 
@@ -99,11 +120,27 @@ impl Writer {
         match change {
             Change::Save(save) => self.add_save(save)?,
             Change::Put { key, value } => self.catalog.set_value(&mut self.batch, &key, value),
-            Change::Create { shard, id, cells } => {
-                assert!(self.catalog.replica(shard).is_none(), "shard {shard} has a replica here already");
-                self.catalog.set_replica(&mut self.batch, shard, Some(ReplicaRecord::new(id, cells)));
+            Change::Create { shard, id, cells, has_state } => {
+                assert!(
+                    self.catalog.replica(shard).is_none(),
+                    "shard {shard} has a replica here already"
+                );
+                self.catalog.set_replica(
+                    &mut self.batch,
+                    shard,
+                    Some(ReplicaRecord::new(id, cells, has_state)),
+                );
             }
+            Change::Hold(holds) => self.hold(holds),
+            Change::Backfill { cells, entries } => {
+                let mut span = self.history.backfills.remove(&cells).unwrap_or_default();
+                self.catalog.note_used(cells);
+                self.append(entry_group(cells), &mut span, &entries)?;
+                self.history.backfills.insert(cells, span);
+            }
+            Change::DropBackfill { cells } => self.drop_backfill(cells),
             Change::Remove { shard } => {
+                self.history.needless_below.remove(&shard);
                 let record = self.catalog.replica(shard);
                 let groups = record.iter().flat_map(ReplicaRecord::groups);
                 self.set_replica(shard, None, groups.map(|(group, _)| (group, Command::Clean)));
@@ -112,20 +149,30 @@ impl Writer {
         Ok(())
     }
 
-    fn add_save(&mut self, ShardSave { shard, save, snapshot_cells }: ShardSave) -> Result<(), StorageError> {
+    fn add_save(
+        &mut self,
+        ShardSave { shard, save, snapshot_cells }: ShardSave,
+    ) -> Result<(), StorageError> {
         let mut record = self.catalog.replica(shard).expect("a replica is created before it saves");
         let (mut cleaned, mut compacted, mut freed) = (None, None, None);
-        if save.install_snapshot.is_some() {
+        if let Some(index) = save.install_snapshot {
             cleaned = Some((record.entry_group(), Command::Clean));
             record.cells = snapshot_cells.expect("a snapshot is staged before it is installed");
-            record.entries = Span::default();
+            record.has_state = true;
+            record.entries = self.history.backfills.remove(&record.cells).unwrap_or_default();
+            assert!(
+                record.entries.is_empty() || record.entries.next == index + 1,
+                "a gap after the backfill"
+            );
+            self.history.needless_below.insert(shard, index);
         }
         self.append(record.entry_group(), &mut record.entries, &save.entries)?;
         if let Some(state) = save.hard_state {
             (record.term, record.vote, record.commit) = (state.term, state.vote, state.commit);
         }
         if let Some(index) = save.compact_log_below {
-            compacted = compact(record.entry_group(), &mut record.entries, index);
+            self.history.needless_below.insert(shard, index);
+            compacted = self.compact_entries(shard, &mut record);
         }
         if let Some((number, batch)) = save.records {
             self.append_witness_batch(&mut record, number, batch)?;
@@ -133,16 +180,18 @@ impl Writer {
         if let Some(number) = save.drop_records_below {
             let first = record.witness.first;
             let index = first.saturating_add(number.saturating_sub(record.first_witness_number));
-            freed = compact(record.witness_group, &mut record.witness, index);
+            // Held entries lie in the same files, so while there are any this frees no file.
+            let is_in_vain = !self.history.holds.is_empty();
+            freed = self.compact(record.witness_group, &mut record.witness, index, is_in_vain);
             record.first_witness_number += record.witness.first - first;
         }
         self.set_replica(shard, Some(record), [cleaned, compacted, freed].into_iter().flatten());
         Ok(())
     }
 
-    /// Other threads see a batch's items take effect one by one. So entries are added before the record that
-    /// claims them, and deleted after the one that gives them up: whoever misses one that the record then
-    /// claims has found damage.
+    /// Other threads see a batch's items take effect one by one. So entries are added before the
+    /// record that claims them, and deleted after the one that gives them up: whoever misses one
+    /// that the record then claims has found damage.
     fn set_replica(
         &mut self,
         shard: ShardId,
@@ -150,7 +199,12 @@ impl Writer {
         deletions: impl Iterator<Item = Deletion>,
     ) {
         self.catalog.set_replica(&mut self.batch, shard, record);
-        deletions.for_each(|(group, command)| self.batch.add_command(group, command));
+        for (group, command) in deletions {
+            if command == Command::Clean {
+                self.sizes.release(&self.shared.totals, group, (0, 0), false);
+            }
+            self.batch.add_command(group, command);
+        }
     }
 
     fn append_witness_batch(
@@ -163,27 +217,94 @@ impl Writer {
         if held == 0 {
             record.first_witness_number = number;
         }
-        assert_eq!(number, record.first_witness_number + held, "witness batches are numbered without gaps");
+        assert_eq!(
+            number,
+            record.first_witness_number + held,
+            "witness batches are numbered without gaps"
+        );
         let entry = Entry { index: record.witness.next, data, ..Entry::default() };
         self.append(record.witness_group, &mut record.witness, &[entry])
     }
 
-    fn append(&mut self, group: u64, span: &mut Span, entries: &[Entry]) -> Result<(), StorageError> {
+    fn append(
+        &mut self,
+        group: u64,
+        span: &mut Span,
+        entries: &[Entry],
+    ) -> Result<(), StorageError> {
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return Ok(()) };
         if span.is_empty() {
             span.first = first.index;
         } else {
             // Checked before the write: a batch like this on disk would make the log unreadable.
-            assert!((span.first..=span.next).contains(&first.index), "entry {} after {span:?}", first.index);
+            assert!(
+                (span.first..=span.next).contains(&first.index),
+                "entry {} after {span:?}",
+                first.index
+            );
         }
         span.next = last.index + 1;
+        self.sizes.append(
+            &self.shared.totals,
+            group,
+            entries.iter().map(|entry| entry.data.len() as u64).sum(),
+        );
         Ok(self.batch.add_entries::<RaftEntry>(group, entries)?)
     }
-}
 
-fn compact(group: u64, span: &mut Span, below: u64) -> Option<Deletion> {
-    let index = below.clamp(span.first, span.next);
-    (mem::replace(&mut span.first, index) < index).then_some((group, Command::Compact { index }))
+    fn hold(&mut self, holds: Holds) {
+        // These are the holds from before a restart, on entries that would otherwise count as
+        // nothing.
+        if self.shared.totals.appended_bytes() == 0 && self.history.holds.is_empty() {
+            let records = holds.keys().filter_map(|&shard| self.catalog.replica(shard));
+            let groups: Vec<_> = records
+                .map(|record| (record.entry_group(), record.entries.next - record.entries.first))
+                .collect();
+            self.sizes.inherit(
+                &self.shared.totals,
+                &groups,
+                self.shared.engine.get_used_size() as u64,
+            );
+        }
+        self.history.holds = holds;
+        for shard in self.history.needless_below.keys().copied().collect::<Vec<_>>() {
+            let mut record = self.catalog.replica(shard).expect("a removed one is not listed");
+            if let Some(compacted) = self.compact_entries(shard, &mut record) {
+                self.set_replica(shard, Some(record), [compacted].into_iter());
+            }
+        }
+    }
+
+    fn drop_backfill(&mut self, cells: CellsId) {
+        if self.history.backfills.remove(&cells).is_some() {
+            self.sizes.release(&self.shared.totals, entry_group(cells), (0, 0), false);
+            self.batch.add_command(entry_group(cells), Command::Clean);
+        }
+    }
+
+    fn compact_entries(&mut self, shard: ShardId, record: &mut ReplicaRecord) -> Option<Deletion> {
+        let below = self.history.compact_below(shard)?;
+        self.compact(record.entry_group(), &mut record.entries, below, false)
+    }
+
+    fn compact(
+        &mut self,
+        group: u64,
+        span: &mut Span,
+        below: u64,
+        is_in_vain: bool,
+    ) -> Option<Deletion> {
+        let index = below.clamp(span.first, span.next);
+
+        self.sizes.release(
+            &self.shared.totals,
+            group,
+            (span.next - index, span.next - span.first),
+            is_in_vain,
+        );
+        (mem::replace(&mut span.first, index) < index)
+            .then_some((group, Command::Compact { index }))
+    }
 }
 
 /// However the writer ends, nobody is left waiting for it.
@@ -202,9 +323,9 @@ mod tests {
     use onetrip_protocol::replica::Save;
 
     use super::*;
-    use crate::error::Alarm;
+    use crate::DiskSettings;
+    use crate::alarm::Alarm;
     use crate::log::Log;
-    use crate::{CellsId, DiskSettings};
 
     #[test]
     fn no_entry_goes_while_the_record_still_claims_it() {
@@ -213,8 +334,12 @@ mod tests {
         let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
         let log = Log::open(dir.path(), false, &DiskSettings::new(8 << 20), alarm).unwrap();
         let save = |save| Change::Save(ShardSave { shard: 0, save, snapshot_cells: None });
-        let create =
-            Change::Create { shard: 0, id: ReplicaId::new(1, 0, 0), cells: CellsId::default().next() };
+        let create = Change::Create {
+            shard: 0,
+            id: ReplicaId::new(1, 0, 0),
+            cells: CellsId::default().next(),
+            has_state: false,
+        };
         let entries = (1..=ENTRIES).map(|index| Entry { index, ..Entry::default() }).collect();
         log.commit(vec![create, save(Save { entries, ..Save::default() })]).unwrap();
 
@@ -227,8 +352,8 @@ mod tests {
                     assert!(held <= claimed, "entry {claimed} is claimed, but the first is {held}");
                 }
             });
-            let compactions =
-                (2..=ENTRIES).map(|below| Save { compact_log_below: Some(below), ..Save::default() });
+            let compactions = (2..=ENTRIES)
+                .map(|below| Save { compact_log_below: Some(below), ..Save::default() });
             let committed = log.commit(compactions.map(save).collect());
             is_done.store(true, Ordering::Relaxed);
             committed.unwrap();

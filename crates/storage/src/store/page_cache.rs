@@ -1,47 +1,115 @@
-//! Decides whether a shard's thread may read the store's files itself.
+//! Lets a shard's thread read the store's files for as long as the kernel has them in memory.
 //!
-//! Handing a miss to another thread runs its command three times and costs two wake-ups. That is worth it
-//! for a disk, but not for the kernel's page cache, which is where a new leader finds most of its cells. So
-//! the thread reads for itself until one of its reads does reach the disk, and then not for a while.
+//! Handing a miss to another thread runs its command three times and costs two wake-ups. That is
+//! worth it for a disk, but not for the kernel's page cache, which is where a new leader finds most
+//! of its cells.
+//!
+//! Linux can be asked to read only what it has (`RWF_NOWAIT`), but RocksDB has no option for that.
+//! It reads its files with `pread`, and is linked into this program, so the `pread` below takes the
+//! C library's place.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::Path;
 
-/// With more data than memory, a shard waits for one read in this time.
-const DISTRUST: Duration = Duration::from_secs(2);
-
-thread_local! {
-    static BLOCKS_READ: Cell<i64> = const { Cell::new(0) };
+/// How the store's file system can be read without waiting.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PageCache {
+    /// It refuses a read that would wait, if asked to.
+    CanRefuse,
+    /// It is a RAM disk.
+    HoldsEverything,
+    /// Neither, so only RocksDB's own cache may be read.
+    Unusable,
 }
 
-pub struct PageCache {
-    /// None if never.
-    trusted_from: Cell<Option<Instant>>,
+thread_local! {
+    static MAY_WAIT: Cell<bool> = const { Cell::new(true) };
+    static REFUSALS: Cell<u64> = const { Cell::new(0) };
 }
 
 impl PageCache {
-    pub fn new(is_tried: bool) -> PageCache {
-        PageCache { trusted_from: Cell::new(is_tried.then(Instant::now)) }
+    /// Tries the file system that holds `file`, which must not be empty.
+    pub fn probe(file: &Path) -> PageCache {
+        let Ok(file) = File::open(file) else { return PageCache::Unusable };
+        // SAFETY: all zeroes is a valid `statfs`. It and the byte outlive the calls, which write no
+        // more.
+        let (is_ram_disk, read) = unsafe {
+            let (mut about, mut byte): (libc::statfs, u8) = (std::mem::zeroed(), 0);
+            let is_ram_disk = libc::fstatfs(file.as_raw_fd(), &mut about) == 0
+                && about.f_type == libc::TMPFS_MAGIC;
+            (is_ram_disk, read_cached(file.as_raw_fd(), (&raw mut byte).cast(), 1, 0))
+        };
+        match (is_ram_disk, read >= 0 || would_wait()) {
+            (true, _) => PageCache::HoldsEverything,
+            (false, true) if cfg!(target_env = "gnu") => PageCache::CanRefuse,
+            (false, _) => PageCache::Unusable,
+        }
     }
 
-    /// Runs `read`, unless it is likely to wait for the disk.
-    pub fn try_read<T>(&self, read: impl FnOnce() -> T) -> Option<T> {
-        self.trusted_from.get().filter(|&from| from <= Instant::now())?;
-        let result = read();
-        // The clock would not tell a disk from a busy processor.
-        let blocks = blocks_read_by_this_thread();
-        if BLOCKS_READ.replace(blocks) != blocks {
-            self.trusted_from.set(Some(Instant::now() + DISTRUST));
+    /// Runs `read`, in which any read of a file that would wait for the disk fails.
+    pub fn without_waiting<T>(self, read: impl FnOnce() -> T) -> T {
+        /// A command may panic in the middle of a scan, and its thread goes on.
+        struct Restore(bool);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                MAY_WAIT.set(self.0);
+            }
         }
-        Some(result)
+        let _restore = Restore(MAY_WAIT.replace(self != PageCache::CanRefuse));
+        read()
     }
 }
 
-fn blocks_read_by_this_thread() -> i64 {
-    // SAFETY: all zeroes is a valid `rusage`, and a valid place for the call to write to.
+/// How many of this thread's reads have failed because they would have waited.
+pub fn refusals() -> u64 {
+    REFUSALS.get()
+}
+
+fn would_wait() -> bool {
+    std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock
+}
+
+/// SAFETY: as for `pread`.
+unsafe fn read_cached(
+    file: libc::c_int,
+    into: *mut libc::c_void,
+    bytes: usize,
+    offset: libc::off_t,
+) -> isize {
     unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-        usage.ru_inblock
+        libc::preadv2(
+            file,
+            &libc::iovec { iov_base: into, iov_len: bytes },
+            1,
+            offset,
+            libc::RWF_NOWAIT,
+        )
     }
+}
+
+/// SAFETY: as for the C library's, which this is outside [`PageCache::without_waiting`].
+#[cfg(target_env = "gnu")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(
+    file: libc::c_int,
+    into: *mut libc::c_void,
+    bytes: usize,
+    offset: libc::off_t,
+) -> isize {
+    if MAY_WAIT.get() {
+        return unsafe { libc::pread64(file, into, bytes, offset) };
+    }
+    let read = unsafe { read_cached(file, into, bytes, offset) };
+    // Some kernels answer zero in place of refusing, which RocksDB would take for a file that was
+    // cut short. Whatever the reason for a failure, a thread that may wait will read again, and
+    // report it if it is real.
+    if read < 0 || read == 0 && bytes > 0 {
+        REFUSALS.set(REFUSALS.get() + 1);
+        // SAFETY: it is this thread's own.
+        unsafe { *libc::__errno_location() = libc::EAGAIN };
+        return -1;
+    }
+    read
 }

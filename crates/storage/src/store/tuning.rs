@@ -1,17 +1,15 @@
 //! RocksDB's options. `journal/store-tuning.md` has the measurements behind them.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use onetrip_pacing::Claim;
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
     WriteBufferManager, WriteOptions,
 };
 
-use super::courtesy::Courtesy;
+use super::io_priority::IoPriority;
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
@@ -25,7 +23,7 @@ pub fn options(
     settings: &DiskSettings,
     cache: &Cache,
     written: Arc<AtomicU64>,
-    courtesy: Arc<Courtesy>,
+    io_priority: Arc<IoPriority>,
 ) -> Result<Options, StorageError> {
     let mut options = Options::default();
     set_memory(&mut options, settings, cache);
@@ -43,7 +41,7 @@ pub fn options(
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_enable_write_thread_adaptive_yield(false);
     options.add_event_listener(CountWrites(written));
-    options.add_event_listener(PlaceThreads(courtesy));
+    options.add_event_listener(PlaceThreads(io_priority));
     Ok(options)
 }
 
@@ -87,14 +85,18 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     Ok(())
 }
 
-/// Large values go to files of their own. Compaction then moves mostly keys, and the tables that hold
-/// wallets and headers stay small enough to be cached. Items stay inline, so a hash reads in few blocks.
+/// Large values go to files of their own. Compaction then moves mostly keys, and the tables that
+/// hold wallets and headers stay small enough to be cached. Items stay inline, so a hash reads in
+/// few blocks.
 fn set_blobs(options: &mut Options, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(512);
     // Below a half, which is what a node is left with when its region doubles.
     options.set_blob_gc_force_threshold(0.35);
     options.set_blob_cache(cache);
+    // A compaction that collects garbage takes each file's values in order. Without this, it waits
+    // for the disk once for each value, and new files pile up meanwhile.
+    options.set_blob_compaction_readahead_size(256 << 10);
 }
 
 fn table_options(cache: &Cache) -> BlockBasedOptions {
@@ -107,6 +109,9 @@ fn table_options(cache: &Cache) -> BlockBasedOptions {
     // In pieces, of which only the top level is pinned: at billions of keys they don't all fit.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
+    // But in large pieces. A read asks every new file's filter, and finding one piece among
+    // hundreds cost more than all else that it did there.
+    table.set_metadata_block_size(64 << 10);
     table.set_cache_index_and_filter_blocks(true);
     table.set_cache_index_and_filter_blocks_with_high_priority(true);
     table.set_pin_top_level_index_and_filter(true);
@@ -114,27 +119,18 @@ fn table_options(cache: &Cache) -> BlockBasedOptions {
     table
 }
 
-/// Compactions need no core of their own, since they give way to everything.
-struct PlaceThreads(Arc<Courtesy>);
-
-thread_local! {
-    static FLUSH_CORE: Cell<Option<Claim>> = const { Cell::new(None) };
-}
+/// Makes RocksDB's threads give way to those that clients wait for.
+struct PlaceThreads(Arc<IoPriority>);
 
 /// RocksDB calls these on the thread that does the job.
 impl EventListener for PlaceThreads {
     fn on_compaction_begin(&self, _: &CompactionJobInfo) {
-        self.0.enrol();
+        self.0.register_thread();
     }
 
     fn on_flush_begin(&self, _: &FlushJobInfo) {
-        self.0.enrol();
-        onetrip_pacing::give_way(FLUSH_NICER_BY);
-        FLUSH_CORE.set(FLUSH_CORE.take().or_else(Claim::take));
-    }
-
-    fn on_flush_completed(&self, _: &FlushJobInfo) {
-        FLUSH_CORE.set(None);
+        self.0.register_thread();
+        onetrip_pacing::lower_priority(FLUSH_NICER_BY);
     }
 }
 
@@ -151,7 +147,8 @@ impl EventListener for CountWrites {
     }
 
     fn on_compaction_completed(&self, compaction: &CompactionJobInfo) {
-        let blobs: u64 = compaction.blob_file_addition_infos().map(|blob| blob.total_blob_bytes()).sum();
+        let blobs: u64 =
+            compaction.blob_file_addition_infos().map(|blob| blob.total_blob_bytes()).sum();
         self.0.fetch_add(compaction.total_output_bytes() + blobs, Ordering::Relaxed);
     }
 }

@@ -4,12 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::Cells;
+use onetrip_commands::{Cells, VisitOrPause};
 use onetrip_protocol::replica;
 use rust_rocksdb::{Error, ErrorKind, ReadOptions, ReadTier};
 
-use super::page_cache::PageCache;
-use super::{CellsId, PREFIX_BYTES, Store};
+use super::Store;
+use super::id::{CellsId, PREFIX_BYTES};
+use super::page_cache::{self, PageCache};
+use super::resumable::{self, Stopped};
+use crate::StorageError;
+
+/// A walk that passes this many in a row, which takes a few milliseconds, has its range compacted.
+const MANY_DELETED_CELLS: u64 = 16_384;
 
 /// The newest stored cells. Disk reads are off until they are allowed.
 pub struct CellsView {
@@ -19,14 +25,15 @@ pub struct CellsView {
     from_memory: ReadOptions,
     disk_allowed: Cell<bool>,
     missed: Cell<bool>,
-    page_cache: PageCache,
+    /// The thread's count of refused reads when the present read began.
+    refusals: Cell<u64>,
     key: RefCell<Vec<u8>>,
 }
 
 impl CellsView {
     pub(crate) fn new(store: Arc<Store>, cells: CellsId) -> CellsView {
         CellsView {
-            page_cache: PageCache::new(store.tries_page_cache),
+            refusals: Cell::new(0),
             store,
             cells,
             from_disk: read_options(true),
@@ -37,74 +44,131 @@ impl CellsView {
         }
     }
 
+    /// The cells that it reads.
     pub fn id(&self) -> CellsId {
         self.cells
+    }
+
+    /// Calls `read` with whether RocksDB may read its files. Unless disk reads are allowed, that is
+    /// a miss as soon as it would wait, whatever RocksDB then makes of the failure.
+    fn read<T>(&self, read: impl FnOnce(bool) -> T) -> T {
+        if self.disk_allowed.get() {
+            return read(true);
+        }
+        let (cache, before) = (self.store.page_cache, page_cache::refusals());
+        let outer = self.refusals.replace(before);
+        let result = cache.without_waiting(|| read(cache != PageCache::Unusable));
+        self.missed.set(self.missed.get() || page_cache::refusals() != before);
+        self.refusals.set(outer);
+        result
+    }
+
+    fn was_refused(&self) -> bool {
+        !self.disk_allowed.get() && page_cache::refusals() != self.refusals.get()
     }
 
     fn scan_with(
         &self,
         from: &[u8],
         until: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-        disk_allowed: bool,
+        wants_values: bool,
+        visit: VisitOrPause,
+        from_files: bool,
     ) {
-        let mut options = read_options(disk_allowed);
-        options.set_iterate_upper_bound(self.cells.key(until));
-        let mut cursor = self.store.db.raw_iterator_opt(options);
-        cursor.seek(self.cells.key(from));
-        while let Some((key, value)) = cursor.item() {
-            if !visit(&key[PREFIX_BYTES..], value) {
-                return;
+        if from >= until {
+            return;
+        }
+        let (mut start, until) = (self.cells.key(from), self.cells.key(until));
+        // RocksDB can only say that it has passed many deleted cells by giving up, so we then go on
+        // without a limit.
+        for limit in [MANY_DELETED_CELLS, 0] {
+            let mut options = read_options(from_files);
+            options.set_iterate_upper_bound(&until[..]);
+            options.set_allow_unprepared_value(!wants_values);
+            options.set_max_skippable_internal_keys(limit);
+            let mut cursor = self.store.db.rocks.raw_iterator_opt(options);
+            cursor.seek(&start);
+            while let Some(key) = cursor.key() {
+                let value = wants_values.then(|| cursor.value()).flatten().unwrap_or_default();
+                if !visit(&key[PREFIX_BYTES..], Some(value)) {
+                    return;
+                }
+                // The least name after this one.
+                start.clear();
+                start.extend(key.iter().chain(&[0]));
+                cursor.next();
             }
-            cursor.next();
+            match cursor.status() {
+                Ok(()) => return,
+                Err(error) if error.as_ref().contains(resumable::TOO_MANY_SKIPPED) => {
+                    self.store.reclaimer.note_deleted_cells(self.cells.key(from), until.clone());
+                }
+                Err(error) => return self.note_failure(error),
+            }
         }
-        if let Err(error) = cursor.status() {
-            self.note_failure(error);
-        }
+        unreachable!("a walk without a limit does not give up");
     }
 
     /// A failed read must never pass for an absent cell: the replica would log the wrong effects.
     fn note_failure(&self, error: Error) {
-        if error.kind() == ErrorKind::Incomplete && !self.disk_allowed.get() {
+        if error.kind() == ErrorKind::Incomplete && !self.disk_allowed.get() || self.was_refused() {
             self.missed.set(true);
         } else {
-            self.store.alarm.halt(error);
+            self.store.db.alarm.halt(error);
         }
     }
 }
 
-fn read_options(disk_allowed: bool) -> ReadOptions {
+fn read_options(from_files: bool) -> ReadOptions {
     let mut options = ReadOptions::default();
-    options.set_read_tier(if disk_allowed { ReadTier::All } else { ReadTier::BlockCache });
+    options.set_read_tier(if from_files { ReadTier::All } else { ReadTier::BlockCache });
     options
 }
 
 impl Cells for CellsView {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        let options = if self.disk_allowed.get() { &self.from_disk } else { &self.from_memory };
+        // After a miss the caller throws its outcome away, so further reads would be wasted.
+        if self.missed.get() && !self.disk_allowed.get() {
+            return None;
+        }
         let mut key = self.key.borrow_mut();
         let key = self.cells.key_in(&mut key, cell);
-        let found = self.store.db.get_pinned_opt(key, options).or_else(|error| {
-            let read = || self.store.db.get_pinned_opt(key, &self.from_disk);
-            let is_miss = error.kind() == ErrorKind::Incomplete;
-            is_miss.then(|| self.page_cache.try_read(read)).flatten().unwrap_or(Err(error))
-        });
-        match found {
-            Ok(value) => value.map(|value| Bytes::copy_from_slice(&value)),
-            Err(error) => {
-                self.note_failure(error);
-                None
-            }
-        }
+        self.read(|from_files| {
+            let options = if from_files { &self.from_disk } else { &self.from_memory };
+            let found = self
+                .store
+                .db
+                .rocks
+                .get_pinned_opt(key, options)
+                .map_err(|error| self.note_failure(error));
+            found.ok()?.map(|value| Bytes::copy_from_slice(&value))
+        })
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        if from >= until {
-            return;
-        }
-        if self.page_cache.try_read(|| self.scan_with(from, until, visit, true)).is_none() {
-            self.scan_with(from, until, visit, self.disk_allowed.get());
-        }
+        let visit = &mut |cell: &[u8], value: Option<&[u8]>| visit(cell, value.unwrap_or_default());
+        self.read(|from_files| self.scan_with(from, until, true, visit, from_files));
+    }
+
+    fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {
+        self.read(|from_files| {
+            let (from, until) = (self.cells.key(from), self.cells.key(until));
+            let visit = &mut |key: &[u8], value: Option<&[u8]>| visit(&key[PREFIX_BYTES..], value);
+            match resumable::scan(&self.store.db.rocks, &from, &until, from_files, visit) {
+                Ok(()) => {}
+                Err(Stopped::NotCached) => self.missed.set(true),
+                Err(Stopped::Failed(_)) if self.was_refused() => {}
+                Err(Stopped::Failed(error)) => {
+                    self.store.db.alarm.halt(StorageError::of_store(&error))
+                }
+            }
+        });
+    }
+
+    fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
+        self.read(|from_files| {
+            self.scan_with(from, until, false, &mut |cell, _| visit(cell), from_files)
+        });
     }
 }
 

@@ -1,11 +1,15 @@
-//! Whatever happens to the files, the disk either has all that it confirmed or says that it is damaged.
+//! Whatever happens to the files, the disk either has all that it confirmed or says that it is
+//! damaged.
 
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use raft::eraftpb::HardState;
+use onetrip_commands::Cells;
+use onetrip_protocol::replica::Store;
+use onetrip_protocol::replica::raft::HardState;
+use onetrip_protocol::state::STATE_CELL;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,6 +17,9 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 const BATCHES: u64 = 120;
+
+/// The cells of one shard, with their values.
+type Contents = Vec<(String, Vec<u8>)>;
 
 /// A folder whose log spans several files.
 fn written_folder() -> tempfile::TempDir {
@@ -23,7 +30,11 @@ fn written_folder() -> tempfile::TempDir {
     for number in 1..=BATCHES {
         let hard_state = Some(HardState { term: number, ..HardState::default() });
         let records = Some((number, entry(number, 0).data));
-        save(&disk, 0, Save { entries: vec![entry(number, number)], hard_state, records, ..Save::default() });
+        save(
+            &disk,
+            0,
+            Save { entries: vec![entry(number, number)], hard_state, records, ..Save::default() },
+        );
     }
     dir
 }
@@ -36,25 +47,50 @@ fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Reads everything back, and checks it if the disk did not object. Some damage is found only on the
-/// thread that reads, which then stops for good, so that thread is not this one.
+/// Reads everything back, and checks it if the disk did not object. Some damage is found only on
+/// the thread that reads, which then stops for good, so that thread is not this one.
 fn read_back(dir: &Path) -> Result<(), StorageError> {
+    read_back_with(dir, Vec::new())
+}
+
+/// `cells` are those of shard 1 and onwards.
+fn read_back_with(dir: &Path, cells: Vec<Contents>) -> Result<(), StorageError> {
     let (tell, heard) = mpsc::channel();
     let (dir, tell_failure) = (dir.to_owned(), tell.clone());
     let read = move || {
-        let disk = Disk::open(&dir, settings(), Arc::new(move |error| drop(tell_failure.send(Err(error)))))?;
+        let disk = Disk::open(
+            &dir,
+            settings(),
+            Arc::new(move |error| drop(tell_failure.send(Err(error)))),
+        )?;
         let replica = disk.load(0)?.expect("the replica was forgotten");
         assert_eq!(disk.get("written").unwrap(), b"once");
         assert_eq!(replica.saved.state.unwrap(), "founded");
         assert_eq!(replica.saved.hard_state.term, BATCHES);
         assert_eq!(replica.saved.log, Some((1, BATCHES)));
-        assert!(replica.saved.records.into_iter().eq((1..=BATCHES).map(|at| (at, entry(at, 0).data))));
+        assert!(
+            replica.saved.records.into_iter().eq((1..=BATCHES).map(|at| (at, entry(at, 0).data)))
+        );
         let entries = replica.log.entries(1, BATCHES + 1, u64::MAX);
         assert!(entries.into_iter().eq((1..=BATCHES).map(|at| entry(at, at))));
+        for (shard, cells) in (1..).zip(cells) {
+            let view = disk.view(disk.load(shard)?.expect("the replica was forgotten").cells);
+            view.allow_disk_reads(true);
+            cells
+                .iter()
+                .for_each(|(cell, value)| assert_eq!(view.get(cell.as_bytes()).unwrap(), value));
+        }
         Ok(())
     };
-    std::thread::spawn(move || tell.send(read()));
-    heard.recv().expect("reading panicked")
+    std::thread::spawn(move || {
+        let panicked = |_| Err(StorageError::Io("reading panicked".into()));
+        tell.send(
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(read)).unwrap_or_else(panicked),
+        )
+    });
+    heard
+        .recv_timeout(Duration::from_secs(60))
+        .unwrap_or(Err(StorageError::Io("reading hangs".into())))
 }
 
 #[test]
@@ -81,8 +117,12 @@ fn a_damaged_log_is_never_taken_for_a_good_one() {
             4 => bytes.truncate(at),
             _ => bytes.clear(),
         }
-        if bytes.is_empty() && random.random() { fs::remove_file(path) } else { fs::write(path, bytes) }
-            .unwrap();
+        if bytes.is_empty() && random.random() {
+            fs::remove_file(path)
+        } else {
+            fs::write(path, bytes)
+        }
+        .unwrap();
 
         match read_back(dir.path()) {
             Ok(()) => {}
@@ -96,14 +136,119 @@ fn a_damaged_log_is_never_taken_for_a_good_one() {
             Err(other) => panic!("seed {seed}: {other}"),
         }
     }
-    assert!(refused > rounds / 2, "only {refused} of {rounds} were noticed, so the damage is too gentle");
+    assert!(
+        refused > rounds / 2,
+        "only {refused} of {rounds} were noticed, so the damage is too gentle"
+    );
+}
+
+/// Each cut leaves a file of whole batches, in which raft-engine finds nothing wrong.
+#[test]
+fn an_older_log_file_that_lost_whole_batches_is_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    let append =
+        |index, term| save(&disk, 0, Save { entries: vec![entry(index, term)], ..Save::default() });
+    // Each entry is replaced once. A log that has lost just a replacement has no gap, but the wrong
+    // entry.
+    (1..=60).for_each(|index| [1, 2].into_iter().for_each(|term| append(index, term)));
+    drop(disk);
+    let paths = files(&dir.path().join("log"), "raftlog");
+    for path in &paths[..paths.len() - 1] {
+        let ends = batch_ends(&fs::read(path).unwrap());
+        for &length in [ends[0]].iter().chain(&ends[ends.len() - 4..ends.len() - 1]) {
+            let copy = copy_folder(dir.path());
+            let file = File::options()
+                .write(true)
+                .open(copy.path().join("log").join(path.file_name().unwrap()));
+            file.unwrap().set_len(length as u64).unwrap();
+            let outcome = try_open(copy.path()).map(drop);
+            assert!(
+                matches!(outcome, Err(StorageError::Corrupt(_))),
+                "{path:?} cut to {length}: {outcome:?}"
+            );
+        }
+    }
+}
+
+/// Where the file's header ends, and then each batch. A batch begins with its length, in seven
+/// bytes and one of flags.
+fn batch_ends(file: &[u8]) -> Vec<usize> {
+    const HEADER_BYTES: usize = 69;
+    let next =
+        |&end: &usize| Some(end + (u64::from_be_bytes(*file[end..].first_chunk()?) >> 8) as usize);
+    let ends: Vec<_> = std::iter::successors(Some(HEADER_BYTES), next).collect();
+    assert_eq!(ends.last(), Some(&file.len()));
+    ends
+}
+
+/// A folder with several tables and blob files, and the cells that it must have after each of its
+/// flushes.
+fn folder_with_a_store() -> (tempfile::TempDir, Vec<Contents>) {
+    let (dir, mut all) = (written_folder(), Vec::new());
+    let disk = open(dir.path());
+    for shard in 1..=3 {
+        let staged = disk.stage();
+        let cells: Vec<_> =
+            (0..40).map(|at| (format!("cell{at:02}"), vec![shard as u8; 30 * at + 1])).collect();
+        staged.write(cells.iter().map(|(cell, value)| (cell.as_bytes(), &value[..]))).unwrap();
+        staged.write([(STATE_CELL, &b"copied"[..])]).unwrap();
+        disk.create(&[NewReplica { shard, id: ReplicaId::new(1, 0, shard.into()), state: None }])
+            .unwrap();
+        staged.make_durable().unwrap();
+        let snapshot_cells = Some(staged.keep());
+        let save = Save { install_snapshot: Some(7), ..Save::default() };
+        save_all(&disk, vec![ShardSave { shard, save, snapshot_cells }]);
+        all.push(cells);
+    }
+    (dir, all)
+}
+
+/// Any other error would stop the node at every start, and leave the folder as it is.
+#[test]
+fn whatever_befalls_any_file_the_data_is_intact_or_called_damaged() {
+    let (original, cells) = folder_with_a_store();
+    let in_folder = |part: &'static str| {
+        let found = fs::read_dir(original.path().join(part)).unwrap().map(Result::unwrap);
+        found
+            .filter(|file| file.path().is_file())
+            .map(move |file| Path::new(part).join(file.file_name()))
+    };
+    let mut wrong = Vec::new();
+    let harms_each = std::env::var("FUZZ_ROUNDS").map_or(10, |rounds| rounds.parse().unwrap());
+    for name in ["", "log", "store"].into_iter().flat_map(in_folder) {
+        for harm in 0..harms_each {
+            let (dir, mut random) = (copy_folder(original.path()), SmallRng::seed_from_u64(harm));
+            let path = dir.path().join(&name);
+            let mut bytes = fs::read(&path).unwrap();
+            let (at, last) =
+                (random.random_range(0..bytes.len().max(1)), bytes.len().saturating_sub(2));
+            match harm {
+                _ if bytes.is_empty() => bytes.push(7),
+                0 | 1 => bytes.clear(),
+                2 => bytes.fill(0),
+                3 => bytes[last] ^= 1,
+                4 => bytes.extend([7; 100]),
+                _ if harm % 2 == 1 => bytes.truncate(at),
+                _ => bytes[at] ^= 1 << random.random_range(0..8),
+            }
+            if harm == 0 { fs::remove_file(path) } else { fs::write(path, bytes) }.unwrap();
+            match read_back_with(dir.path(), cells.clone()) {
+                Ok(()) | Err(StorageError::Corrupt(_)) => {}
+                Err(other) => wrong.push(format!("{name:?}, harm {harm}: {other}")),
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]
 fn damage_that_a_fetch_for_a_follower_meets_is_reported() {
     let dir = written_folder();
     let (tell, heard) = mpsc::channel();
-    let disk = Disk::open(dir.path(), settings(), Arc::new(move |error| drop(tell.send(error)))).unwrap();
+    let disk =
+        Disk::open(dir.path(), settings(), Arc::new(move |error| drop(tell.send(error)))).unwrap();
     let log = disk.load(0).unwrap().unwrap().log;
     for path in files(&dir.path().join("log"), "raftlog") {
         let flipped: Vec<u8> = fs::read(&path).unwrap().iter().map(|byte| !byte).collect();
@@ -117,12 +262,12 @@ fn damage_that_a_fetch_for_a_follower_meets_is_reported() {
 #[test]
 fn a_write_torn_by_a_crash_is_no_damage() {
     let dir = written_folder();
-    let stamp = fs::read(dir.path().join("log/STAMP")).unwrap();
+    let lsn = fs::read(dir.path().join("log/STAMP")).unwrap();
     let disk = open(dir.path());
     save(&disk, 0, Save { entries: vec![entry(BATCHES + 1, BATCHES)], ..Save::default() });
     drop(disk);
     // As if the power had failed during that last write.
-    fs::write(dir.path().join("log/STAMP"), stamp).unwrap();
+    fs::write(dir.path().join("log/STAMP"), lsn).unwrap();
     let newest = files(&dir.path().join("log"), "raftlog").pop().unwrap();
     let bytes = fs::read(&newest).unwrap();
     fs::write(newest, &bytes[..bytes.len() - 200]).unwrap();

@@ -1,6 +1,7 @@
 //! The data folder, through its public face.
 
 mod damage;
+mod history;
 mod log;
 mod store;
 
@@ -11,12 +12,12 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::Save;
+use onetrip_protocol::replica::raft::Entry;
 use onetrip_storage::{CellsId, Disk, DiskSettings, NewReplica, ShardSave, StorageError};
-use raft::eraftpb::Entry;
 
 /// So small that files rotate and buffers flush within a test.
 fn settings() -> DiskSettings {
-    DiskSettings { log_bytes: 1 << 20, sync_gap: Default::default(), ..DiskSettings::new(8 << 20) }
+    DiskSettings { log_bytes: 1 << 20, ..DiskSettings::new(8 << 20) }
 }
 
 fn try_open(dir: &Path) -> Result<Arc<Disk>, StorageError> {
@@ -59,8 +60,9 @@ fn copy_folder(from: &Path) -> tempfile::TempDir {
             if file.path().is_dir() {
                 fs::create_dir(&target).unwrap();
                 copy(&file.path(), &target);
-            } else {
-                fs::copy(file.path(), target).unwrap();
+            } else if let Err(error) = fs::copy(file.path(), target) {
+                // An open disk may delete a file that it no longer needs at any time.
+                assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{error}");
             }
         }
     }

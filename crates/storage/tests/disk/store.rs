@@ -1,14 +1,20 @@
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Cells;
-use onetrip_protocol::replica::{Checkpoint, Store};
+use onetrip_protocol::replica::{ApplyBatch, Store};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_storage::{Frozen, Progress, Staged, Watcher};
 
 use super::*;
 
-fn checkpoint(index: u64) -> Checkpoint {
-    Checkpoint { index, entries: vec![], state: format!("as of {index}").into(), digest: None }
+fn apply_batch(index: u64) -> ApplyBatch {
+    ApplyBatch {
+        index,
+        entries: vec![],
+        packs: vec![],
+        state: format!("as of {index}").into(),
+        marker: None,
+    }
 }
 
 fn watch() -> (Watcher, mpsc::Receiver<Progress>) {
@@ -45,14 +51,14 @@ fn stage(disk: &Disk, cells: u32) -> Staged {
 }
 
 #[test]
-fn a_checkpoint_is_called_durable_only_once_it_would_survive_a_crash() {
+fn an_apply_batch_is_called_durable_only_once_it_would_survive_a_crash() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
     let (cells, (watcher, heard)) = (found(&disk, 0), watch());
     let after_a_crash =
         || open(copy_folder(dir.path()).path()).load(0).unwrap().unwrap().saved.state.unwrap();
 
-    disk.checkpoint(cells, checkpoint(5), watcher);
+    disk.apply_batch(cells, apply_batch(5), watcher);
     assert_eq!(freeze(&disk, cells).get(STATE_CELL).unwrap().unwrap(), b"as of 5");
     assert_eq!(heard.try_iter().collect::<Vec<_>>(), [Progress::Stored(5)]);
     assert_eq!(after_a_crash(), "founded");
@@ -67,17 +73,20 @@ fn a_quiet_store_is_flushed_in_time() {
     let settings = DiskSettings { flush_after: Duration::from_millis(10), ..settings() };
     let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     let (watcher, heard) = watch();
-    disk.checkpoint(found(&disk, 0), checkpoint(5), watcher);
-    assert_eq!(heard.iter().take(2).collect::<Vec<_>>(), [Progress::Stored(5), Progress::Durable(5)]);
+    disk.apply_batch(found(&disk, 0), apply_batch(5), watcher);
+    assert_eq!(
+        heard.iter().take(2).collect::<Vec<_>>(),
+        [Progress::Stored(5), Progress::Durable(5)]
+    );
 }
 
 #[test]
-fn frozen_cells_ignore_later_checkpoints() {
+fn frozen_cells_ignore_later_apply_batches() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
     let cells = found(&disk, 0);
     let before = freeze(&disk, cells);
-    disk.checkpoint(cells, checkpoint(1), watch().0);
+    disk.apply_batch(cells, apply_batch(1), watch().0);
     disk.discard(cells);
     assert_eq!(count(&disk, cells), 0);
     disk.flush().unwrap();
@@ -108,7 +117,10 @@ fn a_crash_leaves_either_the_old_cells_or_the_snapshot_and_no_garbage() {
     let after = open(copy.path());
     let replica = after.load(0).unwrap().unwrap();
     assert_eq!(replica.saved.state.unwrap(), "snapshot");
-    assert_eq!((replica.saved.log, replica.saved.records), (Some((21, 22)), vec![(1, "kept".into())]));
+    assert_eq!(
+        (replica.saved.log, replica.saved.records),
+        (Some((21, 22)), vec![(1, "kept".into())])
+    );
     assert_eq!(replica.log.entries(21, 23, u64::MAX), entries(21..=22, 2));
     assert_eq!((count(&after, old), count(&after, new)), (0, 101));
 }
@@ -135,7 +147,11 @@ fn stage_four(disk: &Disk) -> [Staged; 4] {
 fn wait_until_store_is_below(disk: &Disk, bytes: u64) {
     let began = Instant::now();
     while disk.stats().store_bytes >= bytes {
-        assert!(began.elapsed().as_secs() < 30, "{} bytes are left, not {bytes}", disk.stats().store_bytes);
+        assert!(
+            began.elapsed().as_secs() < 30,
+            "{} bytes are left, not {bytes}",
+            disk.stats().store_bytes
+        );
         std::thread::sleep(Duration::from_millis(20));
     }
 }
@@ -183,6 +199,24 @@ fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
     count_misses(true);
 }
 
+fn drop_page_cache(dir: &std::path::Path) {
+    for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            drop_page_cache(&path);
+        } else if let Ok(file) = std::fs::File::open(path) {
+            // SAFETY: it takes only integers.
+            unsafe {
+                libc::posix_fadvise(
+                    std::os::fd::AsRawFd::as_raw_fd(&file),
+                    0,
+                    0,
+                    libc::POSIX_FADV_DONTNEED,
+                )
+            };
+        }
+    }
+}
+
 fn count_misses(tries_page_cache: bool) -> u32 {
     const CELLS: u32 = 40_000;
     let dir = tempfile::tempdir().unwrap();
@@ -190,6 +224,7 @@ fn count_misses(tries_page_cache: bool) -> u32 {
     let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     let staged = stage(&disk, CELLS);
     let view = disk.view(staged.id());
+    drop_page_cache(dir.path());
     let mut misses = 0;
     for number in (0..CELLS - 3).step_by(7) {
         let (name, value) = cell(number);
@@ -201,7 +236,8 @@ fn count_misses(tries_page_cache: bool) -> u32 {
             });
             (view.get(&name), scanned)
         };
-        let right = (Some(value.into()), (number..number + 3).map(|number| cell(number).1).collect());
+        let right =
+            (Some(value.into()), (number..number + 3).map(|number| cell(number).1).collect());
         let found = read();
         if view.take_missed() {
             misses += 1;
@@ -216,4 +252,42 @@ fn count_misses(tries_page_cache: bool) -> u32 {
         assert!(view.take_missed() || found.unwrap() == value);
     }
     misses
+}
+
+#[test]
+fn a_walk_past_many_deleted_cells_misses_nothing_and_has_them_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk =
+        Disk::open(dir.path(), DiskSettings::new(256 << 20), Arc::new(|error| panic!("{error}")))
+            .unwrap();
+    let cells = found(&disk, 0);
+    let name = |number: u32| (number | 1 << 30).to_be_bytes().to_vec();
+    let kept = [0, 1, 30_000, 30_002, 99_999];
+    let packs =
+        (0..100_000).map(|n| (name(n), kept.contains(&n).then(|| Bytes::from("v")))).collect();
+    disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(1) }, watch().0);
+    drop(freeze(&disk, cells));
+
+    let view = disk.view(cells);
+    view.allow_disk_reads(true);
+    let has_pauses = || {
+        let mut has_paused = false;
+        view.scan_resumably(&name(0), &[0xff], &mut |_, value| {
+            has_paused = value.is_none();
+            !has_paused
+        });
+        has_paused
+    };
+    assert!(has_pauses());
+    let mut found = Vec::new();
+    view.scan_names(&name(0), &[0xff], &mut |cell| {
+        found.push(cell.to_vec());
+        true
+    });
+    assert_eq!(found, kept.map(name));
+    let began = Instant::now();
+    while has_pauses() {
+        assert!(began.elapsed().as_secs() < 30, "the deleted cells are still there");
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }

@@ -7,10 +7,12 @@ use rcgen::{
 
 use super::{NodeTls, Secret, SecurityError};
 
-/// A certificate and its private key, as PEM. It does not expire: a cluster that stops on a forgotten
-/// date is a greater danger than an old key, which an operator can replace at any time.
+/// A certificate and its private key, as PEM. It does not expire: a cluster that stops on a
+/// forgotten date is a greater danger than an old key, which an operator can replace at any time.
 pub struct Certificate {
+    /// The certificate, which is public.
     pub pem: String,
+    /// Its private key.
     pub key: Secret,
 }
 
@@ -18,14 +20,17 @@ pub struct Certificate {
 pub struct Authority(KeyPair);
 
 impl Authority {
+    /// A new authority, with a fresh key.
     pub fn generate() -> Result<Authority, SecurityError> {
         Ok(Authority(new_key()?))
     }
 
+    /// The authority that has this private key.
     pub fn from_key(pem: &str) -> Result<Authority, SecurityError> {
         Ok(Authority(KeyPair::from_pem(pem)?))
     }
 
+    /// The authority's own certificate, which nodes and clients are told to trust.
     pub fn certificate(&self) -> Result<Certificate, SecurityError> {
         let pem = Authority::parameters().self_signed(&self.0)?.pem();
         Ok(Certificate { pem, key: Secret::new(self.0.serialize_pem()) })
@@ -33,7 +38,8 @@ impl Authority {
 
     /// `hosts` are the DNS names and IP addresses by which Redis clients will reach the node.
     pub fn issue(&self, node: &str, hosts: &[&str]) -> Result<Certificate, SecurityError> {
-        let names: Vec<String> = hosts.iter().chain([&NodeTls::NODE_NAME]).map(|&name| name.into()).collect();
+        let names: Vec<String> =
+            hosts.iter().chain([&NodeTls::NODE_NAME]).map(|&name| name.into()).collect();
         let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, node);
         parameters.extended_key_usages =

@@ -8,7 +8,9 @@ use super::ClientTls;
 
 /// A standard stream, with or without TLS over it.
 pub enum MaybeTls<S: Read + Write> {
+    /// Without TLS.
     Plain(S),
+    /// With TLS.
     Tls(Box<StreamOwned<ClientConnection, S>>),
 }
 
@@ -16,11 +18,12 @@ impl<S: Read + Write> MaybeTls<S> {
     /// The handshake happens with the first read or write.
     pub fn new(stream: S, tls: Option<&ClientTls>) -> io::Result<MaybeTls<S>> {
         let Some(tls) = tls else { return Ok(MaybeTls::Plain(stream)) };
-        let connection =
-            ClientConnection::new(tls.config.clone(), ClientTls::name()).map_err(io::Error::other)?;
+        let connection = ClientConnection::new(tls.config.clone(), ClientTls::name())
+            .map_err(io::Error::other)?;
         Ok(MaybeTls::Tls(Box::new(StreamOwned::new(connection, stream))))
     }
 
+    /// The stream beneath any TLS, for setting its options.
     pub fn socket(&self) -> &S {
         match self {
             MaybeTls::Plain(stream) => stream,
@@ -28,6 +31,7 @@ impl<S: Read + Write> MaybeTls<S> {
         }
     }
 
+    /// Whether it uses TLS, which may hold input that the socket no longer shows.
     pub fn is_tls(&self) -> bool {
         matches!(self, MaybeTls::Tls(_))
     }

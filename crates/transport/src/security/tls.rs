@@ -1,4 +1,5 @@
-//! TLS. A cluster has its own certificate authority, and whoever holds a certificate from it is a node.
+//! TLS. A cluster has its own certificate authority, and whoever holds a certificate from it is a
+//! node.
 
 use std::io;
 use std::path::Path;
@@ -38,6 +39,7 @@ impl ClientTls {
     }
 }
 
+/// A node's certificate, ready for dialing its peers and for accepting on its ports.
 #[derive(Clone)]
 pub struct NodeTls {
     pub(crate) dialing: ClientTls,
@@ -46,8 +48,8 @@ pub struct NodeTls {
 }
 
 impl NodeTls {
-    /// Every node's certificate must carry this DNS name. Dialers check it instead of the address, so
-    /// that a node can move, or sit behind a proxy, without a new certificate.
+    /// Every node's certificate must carry this DNS name. Dialers check it instead of the address,
+    /// so that a node can move, or sit behind a proxy, without a new certificate.
     pub const NODE_NAME: &str = "node.onetrip.internal";
 
     /// Reads three PEM files: the cluster's authority, and this node's certificate and key.
@@ -66,9 +68,11 @@ impl NodeTls {
             .verify_client_cert(&chain[0], &chain[1..], rustls::pki_types::UnixTime::now())
             .map_err(mismatch)?;
         let peer_port = server_config().with_client_cert_verifier(verifier);
-        let peer_port = peer_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
+        let peer_port =
+            peer_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
         let redis_port = server_config().with_no_client_auth();
-        let redis_port = redis_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
+        let redis_port =
+            redis_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
         let dialing = client_config().with_root_certificates(roots);
         let dialing = dialing.with_client_auth_cert(chain, key).map_err(mismatch)?;
         Ok(NodeTls {
@@ -85,12 +89,16 @@ impl NodeTls {
         Ok((Socket::Tls(Box::new(tls.into())), certified))
     }
 
+    /// Does the handshake on the Redis port, which asks for no certificate.
     pub async fn accept_redis_client(&self, tcp: TcpStream) -> io::Result<Socket> {
         Ok(Socket::Tls(Box::new(self.redis_port.accept(tcp).await?.into())))
     }
 }
 
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no system package")]
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but builds with no system package"
+)]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
@@ -117,7 +125,9 @@ fn roots(ca: &Path) -> Result<Arc<RootCertStore>, SecurityError> {
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityError> {
     match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
-        Ok(certificates) if certificates.is_empty() => Err(bad_file(path, "it holds no PEM certificate")),
+        Ok(certificates) if certificates.is_empty() => {
+            Err(bad_file(path, "it holds no PEM certificate"))
+        }
         Ok(certificates) => Ok(certificates),
         Err(error) => Err(bad_file(path, error)),
     }

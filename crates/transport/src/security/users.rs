@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 
-use super::{SecurityError, hex};
+use super::SecurityError;
 
 const SCHEME: &str = "pbkdf2-sha256";
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
@@ -17,7 +17,9 @@ const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Access {
+    /// May read keys and the change feed.
     ReadOnly,
+    /// May also write keys.
     ReadWrite,
     /// May also look after the cluster: add nodes, take backups.
     Admin,
@@ -25,11 +27,15 @@ pub enum Access {
     Member,
 }
 
+/// One of a config's `[[users]]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
+    /// The name to log in with.
     pub name: String,
+    /// What the user may do.
     pub access: Access,
+    /// As printed by `onetrip password`.
     pub password_hash: PasswordHash,
 }
 
@@ -43,8 +49,9 @@ pub struct PasswordHash {
 }
 
 impl PasswordHash {
+    /// Hashes `password` with a fresh salt. It is slow on purpose.
     pub fn of(password: &[u8]) -> PasswordHash {
-        let salt = hex(&rand::random::<[u8; 16]>());
+        let salt = hex::encode(rand::random::<[u8; 16]>());
         PasswordHash { rounds: ROUNDS, hash: derive(ROUNDS, &salt, password), salt }
     }
 
@@ -56,7 +63,7 @@ impl PasswordHash {
 fn derive(rounds: NonZeroU32, salt: &str, password: &[u8]) -> String {
     let mut hash = [0; digest::SHA256_OUTPUT_LEN];
     pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt.as_bytes(), password, &mut hash);
-    hex(&hash)
+    hex::encode(hash)
 }
 
 impl TryFrom<String> for PasswordHash {
@@ -64,11 +71,13 @@ impl TryFrom<String> for PasswordHash {
 
     fn try_from(text: String) -> Result<PasswordHash, SecurityError> {
         match text.split(':').collect::<Vec<_>>()[..] {
-            [SCHEME, rounds, salt, hash] if hash.len() == 2 * digest::SHA256_OUTPUT_LEN => Ok(PasswordHash {
-                rounds: rounds.parse().map_err(|_| SecurityError::BadPasswordHash)?,
-                salt: salt.to_owned(),
-                hash: hash.to_ascii_lowercase(),
-            }),
+            [SCHEME, rounds, salt, hash] if hash.len() == 2 * digest::SHA256_OUTPUT_LEN => {
+                Ok(PasswordHash {
+                    rounds: rounds.parse().map_err(|_| SecurityError::BadPasswordHash)?,
+                    salt: salt.to_owned(),
+                    hash: hash.to_ascii_lowercase(),
+                })
+            }
             _ => Err(SecurityError::BadPasswordHash),
         }
     }
@@ -97,10 +106,12 @@ struct Account {
     known: OnceLock<digest::Digest>,
 }
 
-/// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at most.
+/// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at
+/// most.
 static SLOW_HASHING: Semaphore = Semaphore::const_new(1);
 
 impl Users {
+    /// The accounts of these users.
     pub fn new(users: Vec<User>) -> Users {
         Users(users.into_iter().map(|user| Account { user, known: OnceLock::new() }).collect())
     }
@@ -110,6 +121,7 @@ impl Users {
         self.0.is_empty().then_some(Access::Admin)
     }
 
+    /// What the user may do, or `None` if the name or the password is wrong.
     pub async fn login(&self, name: &[u8], password: &[u8]) -> Option<Access> {
         if self.0.is_empty() {
             return self.anonymous();
@@ -118,11 +130,14 @@ impl Users {
         let hash = &account.user.password_hash;
         let fast = digest::digest(&digest::SHA256, &[hash.salt.as_bytes(), password].concat());
         if account.known.get().is_none() {
-            let _turn = SLOW_HASHING.acquire().await;
-            let (hash, password) = (hash.clone(), password.to_vec());
-            if account.known.get().is_none()
-                && tokio::task::spawn_blocking(move || hash.matches(&password)).await.ok()?
-            {
+            let permit = Arc::new(SLOW_HASHING.acquire().await);
+            // The hash runs on if the connection is closed meanwhile, so it must keep the turn too.
+            let (hash, password, kept_permit) = (hash.clone(), password.to_vec(), permit.clone());
+            let matches = move || {
+                let _permit = kept_permit;
+                hash.matches(&password)
+            };
+            if account.known.get().is_none() && tokio::task::spawn_blocking(matches).await.ok()? {
                 account.known.get_or_init(|| fast);
             }
         }

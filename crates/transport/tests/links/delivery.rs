@@ -1,7 +1,9 @@
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::message::Lane;
 use onetrip_transport::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -10,20 +12,26 @@ use crate::harness::*;
 async fn carries_everything(security: Security) {
     let (mut a, b) = (TestNode::start(0, security.clone()), TestNode::start(1, security));
     b.link_to(0, &a.address);
-    let message =
-        |number: u16| vec![number as u8; if number.is_multiple_of(1000) { 3 << 20 } else { number.into() }];
+    let message = |number: u16| {
+        vec![number as u8; if number.is_multiple_of(1000) { 3 << 20 } else { number.into() }]
+    };
     let sender = b.endpoint.clone();
     std::thread::spawn(move || {
         (0..3000).for_each(|n| assert!(sender.send(0, Lane::Log, &raw(n, &message(n)))))
     });
-    // Each strand keeps its own order.
+    // Each stripe keeps its own order.
     let mut expected: Vec<u16> = (0..3000).collect();
     while !expected.is_empty() {
         let heard = a.next().await;
         let Heard::Peer(_, _, shard, _) = heard else { panic!("not from a peer") };
-        let next = expected.iter().position(|&number| strand(Lane::Log, number) == strand(Lane::Log, shard));
+        let next = expected
+            .iter()
+            .position(|&number| stripe(Lane::Log, number) == stripe(Lane::Log, shard));
         let number = expected.remove(next.expect("nothing comes twice"));
-        assert!(heard == Heard::Peer(1, Lane::Log, number, message(number).into()), "item {number}");
+        assert!(
+            heard == Heard::Peer(1, Lane::Log, number, message(number).into()),
+            "item {number}"
+        );
     }
     assert_eq!(b.endpoint.call(0, b"status").await.unwrap(), "status");
     let mut stream = b.endpoint.open_stream(0).await.unwrap();
@@ -40,12 +48,17 @@ async fn messages_arrive_whole_and_in_order() {
 #[tokio::test]
 async fn messages_arrive_whole_and_in_order_over_tls() {
     let authority = Authority::generate().unwrap();
-    carries_everything(Security { tls: Some(tls(&authority, &authority).0), ..Security::default() }).await;
+    carries_everything(Security {
+        tls: Some(tls(&authority, &authority).0),
+        ..Security::default()
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_refused_boot_is_heard_only_on_the_node_channel() {
-    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let (mut a, b) =
+        (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
     b.link_to(0, &a.address);
     a.endpoint.set_refused(vec![(1, 1)]);
     let mut batch = raw(3, b"vote");
@@ -61,13 +74,17 @@ async fn a_refused_boot_is_heard_only_on_the_node_channel() {
 
 #[tokio::test]
 async fn a_batch_too_long_for_one_frame_delivers_its_start() {
-    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let (mut a, b) =
+        (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
     b.link_to(0, &a.address);
     let (mut batch, message) = (Batch::default(), vec![7; 50_000]);
     (0..3000).for_each(|shard| batch.push_encoded(shard, &message));
     b.endpoint.send(0, Lane::Log, &batch);
     for shard in 0..1000 {
-        assert!(a.next().await == Heard::Peer(1, Lane::Log, shard, message.clone().into()), "item {shard}");
+        assert!(
+            a.next().await == Heard::Peer(1, Lane::Log, shard, message.clone().into()),
+            "item {shard}"
+        );
     }
 }
 
@@ -82,7 +99,8 @@ async fn a_link_to_a_stuck_node_drops_rather_than_grows() {
 
 #[tokio::test]
 async fn a_link_that_goes_silent_is_dialed_again() {
-    let (mut a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let (mut a, b) =
+        (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
     let (proxy, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), a.address.clone());
     b.link_to(0, &proxy.local_addr().unwrap().to_string());
     let (freeze, frozen) = watch::channel(());
@@ -111,4 +129,48 @@ async fn a_link_that_goes_silent_is_dialed_again() {
         }
     });
     assert_eq!(a.next().await, Heard::Peer(1, Lane::Control, 0, "after".into()));
+}
+
+#[tokio::test]
+async fn a_link_is_congested_while_its_bytes_wait_and_only_then() {
+    struct Ignored;
+    impl LinkEvents for Ignored {
+        fn connected(&self, _: u16) {}
+        fn frame(&self, _: u16, _: Frame) {}
+    }
+    let (a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let (proxy, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), a.address.clone());
+    let address = proxy.local_addr().unwrap().to_string();
+    let (narrow, is_narrow) = watch::channel(false);
+    tokio::spawn(async move {
+        let (near, far) =
+            (proxy.accept().await.unwrap().0, TcpStream::connect(&target).await.unwrap());
+        let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+            (near.into_split(), far.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_near).await });
+        let mut buffer = vec![0; 16 << 10];
+        while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
+            to_far.write_all(&buffer[..length]).await.unwrap();
+            if *is_narrow.borrow() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    });
+    let dialer = Dialer::member(Some(CLUSTER), None, 0, &Security::default())
+        .with_client_key(ClientKey::random());
+    let link = dialer.client_link(0, &address, b.endpoint.pool(), Arc::new(Ignored));
+    let send_until = async |message: &str, is_done: fn(&Link) -> bool| {
+        let began = Instant::now();
+        while !is_done(&link) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the link never changed its state");
+            link.send_one(Addressee::Node, 0, &message);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    send_until("short", Link::is_connected).await;
+    assert!(!link.is_congested());
+    narrow.send(true).unwrap();
+    send_until(&"long".repeat(8 << 10), Link::is_congested).await;
+    narrow.send(false).unwrap();
+    send_until("short", |link| !link.is_congested()).await;
 }

@@ -7,9 +7,9 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_protocol::message::*;
 use onetrip_protocol::node::{ClusterMap, Heartbeat};
-use onetrip_protocol::state::Twin;
+use onetrip_protocol::replica::raft;
+use onetrip_protocol::state::IncomingVoter;
 use onetrip_transport::*;
-use raft::eraftpb;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -35,13 +35,13 @@ fn mutate(bytes: &[u8], random: &mut StdRng) -> Vec<u8> {
 fn every_kind_of_message() -> Batch {
     let from = ReplicaId::new(1, 1, 1);
     let peer = |body| PeerMessage { from, to: Recipient::Replica(from), body };
-    let entry = eraftpb::Entry { index: 4, data: vec![7; 9].into(), ..Default::default() };
-    let append = eraftpb::Message { term: 2, entries: vec![entry].into(), ..Default::default() };
+    let entry = raft::Entry { index: 4, data: vec![7; 9].into(), ..Default::default() };
+    let append = raft::Message { term: 2, entries: vec![entry].into(), ..Default::default() };
     let view = View {
         version: Default::default(),
         leader: from,
         voters: vec![from],
-        twin: Some(Twin { id: from, counts: true }),
+        incoming: Some(IncomingVoter { id: from, counts: true }),
         witnesses: Vec::new(),
     };
     let command = Command::parse(&["SET", "k", "v"], Moment::default()).unwrap();
@@ -50,8 +50,9 @@ fn every_kind_of_message() -> Batch {
     batch.push(2, &write(1, command.clone()));
     batch.push(3, &read(1, command));
     batch.push(4, &ToClient { from, body: ClientBody::View(Arc::new(view)) });
-    batch.push(5, &peer(PeerBody::Sponsor(append)));
-    batch.push(6, &peer(PeerBody::Forwarded { client: 1, message: ToReplica::Probe { ticket: 1 } }));
+    batch.push(5, &peer(PeerBody::PreVoteCatchUp(append)));
+    batch
+        .push(6, &peer(PeerBody::Forwarded { client: 1, message: ToReplica::Probe { ticket: 1 } }));
     batch.push(NODE_CHANNEL, &map("here"));
     batch
 }
@@ -60,7 +61,8 @@ fn every_kind_of_message() -> Batch {
 fn fuzzed_frames_and_messages_never_panic() {
     let (batch, mut decoded) = (every_kind_of_message(), 0);
     for seed in 0..200_000 {
-        let Ok(frame) = Frame::parse(mutate(batch.as_bytes(), &mut StdRng::seed_from_u64(seed)).into())
+        let Ok(frame) =
+            Frame::parse(mutate(batch.as_bytes(), &mut StdRng::seed_from_u64(seed)).into())
         else {
             continue;
         };
@@ -105,7 +107,8 @@ async fn a_damaged_connection_delivers_the_right_message_or_none() {
     let sent = recorded_connection(&raw(3, b"an entry of the log"), &node.address).await;
     node.next().await;
     for seed in 0..2000 {
-        let bytes = if seed == 0 { sent.clone() } else { mutate(&sent, &mut StdRng::seed_from_u64(seed)) };
+        let bytes =
+            if seed == 0 { sent.clone() } else { mutate(&sent, &mut StdRng::seed_from_u64(seed)) };
         let mut tcp = TcpStream::connect(&node.address).await.unwrap();
         tcp.write_all(&bytes).await.unwrap();
         let _ = tcp.shutdown().await;

@@ -23,7 +23,9 @@ struct Recorder(UnboundedSender<Heard>);
 
 impl Handler for Recorder {
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
-        frame.items().for_each(|(shard, message)| _ = self.0.send(Heard::Peer(from, lane, shard, message)));
+        frame
+            .items()
+            .for_each(|(shard, message)| _ = self.0.send(Heard::Peer(from, lane, shard, message)));
     }
 
     fn node_message(&self, from: NodeId, message: Bytes) {
@@ -44,7 +46,7 @@ impl Handler for Recorder {
         })
     }
 
-    fn call(&self, _from: Caller, request: Bytes) -> BoxFuture<Bytes> {
+    fn call(&self, request: Bytes) -> BoxFuture<Bytes> {
         Box::pin(async move { request })
     }
 }
@@ -60,9 +62,9 @@ impl TestNode {
     pub fn start(node: NodeId, security: Security) -> TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let membership = Membership { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
+        let identity = NodeIdentity { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
         let endpoint = Endpoint::new(
-            membership,
+            identity,
             security,
             IoPool::start(1, Duration::from_micros(200)).unwrap(),
             64 << 20,
@@ -91,9 +93,14 @@ impl TestNode {
 }
 
 pub fn map(address: &str) -> ClusterMap {
-    let member =
-        Member { id: 0, name: "a".into(), region: 0, address: address.into(), state: MemberState::Active };
-    ClusterMap::founding(CLUSTER, vec!["here".into()], SHARDS, vec![member])
+    let member = Member {
+        id: 0,
+        name: "a".into(),
+        region: 0,
+        address: address.into(),
+        state: MemberState::Active,
+    };
+    ClusterMap::initial(CLUSTER, vec!["here".into()], SHARDS, vec![member])
 }
 
 pub fn raw(shard: u16, message: &[u8]) -> Batch {
@@ -110,8 +117,10 @@ pub fn tls(issuer: &Authority, trusted: &Authority) -> (NodeTls, ClientTls) {
         std::fs::write(&path, bytes).unwrap();
         path
     };
-    let authorities = [issuer, trusted].map(|authority| authority.certificate().unwrap().pem).concat();
+    let authorities =
+        [issuer, trusted].map(|authority| authority.certificate().unwrap().pem).concat();
     let (ca, own) = (write("ca", authorities.as_bytes()), issuer.issue("node", &[]).unwrap());
-    let node = NodeTls::load(&ca, &write("cert", own.pem.as_bytes()), &write("key", own.key.expose()));
+    let node =
+        NodeTls::load(&ca, &write("cert", own.pem.as_bytes()), &write("key", own.key.expose()));
     (node.unwrap(), ClientTls::load(&ca).unwrap())
 }

@@ -1,5 +1,6 @@
 //! Endpoints on real loopback sockets.
 
+mod budgets;
 mod delivery;
 mod fuzz;
 mod harness;

@@ -16,12 +16,14 @@ fn with_users() -> Security {
         access,
         password_hash: PasswordHash::of(name.as_bytes()),
     };
-    let users = [("reader", Access::ReadOnly), ("writer", Access::ReadWrite), ("admin", Access::Admin)];
+    let users =
+        [("reader", Access::ReadOnly), ("writer", Access::ReadWrite), ("admin", Access::Admin)];
     Security { users: Users::new(users.map(user).into()), ..Security::default() }
 }
 
 fn user(name: &str, password: &str) -> Dialer {
-    Dialer::user(Some((name.into(), Secret::new(password))), None).with_client_key(ClientKey::random())
+    Dialer::user(Some((name.into(), Secret::new(password))), None)
+        .with_client_key(ClientKey::random())
 }
 
 fn member(security: &Security) -> Dialer {
@@ -40,12 +42,15 @@ async fn outcome(dialer: Dialer, node: &TestNode, lane: u8) -> Result<Access, Re
 async fn a_node_of_another_cluster_is_refused() {
     let (open, lane) = (Security::default(), Lane::Control as u8);
     let (node, other) = (TestNode::start(0, open.clone()), TestNode::start(1, open.clone()));
-    let stranger = Dialer::member(Some(8), Some(1), 1, &open);
+    let permit = Dialer::member(Some(8), Some(1), 1, &open);
     assert_eq!(
-        outcome(stranger, &node, lane).await,
+        outcome(permit, &node, lane).await,
         Err(Refusal::OtherCluster { expected: 8, found: CLUSTER })
     );
-    assert_eq!(outcome(member(&open), &other, lane).await, Err(Refusal::OtherNode { expected: 0, found: 1 }));
+    assert_eq!(
+        outcome(member(&open), &other, lane).await,
+        Err(Refusal::OtherNode { expected: 0, found: 1 })
+    );
     assert_eq!(outcome(member(&open), &node, lane).await, Ok(Access::Member));
 }
 
@@ -54,9 +59,11 @@ async fn an_unknown_wire_version_is_refused() {
     let node = TestNode::start(0, Security::default());
     let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
     let empty_hello = [0; 8];
-    tcp.write_all(&[Preamble { version: 99, lane: 1, region: None }.encode(), empty_hello].concat())
-        .await
-        .unwrap();
+    tcp.write_all(
+        &[Preamble { version: 99, lane: 1, region: None }.encode(), empty_hello].concat(),
+    )
+    .await
+    .unwrap();
     let mut answer = Vec::new();
     tcp.read_to_end(&mut answer).await.unwrap();
     let answer: Result<Welcome, Refusal> = codec::decode(&answer[8..]).unwrap();
@@ -71,7 +78,10 @@ async fn a_wrong_password_is_refused_before_and_after_the_right_one() {
         assert_eq!(outcome(user("writer", "writer"), &node, lane).await, Ok(Access::ReadWrite));
     }
     assert_eq!(outcome(user("nobody", "nobody"), &node, lane).await, Err(Refusal::BadPassword));
-    assert_eq!(outcome(Dialer::user(None, None), &node, lane).await, Err(Refusal::PasswordRequired));
+    assert_eq!(
+        outcome(Dialer::user(None, None), &node, lane).await,
+        Err(Refusal::PasswordRequired)
+    );
 }
 
 #[tokio::test]
@@ -85,13 +95,17 @@ async fn a_user_cannot_pose_as_a_node() {
     assert_eq!(outcome(member(&Security::default()), &node, lane).await, Err(Refusal::NotMember));
     assert_eq!(outcome(member(&secret("right")), &node, lane).await, Ok(Access::Member));
     let no_secret = TestNode::start(0, with_users());
-    assert_eq!(outcome(member(&Security::default()), &no_secret, lane).await, Err(Refusal::NotMember));
+    assert_eq!(
+        outcome(member(&Security::default()), &no_secret, lane).await,
+        Err(Refusal::NotMember)
+    );
 }
 
 #[tokio::test]
 async fn a_foreign_certificate_is_refused_both_ways() {
     let [ours, theirs] = [(); 2].map(|()| Authority::generate().unwrap());
-    let secured = |issuer, trusted| Security { tls: Some(tls(issuer, trusted).0), ..Security::default() };
+    let secured =
+        |issuer, trusted| Security { tls: Some(tls(issuer, trusted).0), ..Security::default() };
     let (node, lane) = (TestNode::start(0, secured(&ours, &ours)), Lane::Control as u8);
     assert_eq!(outcome(member(&secured(&ours, &ours)), &node, lane).await, Ok(Access::Member));
     // While an authority is being replaced, both are trusted.
@@ -110,14 +124,28 @@ async fn a_foreign_certificate_is_refused_both_ways() {
 
 pub fn write(client: ClientId, command: Command) -> ToReplica {
     let id = RequestId { session: SessionId { client, born_ms: 1 }, seq: 1 };
-    let request = Request { id, completed_below: 1, follows: Default::default(), region: 0, command };
+    let request = Request {
+        id,
+        completed_below: 1,
+        follows: Default::default(),
+        region: 0,
+        origin: None,
+        command,
+    };
     ToReplica::Write { request: codec::encode(&request), record: true, execute: None }
 }
 
 pub fn read(client: ClientId, command: Command) -> ToReplica {
     let session = SessionId { client, born_ms: 1 };
     ToReplica::Read {
-        read: Read { session, ticket: 1, began_at: 1, follows: Default::default(), command },
+        read: Read {
+            session,
+            ticket: 1,
+            began_at: 1,
+            follows: Default::default(),
+            origin: None,
+            command,
+        },
         view: Default::default(),
     }
 }
@@ -152,6 +180,8 @@ async fn a_native_client_is_held_to_its_access() {
     assert!(!passes(node, "reader", shard, |own| read(own, set())).await);
     assert!(!passes(node, "writer", shard, |own| write(own ^ 1, set())).await);
     assert!(!passes(node, "writer", shard ^ 1, |own| write(own, set())).await);
-    assert!(!passes(node, "admin", 0, |own| write(own, Command::system_swap("map", None, b""))).await);
+    assert!(
+        !passes(node, "admin", 0, |own| write(own, Command::system_swap("map", None, b""))).await
+    );
     assert!(!passes(node, "admin", NODE_CHANNEL, |_| ToReplica::AskView).await);
 }

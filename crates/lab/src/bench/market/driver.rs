@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng};
 
 use super::{Economy, Options, Outcome, Workload};
 use crate::bench::connection::Connection;
-use crate::bench::workload::region_shares;
 use crate::bench::{Load, Window};
 use crate::cluster::Cluster;
 use crate::poller::{self, Poller};
@@ -29,7 +28,7 @@ struct Request {
     is_snapshot: bool,
 }
 
-struct Books<'a> {
+struct Recorder<'a> {
     economy: &'a Economy,
     window: Window,
     outcome: Outcome,
@@ -37,9 +36,10 @@ struct Books<'a> {
     paid_in: i64,
 }
 
-pub fn window(load: &Load) -> Window {
-    let start = Instant::now() + crate::bench::LEAD_IN + Duration::from_secs(load.warmup.into());
-    Window { start, end: start + Duration::from_secs(load.seconds.into()) }
+pub fn window(load: &Load, options: &Options) -> Result<Window> {
+    let wait = options.share.time_to_start()?.unwrap_or(crate::bench::LEAD_IN);
+    let start = Instant::now() + wait + Duration::from_secs(load.warmup.into());
+    Ok(Window { start, end: start + Duration::from_secs(load.seconds.into()) })
 }
 
 /// Gives the outcome, and what the bank should hold.
@@ -48,6 +48,7 @@ pub fn drive(
     load: &Load,
     options: &Options,
     economy: &Economy,
+    shares: &[f64],
     window: Window,
 ) -> Result<(Outcome, i64)> {
     poller::make_punctual();
@@ -55,25 +56,33 @@ pub fn drive(
     let registry = poller.registry().try_clone()?;
     let regions = &cluster.topology.regions;
     // Each region's last connection is for snapshots.
-    let per_region = options.connections.unwrap_or(CONNECTIONS) as usize + 1;
+    let per_region = options.share.connections.unwrap_or(CONNECTIONS) as usize + 1;
     let mut connections = Vec::new();
-    for region in regions {
+    for (region, &share) in regions.iter().zip(shares) {
         let nodes: Vec<_> = cluster.nodes_in(region).collect();
         ensure!(!nodes.is_empty(), "the cluster file has no node in {region}");
         for node in nodes.iter().cycle().take(per_region) {
             let address = node.resp.to_socket_addrs()?.next().context("a node has no address")?;
             let mut connection = Connection::new(address, Token(connections.len()));
-            connection.open(&registry)?;
+            if share > 0.0 {
+                connection.open(&registry)?;
+            }
             connections.push(connection);
         }
     }
-    let shares = WeightedIndex::new(region_shares(&cluster.topology))?;
+    let (share, shares) = (shares.iter().sum::<f64>(), WeightedIndex::new(shares)?);
     let mut rng = rand::rngs::SmallRng::from_os_rng();
     let homes: Vec<usize> = (0..economy.players()).map(|_| rng.sample(&shares)).collect();
-    let transactions = vec![Default::default(); regions.len()];
-    let outcome =
-        Outcome { regions: regions.clone(), seconds: load.seconds, transactions, ..Outcome::default() };
-    let mut books = Books { economy, window, outcome, paid_in: 0 };
+    let times = vec![Default::default(); regions.len()];
+    let outcome = Outcome {
+        regions: regions.clone(),
+        seconds: load.seconds,
+        share,
+        transactions: times.clone(),
+        snapshots: times,
+        ..Outcome::default()
+    };
+    let mut recorder = Recorder { economy, window, outcome, paid_in: 0 };
 
     let (progress, mut scratch) = (ProgressBar::new(load.seconds.into()), vec![0; 64 << 10]);
     let (mut due, mut turn) = (window.start - Duration::from_secs(load.warmup.into()), 0);
@@ -86,18 +95,22 @@ pub fn drive(
             let (connection, mut verdict) = (&mut connections[event.token().0], Ok(()));
             let mut answered = |request, reply: &Frame<&[u8]>, now| {
                 if verdict.is_ok() {
-                    verdict = books.answered(&request, reply, now);
+                    verdict = recorder.answered(&request, reply, now);
                 }
             };
             if connection.handle_event(event, &mut scratch, &mut answered).is_err() {
-                books.lost(connection);
+                recorder.lost(connection);
             }
             verdict?;
         }
         while due < poller.woke().min(window.end) {
             let is_snapshot = rng.random_ratio(options.snapshot_rate, all_rate);
             let (region, slot, command) = if is_snapshot {
-                (rng.sample(&shares), per_region - 1, economy.snapshot(rng.random_range(0..economy.squads)))
+                (
+                    rng.sample(&shares),
+                    per_region - 1,
+                    economy.snapshot(rng.random_range(0..economy.squads)),
+                )
             } else {
                 // A stride that spreads one squad's turns over the whole round.
                 let (player, command) = economy.transaction(turn * 1_000_003, &mut rng);
@@ -105,21 +118,23 @@ pub fn drive(
                 (homes[player], rng.random_range(0..per_region - 1), command)
             };
             let request = Request { due, region, is_snapshot };
-            connections[region * per_region + slot].push(due, request, |_, out| resp::encode(out, &command));
-            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / f64::from(all_rate));
+            connections[region * per_region + slot]
+                .push(due, request, |_, out| resp::encode(out, &command));
+            let per_second = f64::from(all_rate) * share;
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / per_second);
         }
         for connection in &mut connections {
             if connection.flush(&registry).is_err() {
-                books.lost(connection);
+                recorder.lost(connection);
             }
         }
         progress.set_position(window.now_s() as u64);
     }
     progress.finish_and_clear();
-    Ok((books.outcome, books.paid_in))
+    Ok((recorder.outcome, recorder.paid_in))
 }
 
-impl Books<'_> {
+impl Recorder<'_> {
     fn answered(&mut self, request: &Request, reply: &Frame<&[u8]>, now: Instant) -> Result<()> {
         match reply {
             _ if reply.is_error("TRYAGAIN") => self.outcome.try_again += 1,
@@ -149,7 +164,7 @@ impl Books<'_> {
 
     fn time(&mut self, request: &Request, latency: Duration) {
         if request.is_snapshot {
-            self.outcome.snapshots.record(latency);
+            self.outcome.snapshots[request.region].record(latency);
         } else if request.due >= self.window.start {
             self.outcome.transactions[request.region].record(latency);
         }

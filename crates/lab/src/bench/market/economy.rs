@@ -9,7 +9,8 @@ use crate::resp::{Client, Frame};
 const STARTING_GOLD: i64 = 10_000;
 const PIPELINE: usize = 2_000;
 
-/// KEYS: a wallet, the bank. ARGV: the amount, negative to withdraw; the squad. Answers what the bank gained.
+/// KEYS: a wallet, the bank. ARGV: the amount, negative to withdraw; the squad. Answers what the
+/// bank gained.
 const DEPOSIT: &str = "local amount = tonumber(ARGV[1])
 if tonumber(redis.call('GET', KEYS[1])) < amount then return 0 end
 if tonumber(redis.call('HGET', KEYS[2], 'gold') or 0) < -amount then return 0 end
@@ -18,7 +19,8 @@ redis.call('HINCRBY', KEYS[2], 'gold', amount)
 redis.call('HINCRBY', KEYS[2], ARGV[2], amount)
 return amount";
 
-/// KEYS: two wallets, two inventories. ARGV: the price, the item. Whoever has it sells it. Answers the price.
+/// KEYS: two wallets, two inventories. ARGV: the price, the item. Whoever has it sells it. Answers
+/// the price.
 const TRADE: &str = "local seller = redis.call('HEXISTS', KEYS[3], ARGV[2]) == 1 and 1 or 2
 local buyer = 3 - seller
 if tonumber(redis.call('GET', KEYS[buyer])) < tonumber(ARGV[1]) then return 0 end
@@ -34,7 +36,9 @@ for i = 2, #KEYS do squad = squad + redis.call('GET', KEYS[i]) end
 return {squad, tonumber(redis.call('HGET', KEYS[1], 'gold') or 0)}";
 
 pub struct Economy {
+    /// Generators that start together share the bank, and each has players of its own.
     run: u32,
+    generator: u32,
     pub(super) workload: Workload,
     pub(super) squads: usize,
     /// Even, since players trade in pairs.
@@ -74,7 +78,8 @@ impl Economy {
     pub(super) fn new(options: &Options, players: u32) -> Economy {
         let squad = options.squad.next_multiple_of(2) as usize;
         Economy {
-            run: rand::random(),
+            run: options.share.run(),
+            generator: rand::random(),
             workload: options.workload,
             squads: (players as usize).div_ceil(squad),
             squad,
@@ -86,7 +91,12 @@ impl Economy {
     }
 
     fn key(&self, player: usize, what: &str) -> String {
-        format!("{{m:{:08x}:{player}}}:{what}", self.run)
+        format!("{{m:{:08x}:{player}}}:{what}", self.generator)
+    }
+
+    /// The bank's field for the squad's share.
+    fn field(&self, squad: usize) -> String {
+        format!("{:08x}:{squad}", self.generator)
     }
 
     fn bank(&self) -> String {
@@ -95,27 +105,32 @@ impl Economy {
 
     pub(super) fn create(&self, client: &mut Client) -> Result<()> {
         let gold = STARTING_GOLD.to_string();
-        let wallets = (0..self.players()).map(|player| words(["SET", &self.key(player, "wallet"), &gold]));
-        let items = (0..self.players()).filter(|_| self.workload == Workload::Trades).map(|player| {
-            let item: String =
-                (0..200).map(|_| rand::rng().sample(rand::distr::Alphanumeric) as char).collect();
-            words([
-                "HSET",
-                &self.key(player, "items"),
-                if player % 2 == 0 { "sword" } else { "shield" },
-                &item,
-            ])
-        });
+        let wallets =
+            (0..self.players()).map(|player| words(["SET", &self.key(player, "wallet"), &gold]));
+        let items =
+            (0..self.players()).filter(|_| self.workload == Workload::Trades).map(|player| {
+                let item: String = (0..200)
+                    .map(|_| rand::rng().sample(rand::distr::Alphanumeric) as char)
+                    .collect();
+                words([
+                    "HSET",
+                    &self.key(player, "items"),
+                    if player % 2 == 0 { "sword" } else { "shield" },
+                    &item,
+                ])
+            });
         pipeline(client, wallets.chain(items), |_, _| Ok(()))
     }
 
-    /// Players take turns, so nobody is in two at once unless there are few. Gives the player who acts.
+    /// Players take turns, so nobody is in two at once unless there are few. Gives the player who
+    /// acts.
     pub(super) fn transaction(&self, turn: usize, rng: &mut impl Rng) -> (usize, Vec<String>) {
         if self.workload == Workload::Deposits {
             let player = turn % self.players();
             // Withdrawals are a little larger, so the bank is often short.
-            let amount = if rng.random() { rng.random_range(1..=100) } else { -rng.random_range(1..=110) };
-            let (wallet, squad) = (self.key(player, "wallet"), (player / self.squad).to_string());
+            let amount =
+                if rng.random() { rng.random_range(1..=100) } else { -rng.random_range(1..=110) };
+            let (wallet, squad) = (self.key(player, "wallet"), self.field(player / self.squad));
             return (
                 player,
                 words(["EVAL", DEPOSIT, "2", &wallet, &self.bank(), &amount.to_string(), &squad]),
@@ -124,7 +139,9 @@ impl Economy {
         let first = 2 * turn % self.players();
         let mut command = words(["EVAL", TRADE, "4"]);
         command.extend(
-            ["wallet", "items"].iter().flat_map(|what| [first, first + 1].map(|at| self.key(at, what))),
+            ["wallet", "items"]
+                .iter()
+                .flat_map(|what| [first, first + 1].map(|at| self.key(at, what))),
         );
         command.extend([rng.random_range(1..=100).to_string(), "sword".into()]);
         (first, command)
@@ -132,18 +149,25 @@ impl Economy {
 
     pub(super) fn snapshot(&self, squad: usize) -> Vec<String> {
         let mut command = words(["EVAL_RO", SNAPSHOT, &(self.squad + 1).to_string(), &self.bank()]);
-        command.extend((squad * self.squad..).take(self.squad).map(|player| self.key(player, "wallet")));
-        command.push(squad.to_string());
+        command.extend(
+            (squad * self.squad..).take(self.squad).map(|player| self.key(player, "wallet")),
+        );
+        command.push(self.field(squad));
         command
     }
 
     pub(super) fn check_snapshot(&self, reply: &Frame<&[u8]>) -> Result<()> {
         let expected = STARTING_GOLD * self.squad as i64;
         match reply {
-            Frame::Array(sums) if matches!(sums[..], [Frame::Int(gold), Frame::Int(0..)] if gold == expected) => {
+            Frame::Array(sums)
+                if matches!(sums[..], [Frame::Int(gold), Frame::Int(0..)]
+                    if gold == expected) =>
+            {
                 Ok(())
             }
-            _ => bail!("a snapshot gave {reply} for a squad's gold and the bank's; a squad has {expected}"),
+            _ => bail!(
+                "a snapshot gave {reply} for a squad's gold and the bank's; a squad has {expected}"
+            ),
         }
     }
 
@@ -166,18 +190,20 @@ impl Economy {
         Ok(wallets)
     }
 
-    /// Checks the final state, and gives the bank's gold.
-    pub(super) fn audit(&self, client: &mut Client) -> Result<i64> {
+    /// Checks the final state, and gives our squads' gold in the bank. Unless `whole`, other
+    /// generators have some there too.
+    pub(super) fn audit(&self, client: &mut Client, whole: bool) -> Result<i64> {
         let wallets = self.read_wallets(client)?;
-        let fields = (0..self.squads).map(|squad| squad.to_string()).chain(["gold".into()]);
+        let fields = (0..self.squads).map(|squad| self.field(squad)).chain(["gold".into()]);
         let mut shares = Vec::new();
         pipeline(client, fields.map(|field| words(["HGET", &self.bank(), &field])), |_, reply| {
             shares.push(reply.int().unwrap_or(0));
             Ok(())
         })?;
         let bank = shares.pop().expect("the gold was read last");
+        let ours = shares.iter().sum();
         ensure!(
-            bank >= 0 && bank == shares.iter().sum::<i64>(),
+            bank >= 0 && (bank == ours || !whole),
             "the bank's {bank} is not the sum of its shares"
         );
         for (squad, (wallets, share)) in wallets.chunks(self.squad).zip(shares).enumerate() {
@@ -198,6 +224,6 @@ impl Economy {
                 Ok(())
             },
         )?;
-        Ok(bank)
+        Ok(ours)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 
-use super::{Table, World};
+use super::{ActiveGroup, World};
 use crate::check::history::{Answer, Attempt, Outcome, Request, Span, Time};
 use crate::check::op::{Op, Slot};
 use crate::cluster::Node;
@@ -42,91 +42,106 @@ impl<'a> Caller<'a> {
         sleep(Duration::from_millis(self.rng.random_range(0..=up_to_ms)));
     }
 
-    /// Sends `ops` as one pipeline. Writes get a ONCE token by chance, or when the table has no room for
-    /// more doubt, and are then repeated until their fate is known.
-    pub fn pipeline(&mut self, table: &Table, ops: Vec<Op>) {
+    /// Sends `ops` as one pipeline. Writes get a ONCE token by chance, or when the table has no
+    /// room for more doubt, and are then repeated until their fate is known.
+    pub fn pipeline(&mut self, active: &ActiveGroup, ops: Vec<Op>) {
         let mut requests = requests(ops);
         for request in requests.iter_mut().filter(|request| !request.op.is_read()) {
-            if self.rng.random_bool(0.3) || !table.allow_doubt() {
-                request.token = Some(format!("{}:{}", table.keys.group, table.unique()));
+            if self.rng.random_bool(0.3) || !active.allow_doubt() {
+                request.token = Some(format!("{}:{}", active.keys.group, active.unique()));
             }
         }
         // A token shields its write from the client's impatience; any other would be left in doubt.
         let shielded = requests.iter().all(|request| request.token.is_some());
         let patience = if shielded && self.rng.random_bool(0.5) { IMPATIENT } else { PATIENT };
-        self.send(table, requests.iter_mut().collect(), patience);
-        self.settle(table, &mut requests);
-        table.record(requests);
+        self.send(active, requests.iter_mut().collect(), patience);
+        self.settle(active, &mut requests);
+        active.record(requests);
     }
 
     /// WATCH and a read in one pipeline, then a transaction that counts on what was read.
-    pub fn watch_then(&mut self, table: &Table, slot: Slot, body: Vec<Op>) {
+    pub fn watch_then(&mut self, active: &ActiveGroup, slot: Slot, body: Vec<Op>) {
         let Some((node, client)) = self.connect() else { return };
-        client.send(&["WATCH", &table.keys.name(slot)]);
+        client.send(&["WATCH", &active.keys.name(slot)]);
         let mut read = requests(vec![Op::Get(slot)]);
         let node = node.clone();
-        let watching = self.exchange(table, &node, read.iter_mut().collect(), PATIENT, 1);
+        let watching = self.exchange(active, &node, read.iter_mut().collect(), PATIENT, 1);
         let seen = read[0].answer().map(|(answer, _)| match answer {
             Answer::Text(text) => Some(text.clone()),
             _ => None,
         });
-        table.record(read);
+        active.record(read);
         match seen {
-            Some(seen) if watching && table.allow_doubt() => {
+            Some(seen) if watching && active.allow_doubt() => {
                 let mut transaction = requests(vec![Op::Watched { slot, seen, body }]);
-                self.exchange(table, &node, transaction.iter_mut().collect(), PATIENT, 0);
-                table.record(transaction);
+                self.exchange(active, &node, transaction.iter_mut().collect(), PATIENT, 0);
+                active.record(transaction);
             }
             _ => self.line = None,
         }
     }
 
     /// Reads, from anywhere, until every one of `ops` is answered.
-    pub fn insist(&mut self, table: &Table, ops: Vec<Op>) {
+    pub fn insist(&mut self, active: &ActiveGroup, ops: Vec<Op>) {
         let mut requests = requests(ops);
-        while self.resend(table, requests.iter_mut().filter(|request| request.answer().is_none())) {}
-        table.record(requests);
+        while self.resend(active, requests.iter_mut().filter(|request| request.answer().is_none()))
+        {
+        }
+        active.record(requests);
     }
 
-    /// Sends ONCE writes or reads again, in one pipeline. Returns false if there are none, or it is no use.
-    pub fn resend<'r>(&mut self, table: &Table, requests: impl IntoIterator<Item = &'r mut Request>) -> bool {
-        let has_failed = |it: &Request| it.attempts.iter().any(|it| matches!(it.outcome, Outcome::Failed(_)));
-        let requests: Vec<_> = requests.into_iter().filter(|request| !has_failed(request)).collect();
+    /// Sends ONCE writes or reads again, in one pipeline. Returns false if there are none, or it is
+    /// no use.
+    pub fn resend<'r>(
+        &mut self,
+        active: &ActiveGroup,
+        requests: impl IntoIterator<Item = &'r mut Request>,
+    ) -> bool {
+        let has_failed =
+            |it: &Request| it.attempts.iter().any(|it| matches!(it.outcome, Outcome::Failed(_)));
+        let requests: Vec<_> =
+            requests.into_iter().filter(|request| !has_failed(request)).collect();
         if requests.is_empty() || self.world.is_abandoned() {
             return false;
         }
         self.move_to_any_region();
-        self.send(table, requests, PATIENT);
+        self.send(active, requests, PATIENT);
         true
     }
 
-    /// Retries go together, and idle repeats come last: the judge takes a request's wait for the cluster's fault.
-    fn settle(&mut self, table: &Table, requests: &mut [Request]) {
+    /// Retries go together, and idle repeats come last: the judge takes a request's wait for the
+    /// cluster's fault.
+    fn settle(&mut self, active: &ActiveGroup, requests: &mut [Request]) {
         // Some refused writes are left at that, to see whether they take effect after all.
         let insist = self.rng.random_bool(0.5);
-        let is_open =
-            |it: &&mut Request| it.token.is_some() && (it.is_in_doubt() || insist && it.is_refused());
+        let is_open = |it: &&mut Request| {
+            it.token.is_some() && (it.is_in_doubt() || insist && it.is_refused())
+        };
         let home = self.region.clone();
-        while self.resend(table, requests.iter_mut().filter(is_open)) {}
+        while self.resend(active, requests.iter_mut().filter(is_open)) {}
         if self.rng.random_bool(0.05) {
-            self.resend(table, requests.iter_mut().filter(|it| it.token.is_some() && it.answer().is_some()));
+            self.resend(
+                active,
+                requests.iter_mut().filter(|it| it.token.is_some() && it.answer().is_some()),
+            );
         }
         if self.region != home {
             (self.region, self.line) = (home, None);
         }
     }
 
-    fn send(&mut self, table: &Table, requests: Vec<&mut Request>, patience: Duration) {
+    fn send(&mut self, active: &ActiveGroup, requests: Vec<&mut Request>, patience: Duration) {
         if let Some((node, _)) = self.connect() {
             let node = node.clone();
-            self.exchange(table, &node, requests, patience, 0);
+            self.exchange(active, &node, requests, patience, 0);
         }
     }
 
-    /// Adds one attempt to each request. `earlier` commands are already queued; says whether all got OK.
+    /// Adds one attempt to each request. `earlier` commands are already queued; says whether all
+    /// got OK.
     fn exchange(
         &mut self,
-        table: &Table,
+        active: &ActiveGroup,
         node: &Node,
         requests: Vec<&mut Request>,
         patience: Duration,
@@ -135,7 +150,7 @@ impl<'a> Caller<'a> {
         let (_, client) = self.line.as_mut().expect("the caller has just connected");
         let mut lengths = Vec::new();
         for request in &requests {
-            let commands = request.op.commands(&table.keys, request.token.as_deref());
+            let commands = request.op.commands(&active.keys, request.token.as_deref());
             commands.iter().for_each(|command| client.send(command));
             lengths.push(commands.len());
         }
@@ -188,8 +203,12 @@ impl<'a> Caller<'a> {
 
 fn requests(ops: Vec<Op>) -> Vec<Request> {
     let pipeline = NEXT_PIPELINE.fetch_add(1, Ordering::Relaxed);
-    let request =
-        |(place, op)| Request { op, token: None, pipeline: (pipeline, place), attempts: Vec::new() };
+    let request = |(place, op)| Request {
+        op,
+        token: None,
+        pipeline: (pipeline, place),
+        attempts: Vec::new(),
+    };
     ops.into_iter().enumerate().map(request).collect()
 }
 
@@ -202,8 +221,11 @@ fn outcome(op: &Op, replies: io::Result<Vec<Value>>) -> Outcome {
         }
         Err(error) => return Outcome::Unknown(error.to_string()),
     };
-    let reply =
-        replies.iter().find(|reply| reply.is_error("")).or(replies.last()).expect("a request has a command");
+    let reply = replies
+        .iter()
+        .find(|reply| reply.is_error(""))
+        .or(replies.last())
+        .expect("a request has a command");
     match answer(reply) {
         Some(answer) if *op == Op::Inventory => Outcome::Answered(sorted_by_field(answer)),
         Some(answer) => Outcome::Answered(answer),
@@ -217,7 +239,9 @@ fn answer(reply: &Value) -> Option<Answer> {
     Some(match reply {
         Frame::Nil => Answer::Nil,
         Frame::Int(number) => Answer::Int(*number),
-        Frame::Simple(text) | Frame::Bulk(text) => Answer::Text(String::from_utf8_lossy(text).into()),
+        Frame::Simple(text) | Frame::Bulk(text) => {
+            Answer::Text(String::from_utf8_lossy(text).into())
+        }
         Frame::Array(items) => Answer::List(items.iter().map(answer).collect::<Option<_>>()?),
         Frame::Error(_) => return None,
     })

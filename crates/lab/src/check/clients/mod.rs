@@ -1,11 +1,12 @@
 //! The clients: teams of threads that play on small groups of keys and record everything.
 //!
-//! Deciding linearizability takes time exponential in how many requests are open at once, and a write in
-//! doubt is open for ever. So a team is small, moves on to fresh keys after `GROUP_REQUESTS`, and leaves
-//! at most `GROUP_DOUBTS` writes in doubt in a group; beyond that it writes under ONCE.
+//! Deciding linearizability takes time exponential in how many requests are open at once, and a
+//! write in doubt is open for ever. So a team is small, moves on to fresh keys after
+//! `GROUP_REQUESTS`, and leaves at most `GROUP_DOUBTS` writes in doubt in a group; beyond that it
+//! writes under ONCE.
 
+mod background;
 mod caller;
-mod crowd;
 mod roles;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -34,7 +35,13 @@ pub struct World {
 
 impl World {
     pub fn new(clock: Clock, regions: Vec<String>, gateways: Vec<Node>) -> World {
-        World { clock, regions, gateways: gateways.into(), over: false.into(), abandoned: false.into() }
+        World {
+            clock,
+            regions,
+            gateways: gateways.into(),
+            over: false.into(),
+            abandoned: false.into(),
+        }
     }
 
     pub fn set_gateways(&self, gateways: Vec<Node>) {
@@ -52,12 +59,18 @@ impl World {
         self.abandoned.store(true, Relaxed);
     }
 
-    fn is_over(&self) -> bool {
+    pub fn is_over(&self) -> bool {
         self.over.load(Relaxed)
     }
 
     fn is_abandoned(&self) -> bool {
         self.abandoned.load(Relaxed)
+    }
+
+    pub fn shuffled_gateways(&self, rng: &mut StdRng) -> Vec<Node> {
+        let mut gateways = self.gateways.lock().clone();
+        gateways.shuffle(rng);
+        gateways
     }
 
     fn any_region(&self, rng: &mut StdRng) -> String {
@@ -66,12 +79,17 @@ impl World {
 
     fn any_gateway(&self, region: &str, rng: &mut StdRng) -> Node {
         let gateways = self.gateways.lock();
-        gateways.iter().filter(|node| node.region == region).choose(rng).expect("a region has a node").clone()
+        gateways
+            .iter()
+            .filter(|node| node.region == region)
+            .choose(rng)
+            .expect("a region has a node")
+            .clone()
     }
 }
 
 /// A group of keys while a team plays on it.
-struct Table {
+struct ActiveGroup {
     keys: Keys,
     number: usize,
     requests: Mutex<Vec<Request>>,
@@ -80,9 +98,9 @@ struct Table {
     uniques: AtomicU64,
 }
 
-impl Table {
-    fn new(Group { keys, requests }: Group, number: usize) -> Table {
-        Table { keys, number, requests: requests.into(), doubts: 0.into(), uniques: 0.into() }
+impl ActiveGroup {
+    fn new(Group { keys, requests }: Group, number: usize) -> ActiveGroup {
+        ActiveGroup { keys, number, requests: requests.into(), doubts: 0.into(), uniques: 0.into() }
     }
 
     /// A string that no other write of this group holds, not even as a part.
@@ -98,8 +116,9 @@ impl Table {
     }
 
     fn record(&self, mut requests: Vec<Request>) {
-        let settled =
-            requests.iter().filter(|it| !it.op.is_read() && it.token.is_none() && !it.is_in_doubt());
+        let settled = requests
+            .iter()
+            .filter(|it| !it.op.is_read() && it.token.is_none() && !it.is_in_doubt());
         self.doubts.fetch_sub(settled.count(), Relaxed);
         requests.retain(|request| !request.attempts.is_empty());
         self.requests.lock().extend(requests);
@@ -113,27 +132,28 @@ impl Table {
 }
 
 /// All the clients, between rounds.
-pub struct Cast {
-    troupes: Vec<Troupe>,
+pub struct Clients {
+    teams: Vec<TeamState>,
     background_rate: u64,
     rng: StdRng,
 }
 
-impl Cast {
-    pub fn new(teams: usize, background_rate: u64, mut rng: StdRng) -> Cast {
+impl Clients {
+    pub fn new(teams: usize, background_rate: u64, mut rng: StdRng) -> Clients {
         use Team::*;
         let mix = [
-            Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo, Merchant, Solo,
+            Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo,
+            Merchant, Solo,
         ];
-        let troupe = |(number, team)| Troupe {
+        let team_state = |(number, team)| TeamState {
             name: format!("{team:?}{number}"),
             team,
             groups: rng.random_range(0..100),
-            elder: None,
+            earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let troupes = mix.into_iter().cycle().take(teams).enumerate().map(troupe).collect();
-        Cast { troupes, background_rate, rng }
+        let teams = mix.into_iter().cycle().take(teams).enumerate().map(team_state).collect();
+        Clients { teams, background_rate, rng }
     }
 
     /// Plays until the world ends.
@@ -142,26 +162,32 @@ impl Cast {
             let rate = self.background_rate / world.regions.len() as u64;
             for region in world.regions.iter().filter(|_| rate > 0) {
                 let rng = StdRng::from_rng(&mut self.rng);
-                scope.spawn(move || crowd::write(world, region, rate, rng));
+                scope.spawn(move || background::write(world, region, rate, rng));
             }
-            let playing: Vec<_> =
-                self.troupes.iter_mut().map(|troupe| scope.spawn(|| troupe.play(world))).collect();
-            playing.into_iter().flat_map(|troupe| troupe.join().expect("a client panicked")).collect()
+            let playing: Vec<_> = self
+                .teams
+                .iter_mut()
+                .map(|team_state| scope.spawn(|| team_state.play(world)))
+                .collect();
+            playing
+                .into_iter()
+                .flat_map(|team_state| team_state.join().expect("a client panicked"))
+                .collect()
         })
     }
 }
 
 /// One team, over all rounds.
-struct Troupe {
+struct TeamState {
     name: String,
     team: Team,
     groups: usize,
     /// A group from an earlier round, read again after each later one: old data must survive too.
-    elder: Option<Group>,
+    earlier_group: Option<Group>,
     rng: StdRng,
 }
 
-impl Troupe {
+impl TeamState {
     fn play(&mut self, world: &World) -> Vec<Group> {
         let first = self.rng.random_range(0..world.regions.len());
         let caller = |member| {
@@ -171,44 +197,49 @@ impl Troupe {
         };
         let mut callers: Vec<Caller> = (0..self.team.members()).map(caller).collect();
 
-        let mut tables = Vec::new();
+        let mut active_groups = Vec::new();
         while !world.is_over() {
-            tables.push(self.play_one_group(world, &mut callers));
+            active_groups.push(self.play_one_group(world, &mut callers));
         }
 
-        let auditor = &mut callers[0];
-        for table in &tables {
-            repeat_first_once(auditor, table);
+        let reader = &mut callers[0];
+        for active in &active_groups {
+            repeat_first_once(reader, active);
         }
-        tables.extend(self.elder.take().map(|group| Table::new(group, 0)));
-        for table in tables.iter().rev() {
-            auditor.insist(table, self.team.audit());
+        active_groups.extend(self.earlier_group.take().map(|group| ActiveGroup::new(group, 0)));
+        for active in active_groups.iter().rev() {
+            reader.insist(active, self.team.audit());
         }
-        let groups: Vec<Group> = tables.into_iter().map(Table::into_group).collect();
-        self.elder = if self.rng.random_bool(0.7) { groups.last() } else { groups.first() }.cloned();
+        let groups: Vec<Group> = active_groups.into_iter().map(ActiveGroup::into_group).collect();
+        self.earlier_group =
+            if self.rng.random_bool(0.7) { groups.last() } else { groups.first() }.cloned();
         groups
     }
 
-    fn play_one_group(&mut self, world: &World, callers: &mut [Caller]) -> Table {
+    fn play_one_group(&mut self, world: &World, callers: &mut [Caller]) -> ActiveGroup {
         self.groups += 1;
-        let keys = Keys { group: format!("{}-{}", self.name, self.groups), spread: self.team.spans_shards() };
-        let table = Table::new(Group { keys, requests: Vec::new() }, self.groups);
+        let keys = Keys {
+            group: format!("{}-{}", self.name, self.groups),
+            spread: self.team.spans_shards(),
+        };
+        let active = ActiveGroup::new(Group { keys, requests: Vec::new() }, self.groups);
         thread::scope(|scope| {
             for (member, caller) in callers.iter_mut().enumerate() {
-                let (team, table) = (self.team, &table);
+                let (team, active) = (self.team, &active);
                 scope.spawn(move || {
-                    while !world.is_over() && table.requests.lock().len() < GROUP_REQUESTS {
-                        team.take_turn(member, caller, table);
+                    while !world.is_over() && active.requests.lock().len() < GROUP_REQUESTS {
+                        team.take_turn(member, caller, active);
                     }
                 });
             }
         });
-        table
+        active
     }
 }
 
 /// A token must be remembered through all the faults that came after it.
-fn repeat_first_once(auditor: &mut Caller, table: &Table) {
-    let mut requests = table.requests.lock();
-    auditor.resend(table, requests.iter_mut().find(|it| it.token.is_some() && it.answer().is_some()));
+fn repeat_first_once(reader: &mut Caller, active: &ActiveGroup) {
+    let mut requests = active.requests.lock();
+    reader
+        .resend(active, requests.iter_mut().find(|it| it.token.is_some() && it.answer().is_some()));
 }

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 
-use super::Table;
+use super::ActiveGroup;
 use super::caller::Caller;
 use crate::check::op::{Op, Slot};
 
@@ -57,28 +57,30 @@ impl Team {
         singles.into_iter().chain(wholes).collect()
     }
 
-    pub fn take_turn(self, member: usize, caller: &mut Caller, table: &Table) {
+    pub fn take_turn(self, member: usize, caller: &mut Caller, active: &ActiveGroup) {
         match (self, member) {
-            (Team::Solo | Team::Spectated, 0) => play(caller, table),
+            (Team::Solo | Team::Spectated, 0) => play(caller, active),
             (Team::Merchant, 0) => {
                 let rng = &mut caller.rng;
-                let ops = (0..4)
-                    .map(|_| about(any(&[Topic::Wallets, Topic::Notes, Topic::Diary], rng), table, rng));
+                let ops = (0..4).map(|_| {
+                    about(any(&[Topic::Wallets, Topic::Notes, Topic::Diary], rng), active, rng)
+                });
                 let ops = ops.collect();
-                caller.pipeline(table, ops);
+                caller.pipeline(active, ops);
             }
             (Team::Solo | Team::Spectated | Team::Merchant, _) => {
                 let read = self.audit().choose(&mut caller.rng).cloned();
-                caller.pipeline(table, read.into_iter().collect());
+                caller.pipeline(active, read.into_iter().collect());
                 caller.think(200);
             }
-            (Team::Rivals | Team::Neighbours, _) => contend(caller, table),
-            (Team::Traders, _) => trade(member, caller, table),
-            (Team::Guild, 0) => caller.pipeline(table, vec![Op::GetMany(self.wallets())]),
+            (Team::Rivals | Team::Neighbours, _) => contend(caller, active),
+            (Team::Traders, _) => trade(member, caller, active),
+            (Team::Guild, 0) => caller.pipeline(active, vec![Op::GetMany(self.wallets())]),
             (Team::Guild, _) => {
-                let (from, to) = if caller.rng.random() { (member as u8, 0) } else { (0, member as u8) };
+                let (from, to) =
+                    if caller.rng.random() { (member as u8, 0) } else { (0, member as u8) };
                 let pay = pay(from, to, &mut caller.rng);
-                caller.pipeline(table, vec![pay]);
+                caller.pipeline(active, vec![pay]);
             }
         }
     }
@@ -98,14 +100,21 @@ enum Topic {
     Notes,
 }
 
-const TOPICS: [Topic; 7] =
-    [Topic::Counter, Topic::Diary, Topic::Note, Topic::Bag, Topic::Lease, Topic::Wallets, Topic::Notes];
+const TOPICS: [Topic; 7] = [
+    Topic::Counter,
+    Topic::Diary,
+    Topic::Note,
+    Topic::Bag,
+    Topic::Lease,
+    Topic::Wallets,
+    Topic::Notes,
+];
 
 fn any<T: Copy>(choices: &[T], rng: &mut StdRng) -> T {
     choices[rng.random_range(0..choices.len())]
 }
 
-fn play(caller: &mut Caller, table: &Table) {
+fn play(caller: &mut Caller, active: &ActiveGroup) {
     // A player who moves meets its own last writes, still pending under another session.
     if caller.rng.random_bool(0.02) {
         caller.move_to_any_region();
@@ -114,33 +123,35 @@ fn play(caller: &mut Caller, table: &Table) {
     let length = any(&[1, 1, 1, 2, 3, 4], &mut caller.rng);
     let ops = (0..length).map(|_| {
         let topic = if caller.rng.random_bool(0.7) { topic } else { any(&TOPICS, &mut caller.rng) };
-        about(topic, table, &mut caller.rng)
+        about(topic, active, &mut caller.rng)
     });
     let ops = ops.collect();
     if caller.rng.random_bool(0.03) {
-        update_note(caller, table)
+        update_note(caller, active)
     } else {
-        caller.pipeline(table, ops)
+        caller.pipeline(active, ops)
     }
     if caller.rng.random() {
         caller.think(150);
     }
 }
 
-fn contend(caller: &mut Caller, table: &Table) {
-    let topic = TOPICS[table.number % TOPICS.len()];
+fn contend(caller: &mut Caller, active: &ActiveGroup) {
+    let topic = TOPICS[active.number % TOPICS.len()];
     if topic == Topic::Note && caller.rng.random_bool(0.3) {
-        return update_note(caller, table);
+        return update_note(caller, active);
     }
-    let ops = (0..caller.rng.random_range(1..=2)).map(|_| about(topic, table, &mut caller.rng)).collect();
-    caller.pipeline(table, ops);
+    let ops = (0..caller.rng.random_range(1..=2))
+        .map(|_| about(topic, active, &mut caller.rng))
+        .collect();
+    caller.pipeline(active, ops);
     // Without pauses the key would be hot all the time, and conflicts would never reach a witness.
-    caller.think(if table.number.is_multiple_of(2) { 1000 } else { 50 });
+    caller.think(if active.number.is_multiple_of(2) { 1000 } else { 50 });
 }
 
-fn trade(member: usize, caller: &mut Caller, table: &Table) {
+fn trade(member: usize, caller: &mut Caller, active: &ActiveGroup) {
     if caller.rng.random_bool(0.1) {
-        return update_note(caller, table);
+        return update_note(caller, active);
     }
     let rng = &mut caller.rng;
     let ops = (0..if rng.random_bool(0.2) { 2 } else { 1 }).map(|_| {
@@ -148,22 +159,26 @@ fn trade(member: usize, caller: &mut Caller, table: &Table) {
         let to = (from + rng.random_range(1..3)) % 3;
         match rng.random_range(0..12) {
             0..3 => pay(from, to, rng),
-            3 => barter(from, to, table, rng),
-            4 | 5 => Op::Claim { owner: format!("{member}:{}", table.unique()), buyer: from, seller: to },
+            3 => barter(from, to, active, rng),
+            4 | 5 => Op::Claim {
+                owner: format!("{member}:{}", active.unique()),
+                buyer: from,
+                seller: to,
+            },
             6 => Op::Take(Slot::Item),
             7 => Op::GetMany(Team::Traders.wallets()),
             8 => Op::Get(Slot::Wallet(from)),
-            9 => about(Topic::Diary, table, rng),
-            _ => about(Topic::Notes, table, rng),
+            9 => about(Topic::Diary, active, rng),
+            _ => about(Topic::Notes, active, rng),
         }
     });
     let ops = ops.collect();
-    caller.pipeline(table, ops);
+    caller.pipeline(active, ops);
     caller.think(300);
 }
 
 /// A read or a write of one topic's keys.
-fn about(topic: Topic, table: &Table, rng: &mut StdRng) -> Op {
+fn about(topic: Topic, active: &ActiveGroup, rng: &mut StdRng) -> Op {
     let field = format!("item{}", rng.random_range(0..3));
     let count = rng.random_range(1..1000);
     let from = rng.random_range(0..2);
@@ -171,23 +186,23 @@ fn about(topic: Topic, table: &Table, rng: &mut StdRng) -> Op {
         (Topic::Counter, 0..3) => Op::Get(Slot::Counter),
         (Topic::Counter, _) => Op::Add(Slot::Counter, count),
         (Topic::Diary, 0..3) => Op::Get(Slot::Diary),
-        (Topic::Diary, _) => Op::Append(table.unique()),
+        (Topic::Diary, _) => Op::Append(active.unique()),
         (Topic::Note, 0..3) => Op::Get(NOTES[0]),
         (Topic::Note, 3) => Op::Take(NOTES[0]),
-        (Topic::Note, _) => Op::Swap(NOTES[0], table.unique()),
+        (Topic::Note, _) => Op::Swap(NOTES[0], active.unique()),
         (Topic::Bag, 0..3) => Op::Inventory,
         (Topic::Bag, 3) => Op::Discard { field },
         (Topic::Bag, 4 | 5) => Op::Stow { field, count },
         (Topic::Bag, _) => Op::Stack { field, count },
         (Topic::Lease, 0..6) => Op::Get(Slot::Lease),
-        (Topic::Lease, _) => Op::Lease { holder: table.unique(), ttl_ms: 2 * count as u64 },
+        (Topic::Lease, _) => Op::Lease { holder: active.unique(), ttl_ms: 2 * count as u64 },
         (Topic::Wallets, 0..3) => Op::GetMany(Team::Solo.wallets()),
-        (Topic::Wallets, 3 | 4) => barter(from, 1 - from, table, rng),
+        (Topic::Wallets, 3 | 4) => barter(from, 1 - from, active, rng),
         (Topic::Wallets, _) => pay(from, 1 - from, rng),
         (Topic::Notes, 0..4) => Op::GetMany(NOTES.into()),
         (Topic::Notes, 4) => Op::Delete(NOTES.into()),
-        (Topic::Notes, 5 | 6) => Op::Swap(NOTES[usize::from(from)], table.unique()),
-        (Topic::Notes, _) => Op::SetMany(NOTES.into(), table.unique()),
+        (Topic::Notes, 5 | 6) => Op::Swap(NOTES[usize::from(from)], active.unique()),
+        (Topic::Notes, _) => Op::SetMany(NOTES.into(), active.unique()),
     }
 }
 
@@ -195,18 +210,18 @@ fn pay(from: u8, to: u8, rng: &mut StdRng) -> Op {
     Op::Pay { from, to, amount: rng.random_range(1..80) }
 }
 
-fn barter(from: u8, to: u8, table: &Table, rng: &mut StdRng) -> Op {
+fn barter(from: u8, to: u8, active: &ActiveGroup, rng: &mut StdRng) -> Op {
     let amount = rng.random_range(1..20);
     Op::Multi(vec![
         Op::Add(Slot::Wallet(from), -amount),
         Op::Add(Slot::Wallet(to), amount),
-        Op::Append(table.unique()),
+        Op::Append(active.unique()),
     ])
 }
 
-fn update_note(caller: &mut Caller, table: &Table) {
-    let mut body = vec![Op::Append(table.unique())];
+fn update_note(caller: &mut Caller, active: &ActiveGroup) {
+    let mut body = vec![Op::Append(active.unique())];
     // Sometimes the watched key is not among those written.
-    body.extend(caller.rng.random_bool(0.7).then(|| Op::Swap(NOTES[0], table.unique())));
-    caller.watch_then(table, NOTES[0], body);
+    body.extend(caller.rng.random_bool(0.7).then(|| Op::Swap(NOTES[0], active.unique())));
+    caller.watch_then(active, NOTES[0], body);
 }

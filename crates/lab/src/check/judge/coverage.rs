@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use super::{Breach, Promise};
+use super::{Promise, Violation};
 use crate::check::history::{History, Outcome, Request, Span};
 
 #[derive(Clone, Debug, Default)]
@@ -17,24 +17,27 @@ pub struct Coverage {
     pub settled_by_once: u64,
     pub across_shards: u64,
     pub stalls: u64,
-    /// Writes sent and acknowledged while the log stood still: proof, from outside, of the fast path.
+    /// Writes sent and acknowledged while the log stood still: proof, from outside, of the fast
+    /// path.
     pub writes_in_stalls: u64,
     pub sends_in_silence: u64,
+    pub feed_changes: u64,
 }
 
 impl Coverage {
     pub fn add(&mut self, history: &History) {
         let timeline = &history.timeline;
         self.stalls += timeline.stalls.len() as u64;
+        self.feed_changes += history.feed_changes;
         for group in &history.groups {
-            for request in group.requests.iter().filter(|request| request.sent() >= timeline.began) {
+            for request in group.requests.iter().filter(|request| request.sent() >= timeline.began)
+            {
                 self.count(request, group.keys.spread, &timeline.stalls);
                 let silenced = request.attempts.iter().filter(|attempt| {
                     let sent = Span { from: attempt.span.from, until: attempt.span.from };
-                    timeline
-                        .silences
-                        .iter()
-                        .any(|(regions, span)| regions.contains(&attempt.region) && span.contains(sent))
+                    timeline.silences.iter().any(|(regions, span)| {
+                        regions.contains(&attempt.region) && span.contains(sent)
+                    })
                 });
                 self.sends_in_silence += silenced.count() as u64;
             }
@@ -52,15 +55,18 @@ impl Coverage {
             return;
         }
         self.writes += 1;
-        self.settled_by_once += u64::from(matches!(request.attempts[0].outcome, Outcome::Unknown(_)));
+        self.settled_by_once +=
+            u64::from(matches!(request.attempts[0].outcome, Outcome::Unknown(_)));
         // An entry already under way when the stall began cannot hold a write that was sent later.
         let span = Span { from: request.sent(), until };
         self.writes_in_stalls += u64::from(stalls.iter().any(|stall| stall.contains(span)));
     }
 
     /// `fast_path` says whether the cluster was set up to have one.
-    pub fn shortfall(&self, fast_path: bool) -> Option<Breach> {
-        let what = if self.writes < 100 || self.reads < 100 || (self.writes + self.reads) * 2 < self.requests
+    pub fn shortfall(&self, fast_path: bool) -> Option<Violation> {
+        let what = if self.writes < 100
+            || self.reads < 100
+            || (self.writes + self.reads) * 2 < self.requests
         {
             "too few requests were answered"
         } else if self.across_shards == 0 {
@@ -70,20 +76,29 @@ impl Coverage {
         } else {
             return None;
         };
-        Some(Breach::new(Promise::Conclusive, format!("{what}: {self}")))
+        Some(Violation::new(Promise::Conclusive, format!("{what}: {self}")))
     }
 }
 
 impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Coverage { requests, writes, reads, refused, in_doubt, settled_by_once, across_shards, .. } =
-            self;
+        let Coverage {
+            requests,
+            writes,
+            reads,
+            refused,
+            in_doubt,
+            settled_by_once,
+            across_shards,
+            ..
+        } = self;
         write!(
             f,
-            "{requests} requests: {writes} writes and {reads} reads answered ({across_shards} across shards), \
-             {refused} refused, {in_doubt} left in doubt, {settled_by_once} settled by ONCE; \
-             {} writes acknowledged in {} log stalls; {} sends to a minority",
-            self.writes_in_stalls, self.stalls, self.sends_in_silence
+            "{requests} requests: {writes} writes and {reads} reads answered ({across_shards} \
+             across shards), {refused} refused, {in_doubt} left in doubt, {settled_by_once} \
+             settled by ONCE; {} writes acknowledged in {} log stalls; {} sends to a minority; {} \
+             changes in the feed",
+            self.writes_in_stalls, self.stalls, self.sends_in_silence, self.feed_changes
         )
     }
 }

@@ -1,31 +1,40 @@
-//! Direct checks of one group's writes. The search for an order would reject most of what these do, but
-//! these name the promise and the request, and never time out.
+//! Direct checks of one group's writes. The search for an order would reject most of what these do,
+//! but these name the promise and the request, and never time out.
 
-use super::{Breach, Promise};
+use super::{Promise, Violation};
 use crate::check::history::{Answer, Group, Outcome, Request};
 use crate::check::op::{Op, Slot};
 
-pub fn check(group: &Group) -> Vec<Breach> {
+pub fn check(group: &Group) -> Vec<Violation> {
     let diary = last_diary(group);
     let faults = group.requests.iter().flat_map(|request| {
         let appended = diary.and_then(|(read, diary)| appended_once(request, read, diary));
         let faults = [no_error(request), same_reply(request), gold_conserved(request), appended];
-        faults.into_iter().flatten().map(move |(promise, what)| (promise, format!("{what}: {request}")))
+        faults
+            .into_iter()
+            .flatten()
+            .map(move |(promise, what)| (promise, format!("{what}: {request}")))
     });
-    faults.map(|(promise, what)| Breach::in_group(promise, group, what)).collect()
+    faults.map(|(promise, what)| Violation::in_group(promise, group, what)).collect()
 }
 
 type Fault = Option<(Promise, &'static str)>;
 
 fn no_error(request: &Request) -> Fault {
-    let failed = request.attempts.iter().any(|attempt| matches!(attempt.outcome, Outcome::Failed(_)));
-    failed.then_some((Promise::HonestErrors, "a valid command got an error other than TRYAGAIN or UNKNOWN"))
+    let failed =
+        request.attempts.iter().any(|attempt| matches!(attempt.outcome, Outcome::Failed(_)));
+    failed.then_some((
+        Promise::HonestErrors,
+        "a valid command got an error other than TRYAGAIN or UNKNOWN",
+    ))
 }
 
 fn same_reply(request: &Request) -> Fault {
     let (first, _) = request.answer()?;
-    let differs =
-        request.attempts.iter().any(|it| matches!(&it.outcome, Outcome::Answered(other) if other != first));
+    let differs = request
+        .attempts
+        .iter()
+        .any(|it| matches!(&it.outcome, Outcome::Answered(other) if other != first));
     differs.then_some((Promise::AtMostOnce, "a repeat got another reply than the first"))
 }
 
@@ -56,7 +65,9 @@ fn appended_once(request: &Request, read: &Request, diary: &str) -> Fault {
         0 if request.answer().is_some_and(|(_, at)| at < read.sent()) => {
             Some((Promise::Durable, "an acknowledged write is missing"))
         }
-        1 if request.is_refused() => Some((Promise::HonestErrors, "a write that got TRYAGAIN took effect")),
+        1 if request.is_refused() => {
+            Some((Promise::HonestErrors, "a write that got TRYAGAIN took effect"))
+        }
         2.. => Some((Promise::AtMostOnce, "a write took effect more than once")),
         _ => None,
     }

@@ -16,7 +16,7 @@ pub use coverage::Coverage;
 use super::history::{Group, History};
 
 /// How long the search for one group's order may take. It usually takes a millisecond.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(20);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 const FAILED_SEARCHES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,28 +31,29 @@ pub enum Promise {
     Atomic,
     Progress,
     StaysUp,
+    Feed,
     /// Not the store's promise but the check's: what it could not judge, it does not pass.
     Conclusive,
 }
 
 #[derive(Debug)]
-pub struct Breach {
+pub struct Violation {
     pub promise: Promise,
     pub group: Option<String>,
     pub what: String,
 }
 
-impl Breach {
-    pub fn new(promise: Promise, what: impl Into<String>) -> Breach {
-        Breach { promise, group: None, what: what.into() }
+impl Violation {
+    pub fn new(promise: Promise, what: impl Into<String>) -> Violation {
+        Violation { promise, group: None, what: what.into() }
     }
 
-    fn in_group(promise: Promise, group: &Group, what: impl Into<String>) -> Breach {
-        Breach { group: Some(group.keys.group.clone()), ..Breach::new(promise, what) }
+    fn in_group(promise: Promise, group: &Group, what: impl Into<String>) -> Violation {
+        Violation { group: Some(group.keys.group.clone()), ..Violation::new(promise, what) }
     }
 }
 
-impl fmt::Display for Breach {
+impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match &self.group {
             Some(group) => write!(f, "{:?}, in group {group}: {}", self.promise, self.what),
@@ -62,17 +63,19 @@ impl fmt::Display for Breach {
 }
 
 /// Empty if every promise held, and otherwise not necessarily complete.
-pub fn judge(history: &History) -> Vec<Breach> {
-    let direct = |group| effects::check(group).into_iter().chain(service::check(group, &history.timeline));
-    let breaches: Vec<Breach> = history.groups.iter().flat_map(direct).collect();
+pub fn judge(history: &History) -> Vec<Violation> {
+    let direct =
+        |group| effects::check(group).into_iter().chain(service::check(group, &history.timeline));
+    let violations: Vec<Violation> =
+        history.groups.iter().flat_map(direct).chain(service::check_outages(history)).collect();
     // Showing that there is no order can take far longer than finding one.
-    if !breaches.is_empty() {
-        return breaches;
+    if !violations.is_empty() {
+        return violations;
     }
     history
         .groups
         .iter()
-        .filter_map(|group| order::check(group, SEARCH_PATIENCE))
+        .filter_map(|group| order::check(group, SEARCH_TIMEOUT))
         .take(FAILED_SEARCHES)
         .collect()
 }

@@ -1,6 +1,8 @@
-//! Asks Porcupine for one order of a group's requests that respects real time and explains every answer.
+//! Asks Porcupine for one order of a group's requests that respects real time and explains every
+//! answer.
 //!
-//! The whole group is one object, so an order for a group that spans shards shows strict serializability.
+//! The whole group is one object, so an order for a group that spans shards shows strict
+//! serializability.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,27 +10,32 @@ use std::time::Duration;
 use porcupine_rs::{CheckResult, Model, Operation, check_operations_timeout};
 
 use super::store::Store;
-use super::{Breach, Promise};
+use super::{Promise, Violation};
 use crate::check::history::{Answer, Group, Request, Span, Time};
 use crate::check::op::Op;
 
-/// When a write in doubt "returns". One that never took effect is ordered after all that was observed.
+/// When a write in doubt "returns". One that never took effect is ordered after all that was
+/// observed.
 const NEVER: Time = i64::MAX as Time;
 
-pub fn check(group: &Group, patience: Duration) -> Option<Breach> {
+pub fn check(group: &Group, patience: Duration) -> Option<Violation> {
     let search = |pipelines| check_operations_timeout(&operations(group, pipelines), patience);
     let (promise, what) = match search(true) {
         CheckResult::Ok => return None,
         CheckResult::Unknown => (Promise::Conclusive, "the search for an order timed out"),
-        CheckResult::Illegal if search(false) == CheckResult::Ok => {
-            (Promise::PipelineOrder, "the answers can be explained only if a command overtook an earlier one")
+        CheckResult::Illegal if search(false) == CheckResult::Ok => (
+            Promise::PipelineOrder,
+            "the answers can be explained only if a command overtook an earlier one",
+        ),
+        CheckResult::Illegal => {
+            (Promise::Linearizable, "no order of the requests explains the answers")
         }
-        CheckResult::Illegal => (Promise::Linearizable, "no order of the requests explains the answers"),
     };
-    Some(Breach::in_group(promise, group, what))
+    Some(Violation::in_group(promise, group, what))
 }
 
-/// Refused requests are left out: if one took effect after all, nothing explains what was seen next.
+/// Refused requests are left out: if one took effect after all, nothing explains what was seen
+/// next.
 fn operations(group: &Group, pipelines: bool) -> Vec<Operation<Specification>> {
     let requests: Vec<&Request> =
         group.requests.iter().filter(|it| it.answer().is_some() || it.is_in_doubt()).collect();
@@ -94,15 +101,17 @@ impl Model for Specification {
     }
 
     fn step(state: &State, step: &Arc<Step>) -> (bool, State) {
-        let is_taken =
-            |number: &usize| state.taken.get(number / 64).is_some_and(|bits| bits >> (number % 64) & 1 == 1);
+        let is_taken = |number: &usize| {
+            state.taken.get(number / 64).is_some_and(|bits| bits >> (number % 64) & 1 == 1)
+        };
         let overtaken = step.later.iter().any(is_taken);
         let mut next = state.clone();
         next.taken.resize(next.taken.len().max(step.number / 64 + 1), 0);
         next.taken[step.number / 64] |= 1 << (step.number % 64);
         let legal = match &step.answer {
             Some(answer) => !overtaken && next.store.explains(&step.op, step.span, answer),
-            // It "may be dropped, never overtaken": once a later command has run, it can only be dropped.
+            // It "may be dropped, never overtaken": once a later command has run, it can only be
+            // dropped.
             None if overtaken => true,
             None => {
                 next.store.run(&step.op, step.span);

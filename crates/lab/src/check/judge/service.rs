@@ -1,33 +1,82 @@
 //! Checks when requests were answered: never without a majority, and before long with one.
 
-use super::{Breach, Promise};
-use crate::check::history::{Group, Outcome, Request, SECOND, Span, Time, Timeline};
+use super::{Promise, Violation};
+use crate::check::history::{
+    Attempt, Group, History, Outcome, Request, SECOND, Span, Time, Timeline,
+};
 
 /// No key stays locked for more than 5 s. The rest is for the waiting request's own round trips.
 const LONGEST_WAIT: Time = 6 * SECOND;
+/// The longest that a command on one shard may wait during an outage. It is less than any outage
+/// that is judged.
+const LONGEST_WAIT_IN_OUTAGE: Time = 3 * SECOND;
 
-pub fn check(group: &Group, timeline: &Timeline) -> Vec<Breach> {
-    let mut breaches = Vec::new();
+pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
+    let mut violations = Vec::new();
     for request in &group.requests {
         if answered_in_silence(request, timeline) {
             let what = format!("a region that could reach no majority answered: {request}");
-            breaches.push(Breach::in_group(Promise::NeedsMajority, group, what));
+            violations.push(Violation::in_group(Promise::NeedsMajority, group, what));
         }
         if timeline.calms.iter().any(|calm| calm.overlap(waited(request)) > LONGEST_WAIT) {
             let what = format!("a request was stuck although every shard served: {request}");
-            breaches.push(Breach::in_group(Promise::Progress, group, what));
+            violations.push(Violation::in_group(Promise::Progress, group, what));
         }
     }
-    breaches
+    violations
+}
+
+/// Once the cluster has had time to adapt to a lasting fault, each healthy region must write in
+/// every stretch of [`LONGEST_WAIT_IN_OUTAGE`], and no send on one shard may be stuck. Those across
+/// shards may also wait for locks.
+pub fn check_outages(history: &History) -> Vec<Violation> {
+    let mut violations = Vec::new();
+    for (regions, outage) in &history.timeline.outages {
+        let mut written: Vec<(&str, Time)> = Vec::new();
+        for group in &history.groups {
+            for request in &group.requests {
+                let is_owed =
+                    |it: &&Attempt| regions.contains(&it.region) && it.span.from >= outage.from;
+                for attempt in request.attempts.iter().filter(is_owed) {
+                    if !group.keys.spread && outage.overlap(attempt.span) > LONGEST_WAIT_IN_OUTAGE {
+                        let what = format!(
+                            "a request was stuck in a healthy region during {outage}: {request}"
+                        );
+                        violations.push(Violation::in_group(Promise::Progress, group, what));
+                    }
+                    let is_write =
+                        !request.op.is_read() && matches!(attempt.outcome, Outcome::Answered(_));
+                    if is_write && outage.contains(attempt.span) {
+                        written.push((&attempt.region, attempt.span.until));
+                    }
+                }
+            }
+        }
+        for region in regions {
+            let times = written.iter().filter(|(from, _)| from == region).map(|&(_, time)| time);
+            let mut times: Vec<Time> = times.chain([outage.from, outage.until]).collect();
+            times.sort_unstable();
+            if let Some(gap) =
+                times.windows(2).find(|pair| pair[1] - pair[0] > LONGEST_WAIT_IN_OUTAGE)
+            {
+                let gap = Span { from: gap[0], until: gap[1] };
+                let what =
+                    format!("{region} reached a working majority, yet took no write during {gap}");
+                violations.push(Violation::new(Promise::Progress, what));
+            }
+        }
+    }
+    violations
 }
 
 fn answered_in_silence(request: &Request, timeline: &Timeline) -> bool {
-    request.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Answered(_))).any(|attempt| {
-        timeline
-            .silences
-            .iter()
-            .any(|(regions, span)| regions.contains(&attempt.region) && span.contains(attempt.span))
-    })
+    request.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Answered(_))).any(
+        |attempt| {
+            timeline.silences.iter().any(|(regions, span)| {
+                regions.contains(&attempt.region) && span.contains(attempt.span)
+            })
+        },
+    )
 }
 
 /// Until it was answered, or its client gave up.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use crate::check::history::{Answer, SECOND, Span, Time};
 use crate::check::op::{OVERDRAFT, Op, Slot};
 
-/// Servers count in whole milliseconds of the wall clock, which may be slewed against the check's clock.
+/// Servers count in whole milliseconds of the wall clock, which may be slewed against the check's
+/// clock.
 const EARLY_EXPIRY: Time = 20_000;
 const LATE_EXPIRY: Time = SECOND / 10;
 
@@ -40,7 +41,8 @@ impl Store {
             Op::Get(slot) => self.get(*slot),
             Op::GetMany(slots) => Answer::List(slots.iter().map(|slot| self.get(*slot)).collect()),
             Op::Inventory => {
-                let pairs = self.bag.iter().flat_map(|(field, count)| [field.clone(), count.to_string()]);
+                let pairs =
+                    self.bag.iter().flat_map(|(field, count)| [field.clone(), count.to_string()]);
                 Answer::List(pairs.map(Answer::Text).collect())
             }
             Op::Add(slot, amount) => Answer::Int(self.add(*slot, *amount)),
@@ -51,20 +53,24 @@ impl Store {
                 Answer::Text("OK".into())
             }
             Op::Delete(slots) => {
-                Answer::Int(slots.iter().filter_map(|slot| self.strings.remove(slot)).count() as i64)
+                let removed = slots.iter().filter_map(|slot| self.strings.remove(slot));
+                Answer::Int(removed.count() as i64)
             }
             Op::Append(line) => {
                 let diary = self.strings.entry(Slot::Diary).or_default();
                 diary.push_str(line);
                 Answer::Int(diary.len() as i64)
             }
-            Op::Stow { field, count } => Answer::Int(self.bag.insert(field.clone(), *count).is_none().into()),
+            Op::Stow { field, count } => {
+                Answer::Int(self.bag.insert(field.clone(), *count).is_none().into())
+            }
             Op::Stack { field, count } => Answer::Int(
                 *self.bag.entry(field.clone()).and_modify(|held| *held += count).or_insert(*count),
             ),
             Op::Discard { field } => Answer::Int(self.bag.remove(field).is_some().into()),
             Op::Lease { holder, ttl_ms } => {
-                self.lease_ends = (span.from + ttl_ms * 1000, span.until.saturating_add(ttl_ms * 1000));
+                self.lease_ends =
+                    (span.from + ttl_ms * 1000, span.until.saturating_add(ttl_ms * 1000));
                 text(self.strings.insert(Slot::Lease, holder.clone()))
             }
             Op::Pay { from, to, amount } => {
@@ -72,16 +78,21 @@ impl Store {
                 if paid {
                     self.transfer(*from, *to, *amount);
                 }
-                let answer = [paid.into(), self.number(Slot::Wallet(*from)), self.number(Slot::Wallet(*to))];
+                let answer =
+                    [paid.into(), self.number(Slot::Wallet(*from)), self.number(Slot::Wallet(*to))];
                 Answer::List(answer.map(Answer::Int).into())
             }
             Op::Claim { owner, buyer, seller } => {
                 if !self.strings.contains_key(&Slot::Item) {
                     self.transfer(*buyer, *seller, 1);
                 }
-                Answer::Text(self.strings.entry(Slot::Item).or_insert_with(|| owner.clone()).clone())
+                Answer::Text(
+                    self.strings.entry(Slot::Item).or_insert_with(|| owner.clone()).clone(),
+                )
             }
-            Op::Watched { slot, seen, .. } if self.strings.get(slot) != seen.as_ref() => Answer::Nil,
+            Op::Watched { slot, seen, .. } if self.strings.get(slot) != seen.as_ref() => {
+                Answer::Nil
+            }
             Op::Multi(body) | Op::Watched { body, .. } => {
                 Answer::List(body.iter().map(|op| self.run(op, span)).collect())
             }
@@ -93,7 +104,9 @@ impl Store {
     }
 
     fn number(&self, slot: Slot) -> i64 {
-        self.strings.get(&slot).map_or(0, |value| value.parse().expect("only numbers are put in this slot"))
+        self.strings
+            .get(&slot)
+            .map_or(0, |value| value.parse().expect("only numbers are put in this slot"))
     }
 
     fn add(&mut self, slot: Slot, amount: i64) -> i64 {

@@ -1,10 +1,11 @@
-//! Each checker must reject a history that breaks its promise, and accept that history's innocent twin.
+//! Each checker must reject a history that breaks its promise, and accept that history's innocent
+//! twin.
 
 use std::time::Duration;
 
 use super::Promise::{self, *};
-use super::{Coverage, SEARCH_PATIENCE, judge, order};
-use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, Span, Timeline};
+use super::{Coverage, SEARCH_TIMEOUT, judge, order};
+use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, Span};
 use crate::check::op::{Keys, Op, Slot};
 
 fn ms(from: u64, until: u64) -> Span {
@@ -25,15 +26,16 @@ fn history(requests: impl IntoIterator<Item = (Span, Op, Outcome)>) -> History {
     };
     let requests = requests.into_iter().enumerate().map(request).collect();
     let group = Group { keys: Keys { group: "g".into(), spread: true }, requests };
-    History { groups: vec![group], timeline: Timeline::default() }
+    History { groups: vec![group], ..History::default() }
 }
 
 /// What the judge finds, and then what the search would have found had the judge needed it.
 fn broken(history: &History) -> Vec<Promise> {
-    let search = order::check(&history.groups[0], SEARCH_PATIENCE);
+    let search = order::check(&history.groups[0], SEARCH_TIMEOUT);
     let judged = judge(history);
     assert!(search.is_none() || !judged.is_empty());
-    let mut promises: Vec<Promise> = judged.into_iter().chain(search).map(|breach| breach.promise).collect();
+    let mut promises: Vec<Promise> =
+        judged.into_iter().chain(search).map(|violation| violation.promise).collect();
     promises.dedup();
     promises
 }
@@ -55,7 +57,10 @@ const UNKNOWN: Outcome = Outcome::Unknown(String::new());
 const REFUSED: Outcome = Outcome::Refused(String::new());
 
 fn append_then_read(append: Outcome, read: Outcome) -> Vec<Promise> {
-    broken(&history([(ms(0, 1), Op::Append("[a]".into()), append), (ms(2, 3), Op::Get(Slot::Diary), read)]))
+    broken(&history([
+        (ms(0, 1), Op::Append("[a]".into()), append),
+        (ms(2, 3), Op::Get(Slot::Diary), read),
+    ]))
 }
 
 #[test]
@@ -89,7 +94,11 @@ fn a_read_may_not_go_back_in_time() {
 fn a_pipeline_keeps_its_order_on_a_key() {
     let pipeline = |first, second, last: &str| {
         let add = |amount, outcome| (ms(0, 10), Op::Add(Slot::Counter, amount), outcome);
-        broken(&history([add(1, first), add(10, second), (ms(20, 30), Op::Get(Slot::Counter), text(last))]))
+        broken(&history([
+            add(1, first),
+            add(10, second),
+            (ms(20, 30), Op::Get(Slot::Counter), text(last)),
+        ]))
     };
     assert_eq!(pipeline(int(1), int(11), "11"), []);
     assert_eq!(pipeline(int(11), int(10), "11"), [PipelineOrder]);
@@ -100,7 +109,10 @@ fn a_pipeline_keeps_its_order_on_a_key() {
 #[test]
 fn a_read_may_not_see_a_write_pipelined_after_it() {
     let (read, write) = (Op::Get(Slot::Counter), Op::Add(Slot::Counter, 1));
-    assert_eq!(broken(&history([(ms(0, 9), read, text("1")), (ms(0, 9), write, int(1))])), [PipelineOrder]);
+    assert_eq!(
+        broken(&history([(ms(0, 9), read, text("1")), (ms(0, 9), write, int(1))])),
+        [PipelineOrder]
+    );
 }
 
 #[test]
@@ -130,8 +142,9 @@ fn half_a_trade_must_never_be_seen() {
 #[test]
 fn only_one_buyer_gets_the_item() {
     let claim = |owner: &str, buyer| Op::Claim { owner: owner.into(), buyer, seller: 0 };
-    let race =
-        |second| broken(&history([(ms(0, 9), claim("a", 1), text("a")), (ms(1, 9), claim("b", 2), second)]));
+    let race = |second| {
+        broken(&history([(ms(0, 9), claim("a", 1), text("a")), (ms(1, 9), claim("b", 2), second)]))
+    };
     assert_eq!(race(text("a")), []);
     assert_eq!(race(text("b")), [Linearizable]);
 }
@@ -139,8 +152,12 @@ fn only_one_buyer_gets_the_item() {
 #[test]
 fn a_watched_transaction_must_abort_if_the_key_changed() {
     let exec = |outcome| {
-        let watched = Op::Watched { slot: Slot::Note(0), seen: None, body: vec![Op::Add(Slot::Counter, 1)] };
-        broken(&history([(ms(0, 1), Op::Swap(Slot::Note(0), "x".into()), NIL), (ms(2, 3), watched, outcome)]))
+        let watched =
+            Op::Watched { slot: Slot::Note(0), seen: None, body: vec![Op::Add(Slot::Counter, 1)] };
+        broken(&history([
+            (ms(0, 1), Op::Swap(Slot::Note(0), "x".into()), NIL),
+            (ms(2, 3), watched, outcome),
+        ]))
     };
     assert_eq!(exec(NIL), []);
     assert_eq!(exec(list(&[Answer::Int(1)])), [Linearizable]);
@@ -150,7 +167,8 @@ fn a_watched_transaction_must_abort_if_the_key_changed() {
 fn a_key_expires_neither_early_nor_late_and_stays_expired() {
     let reads = |reads: &[(u64, Outcome)]| {
         let lease = (ms(0, 100), Op::Lease { holder: "a".into(), ttl_ms: 1000 }, NIL);
-        let reads = reads.iter().map(|(at, seen)| (ms(*at, at + 10), Op::Get(Slot::Lease), seen.clone()));
+        let reads =
+            reads.iter().map(|(at, seen)| (ms(*at, at + 10), Op::Get(Slot::Lease), seen.clone()));
         broken(&history([lease].into_iter().chain(reads)))
     };
     assert_eq!(reads(&[(500, text("a")), (1020, text("a")), (1050, NIL), (5000, NIL)]), []);
@@ -183,10 +201,28 @@ fn a_request_may_wait_out_a_fault_but_not_a_calm() {
 }
 
 #[test]
+fn a_healthy_region_must_write_throughout_an_outage() {
+    let during = |region: &str, seconds: &[u64]| {
+        let write = |(n, at): (i64, &u64)| {
+            (ms(at * 1000, at * 1000 + 100), Op::Add(Slot::Counter, 1), int(n))
+        };
+        let mut history = history((1..).zip(seconds).map(write));
+        history.timeline.outages.push((vec![region.into()], ms(5_000, 12_000)));
+        broken(&history)
+    };
+    assert_eq!(during("eu", &[6, 8, 10]), []);
+    assert_eq!(during("eu", &[6, 8]), [Progress]);
+    assert_eq!(during("asia", &[6, 8, 10]), [Progress]);
+}
+
+#[test]
 fn a_search_that_times_out_is_not_a_pass() {
     let doubts = (0..40).map(|n| (ms(n, 50), Op::Append(format!("[{n}]")), UNKNOWN));
     let history = history(doubts.chain([(ms(60, 70), Op::Get(Slot::Diary), text("?"))]));
-    assert_eq!(order::check(&history.groups[0], Duration::from_millis(50)).unwrap().promise, Conclusive);
+    assert_eq!(
+        order::check(&history.groups[0], Duration::from_millis(50)).unwrap().promise,
+        Conclusive
+    );
 }
 
 #[test]

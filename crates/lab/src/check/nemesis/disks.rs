@@ -34,7 +34,8 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     for file in files(from, Path::new(""))? {
         let target = to.join(&file);
         fs::create_dir_all(target.parent().expect("it is below `to`"))?;
-        fs::copy(from.join(&file), target).with_context(|| format!("cannot copy {}", file.display()))?;
+        fs::copy(from.join(&file), target)
+            .with_context(|| format!("cannot copy {}", file.display()))?;
     }
     Ok(())
 }

@@ -1,12 +1,15 @@
 //! The stories that the nemesis tells. Each begins with a whole cluster, and may leave it broken.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
 use super::{Nemesis, disks, names};
 use crate::check::health::{self, Status, Verdict};
 use crate::cluster::{Node, NodeState};
-use crate::local::Fault;
+use crate::local::{Fault, Slowness};
+use crate::process::wait_for;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Episode {
@@ -19,6 +22,11 @@ pub enum Episode {
     Pause,
     CutMinority,
     CutOneWay,
+    CutLink,
+    HangDisk,
+    LoseMinority,
+    Slow,
+    StrikeOwner,
     Stall,
     StallThenKillLeaders,
     StallThenKillTwoLeadersInTurn,
@@ -74,11 +82,60 @@ impl Episode {
             }
             Episode::CutOneWay => {
                 let minority = nemesis.pick_minority()?;
-                let majority = everywhere.into_iter().filter(|region| !minority.contains(region)).collect();
+                let majority =
+                    everywhere.into_iter().filter(|region| !minority.contains(region)).collect();
                 let mute = if nemesis.rng.random() { minority.clone() } else { majority };
                 nemesis.apply(Fault::cut(mute, true))?;
                 nemesis.wait_in_silence(minority, 2000..6000)
             }
+            Episode::CutLink => {
+                let leading = nemesis.rng.random_bool(0.8);
+                let near = nemesis.pick_regions(1, leading)?.remove(0);
+                let far = everywhere.iter().filter(|&far| *far != near).choose(&mut nemesis.rng);
+                nemesis
+                    .apply(Fault::cut_link(&near, far.expect("there are three regions or more")))?;
+                nemesis.endure(everywhere)
+            }
+            Episode::HangDisk => {
+                let leading = nemesis.rng.random_bool(0.7);
+                let node = nemesis.pick_node(leading)?;
+                nemesis.apply(Fault::hang_disk([&node.name]))?;
+                nemesis.endure(everywhere)?;
+                // Followers' acknowledgements would hide such a leader until its log's tail was
+                // full.
+                let is_relieved = |status: &Status| {
+                    status.serving && status.leaders().iter().all(|it| it.name != node.name)
+                };
+                let relieved = wait_for(Duration::from_secs(1), || {
+                    Ok(Status::of(nemesis.lab).ok().filter(is_relieved))
+                })?;
+                ensure!(
+                    relieved.is_some(),
+                    "other nodes do not lead every shard, though the disk of {} hangs",
+                    node.name
+                );
+                Ok(())
+            }
+            Episode::Slow => {
+                let leading = nemesis.rng.random_bool(0.7);
+                let (node, none) = (nemesis.pick_node(leading)?, Slowness::default());
+                let kinds = [
+                    Slowness { cores: 60, ..none },
+                    Slowness { fsync: 80, ..none },
+                    Slowness { link: 80, ..none },
+                ];
+                let slowness = kinds[nemesis.rng.random_range(0..kinds.len())];
+                nemesis.apply(Fault::Slow { nodes: vec![node.name], slowness })?;
+                nemesis.endure(everywhere)
+            }
+            Episode::LoseMinority => {
+                let regions = nemesis.pick_minority()?;
+                nemesis.kill(&regions)?;
+                nemesis.endure(
+                    everywhere.into_iter().filter(|region| !regions.contains(region)).collect(),
+                )
+            }
+            Episode::StrikeOwner => nemesis.strike_owner(),
             Episode::Stall => nemesis.stall().and_then(|()| nemesis.wait(0..5000)),
             Episode::StallThenKillLeaders => {
                 nemesis.stall()?;
@@ -98,11 +155,13 @@ impl Episode {
                 nemesis.stall()?;
                 let regions = nemesis.pick_regions(1, true)?;
                 nemesis.apply(Fault::pause(names(&nemesis.nodes_in(&regions)?)))?;
-                // Healing ends the stall, and the old leaders wake up behind a cut with their long tails.
+                // Healing ends the stall, and the old leaders wake up behind a cut with their long
+                // tails.
                 nemesis.apply(Fault::Heal)?;
                 nemesis.apply(Fault::cut(&regions, false))?;
                 nemesis.wait(0..3000)?;
-                nemesis.apply(Fault::resume(names(&nemesis.members_that_are(NodeState::Paused)?)))?;
+                nemesis
+                    .apply(Fault::resume(names(&nemesis.members_that_are(NodeState::Paused)?)))?;
                 nemesis.wait_in_silence(regions, 1000..3000)
             }
             Episode::StallThenKillAll => nemesis.stall().and_then(|()| nemesis.kill(&everywhere)),
@@ -140,6 +199,26 @@ impl Nemesis<'_> {
         self.wait(2000..5000)
     }
 
+    /// Strikes one node while the other gateways of its region, which forward their requests to it,
+    /// carry on.
+    fn strike_owner(&mut self) -> Result<()> {
+        let leading = self.rng.random_bool(0.3);
+        let owner = self.pick_node(leading)?;
+        if self.nodes_in(std::slice::from_ref(&owner.region))?.len() == 1 {
+            self.grow(&owner.region)?;
+            self.wait_until("the shards have moved", Status::is_whole)?;
+        }
+        // Each time it wakes with copies of requests that their gateways may have taken back.
+        for _ in 0..self.rng.random_range(2..5) {
+            self.apply(Fault::pause([&owner.name]))?;
+            self.wait(20..800)?;
+            self.apply(Fault::resume([&owner.name]))?;
+            self.wait(200..800)?;
+        }
+        self.apply(Fault::kill([&owner.name]))?;
+        self.endure(self.regions.clone())
+    }
+
     /// Short faults on top of each other, with no time to recover.
     fn storm(&mut self) -> Result<()> {
         for _ in 0..self.rng.random_range(6..14) {
@@ -160,8 +239,8 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// Brings back the nodes that forgot, perhaps while others that remember are gone. An amnesiac that
-    /// voted or answered recovery would then make a majority that knows nothing.
+    /// Brings back the nodes that forgot, perhaps while others that remember are gone. An amnesiac
+    /// that voted or answered recovery would then make a majority that knows nothing.
     fn return_forgetful(&mut self, forgetful: &[Node]) -> Result<()> {
         if self.rng.random() {
             let mut others = self.pick_regions(self.regions.len(), true)?;
@@ -213,7 +292,8 @@ impl Nemesis<'_> {
         self.return_forgetful(std::slice::from_ref(&node))?;
         self.mend()?;
         self.wait_until("the damaged node has caught up", Status::is_whole)?;
-        // Hashing reads all the node's data, so it meets the damage or shows that it changed nothing.
+        // Hashing reads all the node's data, so it meets the damage or shows that it changed
+        // nothing.
         if let Verdict::Differ(report) = health::verify(self.lab)? {
             anyhow::bail!("damage to a file went unnoticed and changed a replica\n{report}");
         }
@@ -230,8 +310,9 @@ impl Nemesis<'_> {
 
     /// Adds a node to a region that has only one, and otherwise removes one.
     fn resize(&mut self) -> Result<()> {
-        let members = self.deck.members(self.lab)?;
-        let crowded = |node: &&Node| members.iter().filter(|other| other.region == node.region).count() > 1;
+        let members = self.schedule.members(self.lab)?;
+        let crowded =
+            |node: &&Node| members.iter().filter(|other| other.region == node.region).count() > 1;
         if let Some(node) = members.iter().filter(crowded).choose(&mut self.rng) {
             self.operate(&node.name, &["node", "remove", &node.name, "--no-wait"])?;
             self.disturb()?;
@@ -239,12 +320,16 @@ impl Nemesis<'_> {
             return self.retire(node);
         }
         let region = self.pick_node(true)?.region;
-        let node = self.add_node(&region)?;
+        self.grow(&region)?;
+        self.disturb()
+    }
+
+    fn grow(&mut self, region: &str) -> Result<()> {
+        let node = self.add_node(region)?;
         self.operate(
             &node.name,
-            &["node", "add", &node.name, "--region", &region, "--peer", &node.peer, "--no-wait"],
-        )?;
-        self.disturb()
+            &["node", "add", &node.name, "--region", region, "--peer", &node.peer, "--no-wait"],
+        )
     }
 
     fn replace(&mut self) -> Result<()> {
@@ -254,7 +339,16 @@ impl Nemesis<'_> {
         self.retire(&dead)?;
         self.operate(
             &node.name,
-            &["node", "replace", &dead.name, "--with", &node.name, "--peer", &node.peer, "--no-wait"],
+            &[
+                "node",
+                "replace",
+                &dead.name,
+                "--with",
+                &node.name,
+                "--peer",
+                &node.peer,
+                "--no-wait",
+            ],
         )?;
         self.disturb()?;
         self.finish_removal(&dead)
@@ -272,8 +366,8 @@ impl Nemesis<'_> {
     }
 
     fn retire(&mut self, node: &Node) -> Result<()> {
-        self.deck.retired.insert(node.name.clone());
-        self.world.set_gateways(self.deck.members(self.lab)?);
+        self.schedule.retired.insert(node.name.clone());
+        self.world.set_gateways(self.schedule.members(self.lab)?);
         self.apply(Fault::wipe([&node.name]))
     }
 
@@ -288,7 +382,7 @@ impl Nemesis<'_> {
             "onetrip {args:?} failed: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        self.world.set_gateways(self.deck.members(self.lab)?);
+        self.world.set_gateways(self.schedule.members(self.lab)?);
         Ok(())
     }
 

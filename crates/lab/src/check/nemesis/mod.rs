@@ -1,8 +1,8 @@
-//! The nemesis: deals episodes from a shuffled deck, breaks the cluster as each one says, mends it, and
-//! writes down when regions were silenced, the log stalled, and all was calm.
+//! The nemesis: deals episodes from a shuffled deck, breaks the cluster as each one says, mends it,
+//! and writes down when regions were silenced, the log stalled, and all was calm.
 //!
-//! It stays within what the promises assume. An episode makes at most a minority of regions forget, and
-//! the next begins only once they have caught up.
+//! It stays within what the promises assume. An episode makes at most a minority of regions forget,
+//! and the next begins only once they have caught up.
 
 pub mod disks;
 mod episodes;
@@ -16,14 +16,14 @@ use rand::prelude::*;
 
 pub use self::episodes::Episode;
 use super::clients::World;
-use super::health::{self, Status};
-use super::history::{Clock, Span, Time, Timeline};
+use super::health::{self, NodeStatus, Status};
+use super::history::{Clock, RECOVERY, Span, Time, Timeline};
 use crate::cluster::{Node, NodeState};
 use crate::local::{Fault, Lab};
 use crate::process;
 
 /// Deals every episode once before any comes again.
-pub struct Deck {
+pub struct Schedule {
     episodes: Vec<Episode>,
     left: Vec<Episode>,
     rng: StdRng,
@@ -31,10 +31,16 @@ pub struct Deck {
     retired: BTreeSet<String>,
 }
 
-impl Deck {
-    /// The first episode of all is the one that no run may lack: it shows that the fast path is in use.
-    pub fn new(episodes: Vec<Episode>, rng: StdRng) -> Deck {
-        Deck { episodes, left: vec![Episode::StallThenKillLeaders], rng, retired: BTreeSet::new() }
+impl Schedule {
+    /// The first episode of all is the one that no run may lack: it shows that the fast path is in
+    /// use.
+    pub fn new(episodes: Vec<Episode>, rng: StdRng) -> Schedule {
+        Schedule {
+            episodes,
+            left: vec![Episode::StallThenKillLeaders],
+            rng,
+            retired: BTreeSet::new(),
+        }
     }
 
     fn deal(&mut self) -> Episode {
@@ -46,7 +52,12 @@ impl Deck {
     }
 
     pub fn members(&self, lab: &Lab) -> Result<Vec<Node>> {
-        Ok(lab.cluster()?.nodes.into_iter().filter(|node| !self.retired.contains(&node.name)).collect())
+        Ok(lab
+            .cluster()?
+            .nodes
+            .into_iter()
+            .filter(|node| !self.retired.contains(&node.name))
+            .collect())
     }
 }
 
@@ -59,7 +70,7 @@ pub struct Nemesis<'a> {
     lab: &'a Lab,
     world: &'a World,
     clock: Clock,
-    deck: &'a mut Deck,
+    schedule: &'a mut Schedule,
     /// Reseeded for each episode, so that one episode's choices never shift the next one's.
     rng: StdRng,
     regions: Vec<String>,
@@ -73,19 +84,29 @@ impl<'a> Nemesis<'a> {
     pub fn new(
         lab: &'a Lab,
         world: &'a World,
-        deck: &'a mut Deck,
+        schedule: &'a mut Schedule,
         timeline: &'a mut Timeline,
     ) -> Result<Self> {
-        let (rng, regions) = (deck.rng.clone(), lab.cluster()?.topology.regions);
+        let (rng, regions) = (schedule.rng.clone(), lab.cluster()?.topology.regions);
         let (clock, damaged) = (world.clock, BTreeSet::new());
-        Ok(Nemesis { lab, world, clock, deck, rng, regions, timeline, stalled_since: None, damaged })
+        Ok(Nemesis {
+            lab,
+            world,
+            clock,
+            schedule,
+            rng,
+            regions,
+            timeline,
+            stalled_since: None,
+            damaged,
+        })
     }
 
     /// Plays episodes until `until`, and leaves the cluster whole.
     pub fn run(&mut self, until: Time) -> Result<()> {
         while self.timeline.episodes.is_empty() || self.clock.now() < until {
-            let episode = self.deck.deal();
-            self.rng = StdRng::from_rng(&mut self.deck.rng);
+            let episode = self.schedule.deal();
+            self.rng = StdRng::from_rng(&mut self.schedule.rng);
             let from = self.clock.now();
             // Mostly short, but sometimes long enough to show a request that is stuck.
             let calm = if self.rng.random_bool(0.1) { 8000..9000 } else { 1500..3000 };
@@ -132,9 +153,47 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Leaves the faults in force until the cluster should have adapted, and then for long enough
+    /// to judge that.
+    fn endure(&mut self, healthy: Vec<String>) -> Result<()> {
+        let from = self.clock.now() + RECOVERY;
+        self.wait(RECOVERY / 1000 + 4000..RECOVERY / 1000 + 7000)?;
+        self.timeline.outages.push((healthy, Span { from, until: self.clock.now() }));
+        Ok(())
+    }
+
     pub fn wait_until(&mut self, what: &str, is: impl Fn(&Status) -> bool) -> Result<()> {
-        health::wait_until(self.lab, what, is, || self.look_after_nodes())?;
+        health::wait_until(self.lab, what, is, || {
+            self.look_after_nodes()?;
+            self.overrule_waits_for_the_dead()
+        })?;
         self.note(what.into());
+        Ok(())
+    }
+
+    /// A starting node may wait for a peer that never comes back, if no majority of the other
+    /// regions runs without that peer. That is the one wait that PROMISES.md allows, and only the
+    /// operator can end it.
+    fn overrule_waits_for_the_dead(&mut self) -> Result<()> {
+        if self.schedule.retired.is_empty() {
+            return Ok(());
+        }
+        let Ok(status) = Status::of(self.lab) else { return Ok(()) };
+        let is_dead = |node: &&NodeStatus| self.schedule.retired.contains(&node.name);
+        let waits_for_the_dead = |node: &&NodeStatus| {
+            let others = || status.nodes.iter().filter(|other| other.region != node.region);
+            let unsure = others()
+                .filter(|other| !["running", "slow", "stalled"].contains(&&*other.state))
+                .map(|other| &other.region);
+            node.state == "starting"
+                && others().any(|other| is_dead(&other))
+                && others().all(|other| other.up || is_dead(&other))
+                && unsure.collect::<BTreeSet<_>>().len() >= self.minority()
+        };
+        if let Some(node) = status.nodes.iter().find(waits_for_the_dead) {
+            self.note(format!("onetrip trust-disks {}", node.name));
+            self.lab.onetrip(&node.name, &["trust-disks", &node.name])?;
+        }
         Ok(())
     }
 
@@ -144,7 +203,8 @@ impl<'a> Nemesis<'a> {
             if !self.damaged.contains(&node.name) {
                 bail!(Crash(node.into()));
             }
-            // It may stop again before it listens. If it never stays up, the cluster never becomes whole.
+            // It may stop again before it listens. If it never stays up, the cluster never becomes
+            // whole.
             _ = self.apply(Fault::start([node.name]));
         }
         Ok(())
@@ -169,7 +229,12 @@ impl<'a> Nemesis<'a> {
     }
 
     fn members_that_are(&self, state: NodeState) -> Result<Vec<Node>> {
-        Ok(self.deck.members(self.lab)?.into_iter().filter(|node| node.state == state).collect())
+        Ok(self
+            .schedule
+            .members(self.lab)?
+            .into_iter()
+            .filter(|node| node.state == state)
+            .collect())
     }
 
     /// The running nodes of these regions.

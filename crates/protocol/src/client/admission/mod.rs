@@ -1,14 +1,16 @@
-//! Decides which requests to refuse before they are sent. That is the only place where load can be shed:
-//! a write that has reached any witness may be replayed, so it can never be reported as not applied.
+//! Decides which requests to refuse before they are sent. That is the only place where load can be
+//! shed: a write that has reached any witness may be replayed, so it can never be reported as not
+//! applied.
 //!
-//! The [`window`] counts only requests that the leader has yet to answer, so a stalled log holds up only
-//! those who need it.
+//! The [`window`] counts only requests that the leader has yet to answer, so a stalled log holds up
+//! only those who need it.
 
 #[cfg(test)]
 mod tests;
 mod window;
 
 use self::window::{PERIOD_US, Window};
+use super::Refusal;
 use crate::ids::Now;
 use crate::settings::ClientSettings;
 
@@ -28,28 +30,34 @@ pub struct Admission {
     window: Window,
     full_until_us: u64,
     answers_this_tick: usize,
+    /// How many repeated requests have been answered since the last was sent. Those answers make
+    /// the rest of a lost burst look queued, so its next round comes many ticks later, and would
+    /// otherwise be no larger than the first.
+    retries_answered: usize,
 }
 
 impl Admission {
+    /// Why a new request must be refused, if it must. `pending` and `bytes` are of all incomplete
+    /// requests.
     pub fn refusal(
-        &self,
+        &mut self,
         settings: &ClientSettings,
         now: Now,
         stream: u64,
         pending: usize,
         bytes: usize,
-    ) -> Option<&'static str> {
-        // With nothing under way, what the leader had no room for was an orphan of ours, or is through.
+    ) -> Option<Refusal> {
+        // A full leader is a reason to refuse only while we have requests pending. With none,
+        // whatever it turned away has since completed, or was an old record that a witness offered.
         if self.found_full(now) && pending > 0 {
-            Some("the shard's log is full")
-        } else if self
-            .window
-            .limit()
-            .is_some_and(|window| self.unanswered >= window && self.counted_against(stream) >= window)
-        {
-            Some("the shard is overloaded")
+            Some(Refusal::LogFull)
+        } else if self.window.limit().is_some_and(|window| {
+            self.unanswered >= window && self.counted_against(stream) >= window
+        }) {
+            self.window.note_refusal();
+            Some(Refusal::Overloaded)
         } else if pending >= settings.max_pending || bytes >= settings.max_pending_bytes {
-            Some("too many requests are waiting for this shard")
+            Some(Refusal::TooManyWaiting)
         } else {
             None
         }
@@ -58,7 +66,8 @@ impl Admission {
     /// A stream that has nearly all of the queue to itself is refused alone.
     fn counted_against(&self, stream: u64) -> usize {
         let most = self.unanswered_by.into_iter().max().unwrap_or(0);
-        let is_anothers = self.unanswered_by[group(stream)] < most && most as usize > self.unanswered / 4 * 3;
+        let is_anothers =
+            self.unanswered_by[group(stream)] < most && most as usize > self.unanswered / 4 * 3;
         self.unanswered - if is_anothers { most as usize } else { 0 }
     }
 
@@ -68,11 +77,13 @@ impl Admission {
     }
 
     pub fn note_ended_unanswered(&mut self, stream: u64) {
+        assert!(self.unanswered_by[group(stream)] > 0, "a request ends once");
         self.unanswered -= 1;
         self.unanswered_by[group(stream)] -= 1;
     }
 
-    /// `took_us` is unknown for a request that was sent twice, since either copy may have been answered.
+    /// `took_us` is unknown for a request that was sent twice, since either copy may have been
+    /// answered.
     pub fn note_answer(&mut self, stream: u64, took_us: Option<u64>) {
         self.note_ended_unanswered(stream);
         self.answers_this_tick += 1;
@@ -81,8 +92,15 @@ impl Admission {
 
     /// The pending requests, one for each of `streams`, are about to go to a new leader.
     pub fn restart(&mut self, streams: impl Iterator<Item = u64>) {
-        *self = Admission::default();
+        *self = Admission { window: std::mem::take(&mut self.window), ..Admission::default() };
+        self.note_new_leader();
         streams.for_each(|stream| self.note_begun(stream));
+    }
+
+    /// An overload usually goes with the shard to its next leader, and may have caused the change,
+    /// so what is known of it is kept. If it is over, the window opens within a second.
+    pub fn note_new_leader(&mut self) {
+        self.window.note_new_leader();
     }
 
     pub fn note_full(&mut self, now: Now) {
@@ -98,10 +116,19 @@ impl Admission {
         self.full_until_us = 0;
     }
 
-    /// How many requests may be sent again in this tick. Timeouts often mean overload, which a flood of
-    /// retries would keep up for ever, so retries grow only as fast as the leader answers.
+    /// How many requests may be sent again in this tick. Timeouts often mean overload, which a
+    /// flood of retries would keep up for ever, so retries grow only as fast as the leader answers.
     pub fn take_retry_budget(&mut self) -> usize {
-        MIN_RETRIES_PER_TICK + 2 * std::mem::take(&mut self.answers_this_tick)
+        MIN_RETRIES_PER_TICK
+            + 2 * std::mem::take(&mut self.answers_this_tick).max(self.retries_answered)
+    }
+
+    pub fn note_retry_sent(&mut self) {
+        self.retries_answered = 0;
+    }
+
+    pub fn note_retry_answered(&mut self) {
+        self.retries_answered += 1;
     }
 
     pub fn tick(&mut self, now: Now) {

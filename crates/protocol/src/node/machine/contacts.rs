@@ -1,8 +1,9 @@
 //! Whom a node can reach, and how one whose addresses have all gone dead finds its cluster again.
 //!
-//! A link carries messages one way, so a node can answer only those whose address it has. An empty disk
-//! knows the founders and an old map the members of its day, and all of those may have been replaced. But
-//! the members of today still dial the node, and they send their map unasked while it is silent.
+//! A link carries messages one way, so a node can answer only those whose address it has. An empty
+//! disk knows the bootstrap nodes and an old map the members of its day, and all of those may have
+//! been replaced. But the members of today still dial the node, and they send their map unasked
+//! while it is silent.
 
 use super::Node;
 use crate::ids::NodeId;
@@ -14,19 +15,27 @@ impl Node {
         if let Some(map) = self.map() {
             return map.present().collect();
         }
-        let founders = &self.settings.charter.founders;
+        let bootstrap_nodes = &self.settings.bootstrap_config.bootstrap_nodes;
         let heard_of = self.hearsay.iter().flat_map(ClusterMap::present);
-        founders.iter().chain(heard_of.filter(|node| usize::from(node.id) >= founders.len())).collect()
+        bootstrap_nodes
+            .iter()
+            .chain(heard_of.filter(|node| usize::from(node.id) >= bootstrap_nodes.len()))
+            .collect()
     }
 
     /// The peers that get heartbeats unasked.
     pub(super) fn targets(&self) -> Vec<NodeId> {
-        self.contacts().into_iter().map(|node| node.id).filter(|&id| id != self.settings.id).collect()
+        self.contacts()
+            .into_iter()
+            .map(|node| node.id)
+            .filter(|&id| id != self.settings.id)
+            .collect()
     }
 
     /// Such a map may be old, or of a cluster that is gone. It only says whom to ask.
     pub(super) fn note_hearsay(&mut self, map: ClusterMap) {
-        let is_news = |known: &ClusterMap| known.cluster != map.cluster || known.version < map.version;
+        let is_news =
+            |known: &ClusterMap| known.cluster != map.cluster || known.version < map.version;
         if self.hearsay.as_ref().is_none_or(is_news) {
             self.hearsay = Some(map);
         }
@@ -36,7 +45,7 @@ impl Node {
     pub(super) fn may_need(&self, now_us: u64, node: NodeId, map: &ClusterMap) -> bool {
         let peer = self.peers.get(&node);
         let silent_since_us = peer.map_or(self.started_us, |peer| peer.heard_us);
-        peer.is_some_and(|peer| peer.map_version < map.version)
+        peer.is_some_and(|peer| peer.map_version.is_none_or(|version| version < map.version))
             || now_us >= silent_since_us + self.settings.down_after_us
     }
 }

@@ -2,16 +2,18 @@
 
 use super::Node;
 use crate::ids::{MAX_REGIONS, NodeId};
+use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
-use crate::node::founding::Charter;
 use crate::node::io::{Action, Formed, Heartbeat, Phase};
 use crate::node::peer::Peer;
+use crate::sabotage::{Break, broken};
 
 /// Between heartbeats while starting, when a lost one holds the node up.
 const STARTING_HEARTBEAT_US: u64 = 100_000;
 
 impl Node {
-    /// `arrived_us` is when it came off the network: time spent in the host's queue is not distance.
+    /// `arrived_us` is when it came off the network: time spent in the host's queue is not
+    /// distance.
     pub fn handle_heartbeat(
         &mut self,
         now_us: u64,
@@ -20,7 +22,8 @@ impl Node {
         out: &mut Vec<Action>,
     ) {
         let (from, region) = (heartbeat.from, heartbeat.region);
-        let overtaken = |peer: &Peer| peer.boot == heartbeat.boot && peer.sent_us > heartbeat.sent_us;
+        let overtaken =
+            |peer: &Peer| peer.boot == heartbeat.boot && peer.sent_us > heartbeat.sent_us;
         if self.phase == Phase::Stopped
             || from == self.settings.id
             || usize::from(region) >= MAX_REGIONS
@@ -28,37 +31,41 @@ impl Node {
         {
             return;
         }
-        if self.map().zip(heartbeat.knows).is_some_and(|(map, (cluster, _))| cluster != map.cluster) {
+        if self.map().zip(heartbeat.knows).is_some_and(|(map, (cluster, _))| cluster != map.cluster)
+        {
             return self.handle_stranger(from, out);
         }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
         let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo.is_some());
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {
+            self.monitor.note_echo(arrived_us, from, heartbeat.boot.id, echo.held_us);
             if let Opinion::Stale { seen } = echo.opinion {
-                let found = self.boot.stamp;
+                let found = self.boot.lsn;
                 let why = format!(
-                    "the disk is an old copy: its log is at {found}, but node {from} has seen it at {seen}"
+                    "the disk is an old copy: its log is at {found}, but node {from} has seen it \
+                     at {seen}"
                 );
                 return self.stop(Action::SetAside(why), out);
             }
-            if region != self.settings.region {
-                self.check.answered = self.check.answered.with(region);
-                if echo.opinion == Opinion::Vouch {
-                    self.check.vouched = self.check.vouched.with(region);
-                }
-                if let Some(rtt_us) = arrived_us.checked_sub(echo.sent_us.saturating_add(echo.held_us)) {
-                    self.has_news |= self.distances.measure(now_us, self.settings.region, region, rtt_us);
-                }
+            if region != self.settings.region
+                && let Some(rtt_us) =
+                    arrived_us.checked_sub(echo.sent_us.saturating_add(echo.held_us))
+            {
+                self.has_news |=
+                    self.distances.measure(now_us, self.settings.region, region, rtt_us);
+                let distance_us =
+                    self.distances.geography.distance_us(self.settings.region, region);
+                self.monitor.note_delay(from, rtt_us.saturating_sub(distance_us));
             }
         }
         match heartbeat.formed {
             Some(formed) if self.phase != Phase::Unformed => _ = self.adopt_newer(formed.map, out),
-            // A genesis still in flight from a first founder that has since been wiped must die with it:
-            // we may have told its successor that there is no cluster.
+            // If the first bootstrap node has been wiped, a record that it sent before must be
+            // ignored: we may since have told it that there is no cluster.
             Some(formed)
-                if heartbeat.charter == self.charter_hash
-                    && echo.is_some_and(|echo| echo.sent_us >= self.first_founder_since_us) =>
+                if heartbeat.config_hash == self.config_hash
+                    && echo.is_some_and(|echo| echo.sent_us >= self.first_node_since_us) =>
             {
                 self.form(*formed, out);
             }
@@ -75,21 +82,31 @@ impl Node {
     fn note_peer(&mut self, arrived_us: u64, heartbeat: &Heartbeat, answers: bool) -> bool {
         let Heartbeat { from, boot, .. } = *heartbeat;
         let opinion = self.record.marks.opinion(from, boot);
-        // A peer that is still checking may be stale, and must not come to be vouched for by asking.
+        // A peer that is still checking may be stale, and must not come to be vouched for by
+        // asking.
         if heartbeat.phase == Phase::Running && !matches!(opinion, Opinion::Stale { .. }) {
-            self.marks_unsaved |= self.record.marks.note(from, boot, heartbeat.stamp);
+            self.marks_unsaved |= self.record.marks.note(from, boot, heartbeat.lsn);
+        }
+        if self.phase != Phase::Unformed && !broken(Break::KeepMarksToOneself) {
+            self.marks_unsaved |= self.record.marks.merge(&heartbeat.marks, self.settings.id);
         }
         let last = self.peers.insert(from, Peer::new(heartbeat, opinion, answers, arrived_us));
-        if from == Charter::FIRST && last.as_ref().is_none_or(|last| last.boot.disk != boot.disk) {
-            self.first_founder_since_us = arrived_us;
+        if from == BootstrapConfig::FIRST
+            && last.as_ref().is_none_or(|last| last.boot.disk != boot.disk)
+        {
+            self.first_node_since_us = arrived_us;
         }
         last.is_none_or(|last| last.boot != boot)
     }
 
     pub(super) fn broadcast(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        let interval_us =
-            if self.phase == Phase::Running { self.settings.heartbeat_us } else { STARTING_HEARTBEAT_US };
+        let interval_us = if self.phase == Phase::Running {
+            self.settings.heartbeat_us
+        } else {
+            STARTING_HEARTBEAT_US
+        };
         self.next_heartbeat_us = now_us + interval_us;
+        self.judge_health(now_us);
         self.has_news = false;
         self.distances.hear_own(now_us, self.settings.region);
         for node in self.targets() {
@@ -103,29 +120,27 @@ impl Node {
         }
         let peer = self.peers.get(&to);
         let is_needed = |formed: &&Formed| self.may_need(now_us, to, &formed.map);
-        let is_neighbour =
-            self.map().and_then(|map| map.node(to)).is_some_and(|node| node.region == self.settings.region);
+        let wants_voters =
+            self.is_neighbour(to) || peer.is_some_and(|peer| peer.phase == Phase::Checking);
         let heartbeat = Heartbeat {
             from: self.settings.id,
             region: self.settings.region,
             boot: self.boot,
             phase: self.phase,
-            may_found: self.may_found(now_us),
-            stamp: self.stamp,
-            leaving: self.leaving,
+            may_bootstrap: self.may_bootstrap(now_us),
+            wants_bootstrap: now_us < self.bootstrap_until_us,
+            lsn: self.lsn,
+            health: self.own_health.clone(),
+            lag: self.monitor.load_tracker.lag,
             sent_us: now_us,
             echo: peer.map(|peer| peer.echo(now_us)),
             wants_answer: peer.is_none_or(|peer| !peer.has_answered),
-            charter: self.charter_hash,
+            config_hash: self.config_hash,
             knows: self.map().map(|map| (map.cluster, map.version)),
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
             rtts_us: self.distances.own_us(self.regions()),
-            voter_of: self
-                .held
-                .iter()
-                .filter(|(_, voter)| is_neighbour && **voter)
-                .map(|(&shard, _)| shard)
-                .collect(),
+            voter_of: if wants_voters { self.record.last_run.voter_of.clone() } else { Vec::new() },
+            marks: self.record.marks.clone(),
         };
         out.push(Action::Send(to, heartbeat));
     }

@@ -3,22 +3,27 @@
 mod contacts;
 mod heartbeats;
 mod starting;
+mod vouching;
 
 use std::collections::BTreeMap;
 
-use super::disks::{Boot, BootId, Check, Marks, Opinion};
+pub use self::starting::Bootstrap;
+use super::disks::{Boot, BootId, LastRun, Marks, Opinion};
 use super::distances::Distances;
-use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record};
+use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record, Sample, Vitals};
+use super::load::Peers;
 use super::map::ClusterMap;
+use super::monitor::Monitor;
 use super::peer::Peer;
 use super::reconcile::shards_to_join;
 use crate::geography::Geography;
-use crate::ids::{NodeId, ShardId};
-use crate::sabotage::{Break, broken};
+use crate::health::{Condition, Health, NodeHealth};
+use crate::ids::{NodeId, Regions, ShardId};
 
+/// One node's view of the cluster, and of its own fitness to be in it.
 pub struct Node {
     settings: NodeSettings,
-    charter_hash: u64,
+    config_hash: u64,
     boot: Boot,
     /// The disk id was drawn by this process, so no older copy of the disk can exist.
     fresh: bool,
@@ -27,15 +32,22 @@ pub struct Node {
     /// A map that it was shown while it had none.
     hearsay: Option<ClusterMap>,
     phase: Phase,
-    check: Check,
-    stamp: u64,
-    leaving: bool,
+    /// The regions in which a node of another cluster has answered.
+    foreign: Regions,
+    /// The operator has said that the disk is current. That holds for this process alone.
+    is_disk_trusted: bool,
+    /// Until then, the operator's request for a new cluster stands.
+    bootstrap_until_us: u64,
+    lsn: u64,
+    monitor: Monitor,
+    /// What its heartbeats say.
+    own_health: NodeHealth,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
-    /// When the first founder was last found to have a new disk.
-    first_founder_since_us: u64,
+    /// When the first bootstrap node was last found to have a new disk.
+    first_node_since_us: u64,
     next_heartbeat_us: u64,
     /// Peers have yet to hear of a change. They are told at the next tick from `next_news_us` on.
     has_news: bool,
@@ -45,11 +57,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// `saved` is the last [`Action::Save`], `stamp` the log's, and `random` fresh randomness.
+    /// Starts a node. `saved` is the last [`Action::Save`], `lsn` the log's sequence number, and
+    /// `random` fresh randomness.
     pub fn open(
         settings: NodeSettings,
         saved: Option<Record>,
-        stamp: u64,
+        lsn: u64,
         random: [u64; 2],
         now_us: u64,
         out: &mut Vec<Action>,
@@ -58,64 +71,110 @@ impl Node {
         let record = saved.unwrap_or(Record {
             disk: random[0],
             formed: None,
-            founded: false,
+            has_bootstrapped: false,
             marks: Marks::default(),
+            last_run: LastRun::default(),
         });
         let mut node = Node {
-            charter_hash: settings.charter.hash(),
+            config_hash: settings.bootstrap_config.hash(),
+            monitor: Monitor::new(settings.heartbeat_us),
             settings,
-            boot: Boot { id: random[1], disk: record.disk, stamp },
+            boot: Boot { id: random[1], disk: record.disk, lsn },
             fresh,
             started_us: now_us,
             phase: if record.formed.is_some() { Phase::Checking } else { Phase::Unformed },
             record,
             hearsay: None,
-            check: Check::default(),
-            stamp,
-            leaving: false,
+            foreign: Regions::NONE,
+            is_disk_trusted: false,
+            bootstrap_until_us: 0,
+            lsn,
+            own_health: NodeHealth::default(),
             held: BTreeMap::new(),
             peers: BTreeMap::new(),
             distances: Distances::default(),
-            first_founder_since_us: 0,
+            first_node_since_us: 0,
             next_heartbeat_us: now_us,
             has_news: false,
             next_news_us: now_us,
             marks_unsaved: false,
             next_save_us: now_us,
         };
-        if node.phase == Phase::Unformed && stamp > 0 {
+        if node.phase == Phase::Unformed && lsn > 0 {
             node.stop(
-                Action::SetAside("the log has entries, but the node's record of them is gone".into()),
+                Action::SetAside(
+                    "the log has entries, but the node's record of them is gone".into(),
+                ),
                 out,
             );
-        } else if node.record.founded && stamp == 0 {
-            node.stop(Action::SetAside("the log is empty, though this node has written to it".into()), out);
+        } else if node.record.has_bootstrapped && lsn == 0 {
+            node.stop(
+                Action::SetAside("the log is empty, though this node has written to it".into()),
+                out,
+            );
         } else if fresh {
             node.save(out);
         }
         node
     }
 
+    /// What identifies this run of the node.
     pub fn boot(&self) -> Boot {
         self.boot
     }
 
+    /// How far it has got with starting.
     pub fn phase(&self) -> Phase {
         self.phase
     }
 
+    /// The newest cluster map that it knows, once it belongs to a cluster.
     pub fn map(&self) -> Option<&ClusterMap> {
         self.record.map()
     }
 
+    /// The round trips between regions, as measured and as heard from peers.
     pub fn geography(&self) -> &Geography {
         &self.distances.geography
     }
 
-    /// The nodes that are shutting down, perhaps this one. They stay listed until they are back.
-    pub fn leaving(&self) -> Vec<NodeId> {
-        let peers = self.peers.iter().filter(|(_, peer)| peer.leaving).map(|(&id, _)| id);
-        peers.chain(self.leaving.then_some(self.settings.id)).collect()
+    /// What this node and its peers say of themselves. A silent peer keeps its condition and load
+    /// until it is back, but what it said of its links is forgotten.
+    pub fn health(&self, now_us: u64) -> Health {
+        let of_peer = |peer: &Peer| match self.monitor.is_recent(now_us, peer.heard_us) {
+            true => peer.health.clone(),
+            false => NodeHealth { unreachable: Vec::new(), ..peer.health },
+        };
+        let peers = self.peers.iter().map(|(&id, peer)| (id, of_peer(peer)));
+        peers.chain([(self.settings.id, self.own_health.clone())]).collect()
+    }
+
+    fn judge_health(&mut self, now_us: u64) {
+        let health = self.monitor.judge(now_us, self.targets());
+        self.has_news |= health != self.own_health;
+        self.own_health = health;
+    }
+
+    /// Takes what the host has just measured. Call this before each tick.
+    pub fn handle_vitals(&mut self, now_us: u64, vitals: Vitals) {
+        self.monitor.note_vitals(now_us, vitals);
+    }
+
+    /// Judges the node's load, and whether it is slow. Call this every [`Sample::EVERY_US`] while
+    /// the node is running.
+    pub fn handle_sample(&mut self, now_us: u64, sample: Sample) {
+        let is_peer = |peer: &&Peer| {
+            self.monitor.is_recent(now_us, peer.heard_us)
+                && peer.health.condition < Condition::Stalled
+        };
+        let (slow, others): (Vec<&Peer>, _) = self
+            .peers
+            .values()
+            .filter(is_peer)
+            .partition(|peer| peer.health.condition == Condition::Slow);
+        let peers = Peers { lags: others.iter().map(|peer| peer.lag).collect(), slow: slow.len() };
+        self.monitor.note_sample(now_us, sample, &peers);
+        self.has_news |= self.monitor.load_tracker.has_just_fallen_behind();
     }
 
     fn is_up(&self, node: NodeId, now_us: u64) -> bool {
@@ -135,24 +194,27 @@ impl Node {
 
     /// It is a voter of every shard that the map gives it, and that is at least one.
     pub fn is_caught_up(&self) -> bool {
-        let mut owned = self.map().into_iter().flat_map(|map| map.shards_of(self.settings.id)).peekable();
+        let mut owned =
+            self.map().into_iter().flat_map(|map| map.shards_of(self.settings.id)).peekable();
         owned.peek().is_some() && owned.all(|shard| self.held.get(&shard) == Some(&true))
     }
 
     /// Peers that were last heard running on an old disk. The host drops all but their heartbeats.
     pub fn stale_peers(&self) -> impl Iterator<Item = (NodeId, BootId)> + '_ {
-        let stale = self.peers.iter().filter(|(_, peer)| matches!(peer.opinion, Opinion::Stale { .. }));
+        let stale =
+            self.peers.iter().filter(|(_, peer)| matches!(peer.opinion, Opinion::Stale { .. }));
         stale.map(|(&id, peer)| (id, peer.boot.id))
     }
 
-    /// Call this every `settings::TICK_US` or more often, with the log's synced stamp.
-    pub fn tick(&mut self, now_us: u64, stamp: u64, out: &mut Vec<Action>) {
-        self.has_news |= stamp > self.stamp;
-        self.stamp = stamp;
+    /// Call this every `settings::TICK_US` or more often, with the log's synced LSN.
+    pub fn tick(&mut self, now_us: u64, lsn: u64, out: &mut Vec<Action>) {
+        self.has_news |= lsn > self.lsn;
+        self.lsn = lsn;
         self.advance(now_us, out);
         if self.phase == Phase::Stopped {
             return;
         }
+        self.judge_health(now_us);
         if self.has_news && now_us >= self.next_news_us {
             self.next_news_us = now_us + self.settings.news_gap_us;
             self.broadcast(now_us, out);
@@ -161,26 +223,39 @@ impl Node {
         }
         if self.marks_unsaved && now_us >= self.next_save_us {
             self.next_save_us = now_us + self.settings.news_gap_us;
-            self.save(out);
+            self.marks_unsaved = false;
+            out.push(Action::SaveInBackground(self.record.clone()));
         }
     }
 
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
-        let Some(map) = self.map().filter(|_| self.phase == Phase::Running && !self.leaving) else { return };
+        self.note_run(now_us);
+        let can_join =
+            self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;
+        let Some(map) = self.map().filter(|_| can_join) else { return };
         // A neighbour that has not been heard yet must not be taken for dead.
         let mut neighbours = map.present().filter(|node| node.region == self.settings.region);
         let heard_all = neighbours.all(|node| self.is_up(node.id, now_us));
         if heard_all || now_us >= self.started_us + self.settings.grace_us {
             let serves = |shard| {
-                self.peers.iter().any(|(&id, peer)| self.is_up(id, now_us) && peer.voter_of.contains(&shard))
+                self.peers.iter().any(|(&id, peer)| {
+                    self.is_neighbour(id)
+                        && self.is_up(id, now_us)
+                        && peer.voter_of.contains(&shard)
+                })
             };
-            out.extend(shards_to_join(&self.settings, map, &self.held, serves).into_iter().map(Action::Join));
+            out.extend(
+                shards_to_join(&self.settings, map, &self.held, serves)
+                    .into_iter()
+                    .map(Action::Join),
+            );
         }
     }
 
-    /// Takes up a map that was read from the store, if it is newer. A node that has none takes only its addresses.
+    /// Takes up a map that was read from the store, if it is newer. A node that has none takes only
+    /// its addresses.
     pub fn handle_map(&mut self, now_us: u64, map: ClusterMap, out: &mut Vec<Action>) {
         if self.phase == Phase::Unformed {
             self.note_hearsay(map);
@@ -196,17 +271,24 @@ impl Node {
 
     /// Tells everyone that this node is about to stop.
     pub fn leave(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        self.leaving = true;
+        self.monitor.is_leaving = true;
         self.broadcast(now_us, out);
     }
 
     fn regions(&self) -> usize {
-        self.settings.charter.regions.len()
+        self.settings.bootstrap_config.regions.len()
+    }
+
+    fn is_neighbour(&self, node: NodeId) -> bool {
+        self.map()
+            .and_then(|map| map.node(node))
+            .is_some_and(|node| node.region == self.settings.region)
     }
 
     fn adopt_newer(&mut self, map: ClusterMap, out: &mut Vec<Action>) -> bool {
-        let is_older =
-            |formed: &&mut Formed| formed.map.cluster == map.cluster && formed.map.version < map.version;
+        let is_older = |formed: &&mut Formed| {
+            formed.map.cluster == map.cluster && formed.map.version < map.version
+        };
         let Some(formed) = self.record.formed.as_mut().filter(is_older) else { return false };
         formed.map = map;
         self.save(out);
@@ -220,13 +302,6 @@ impl Node {
 
     fn save(&mut self, out: &mut Vec<Action>) {
         self.marks_unsaved = false;
-        let NodeSettings { id, charter, has_seen_growth, .. } = &mut self.settings;
-        let is_founder = usize::from(*id) < charter.founders.len();
-        let has_grown = self.record.map().is_some_and(|map| charter.is_outgrown_by(map));
-        if is_founder && has_grown && !*has_seen_growth && !broken(Break::ForgetGrowth) {
-            *has_seen_growth = true;
-            out.push(Action::NoteGrowth);
-        }
         out.push(Action::Save(self.record.clone()));
     }
 }

@@ -2,56 +2,106 @@
 
 use super::Node;
 use crate::ids::NodeId;
-use crate::node::founding::{Charter, Genesis};
-use crate::node::io::{Action, Formed, NodeSettings, Phase};
+use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord};
+use crate::node::io::{Action, Formed, Phase};
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
+/// How long a request for a new cluster stands. The operator's tool repeats it while it waits.
+const BOOTSTRAP_REQUEST_US: u64 = 2_000_000;
+
+/// The answer to a request for a new cluster.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Bootstrap {
+    /// This node belongs to a cluster, new or old.
+    Done,
+    /// Ask again. The text says what is missing.
+    Waiting(String),
+    /// There is or was a cluster, so none is created. The text says who knows of it.
+    Refused(String),
+}
+
 impl Node {
+    /// Asks for a new cluster, which is created if all bootstrap nodes turn out to be empty within
+    /// the next moments.
+    pub fn request_bootstrap(&mut self, now_us: u64) -> Bootstrap {
+        if self.map().is_some() {
+            return Bootstrap::Done;
+        }
+        if let Some(why) = self.sign_of_cluster(now_us) {
+            self.bootstrap_until_us = 0;
+            return Bootstrap::Refused(why);
+        }
+        self.bootstrap_until_us = now_us + BOOTSTRAP_REQUEST_US;
+        Bootstrap::Waiting(self.obstacle_to_bootstrap().unwrap_or("the nodes are agreeing".into()))
+    }
+
     /// Why the node is not running yet, for the operator.
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
-        if matches!(self.phase, Phase::Running | Phase::Stopped) {
-            return None;
+        match self.phase {
+            Phase::Running | Phase::Stopped => None,
+            Phase::Checking => Some(self.why_unconfirmed()),
+            Phase::Unformed => Some(self.sign_of_cluster(now_us).unwrap_or_else(|| {
+                let obstacle = self.obstacle_to_bootstrap().map(|why| format!(" Also, {why}"));
+                format!(
+                    "its disk is empty, and no cluster has reached it. If this is a new cluster, \
+                     create it once with `onetrip bootstrap --at HOST:PORT`, naming this node's \
+                     Redis address.{}",
+                    obstacle.unwrap_or_default()
+                )
+            })),
         }
-        let names = |wanted: &dyn Fn(Option<&Peer>) -> bool| {
-            let others = self.contacts().into_iter().filter(|node| node.id != self.settings.id);
-            let found: Vec<_> =
-                others.filter(|node| wanted(self.peers.get(&node.id))).map(|node| &*node.name).collect();
-            found.join(", ")
-        };
-        let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));
-        let differing = names(&|peer| peer.is_some_and(|peer| peer.charter != self.charter_hash));
-        let unwilling =
-            names(&|peer| peer.is_some_and(|peer| peer.phase == Phase::Unformed && !peer.may_found));
-        Some(if self.phase == Phase::Checking {
-            format!("peers must confirm that this disk is current; no answer from: {silent}")
-        } else if !differing.is_empty() {
-            format!("`regions`, `shards` or `[[nodes]]` differ between this config and that of: {differing}")
-        } else if self.has_heard_of_cluster(now_us) {
-            format!("there is a cluster, but none of its nodes answers; no answer from: {silent}")
-        } else if self.settings.only_joins {
-            "`join` is set, so this is no new cluster, yet no node that knows the old one answers".into()
-        } else if self.settings.has_seen_growth {
-            "its cluster has added nodes, which may be alive, yet none answers; if they are gone for good and you \
-             want a new, empty cluster, delete the `.grown` file beside each founder's config, and restart them"
-                .into()
-        } else if self.settings.has_lost_data {
-            "data has been set aside, so this is no new cluster, yet no node that knows the old one answers"
-                .into()
-        } else if silent.is_empty() && !unwilling.is_empty() {
-            format!("these are not ready to found a cluster; if that lasts, their logs say why: {unwilling}")
+    }
+
+    /// The names of the other nodes that are `wanted`, by what each said last.
+    pub(super) fn names(&self, wanted: impl Fn(NodeId, Option<&Peer>) -> bool) -> Option<String> {
+        let others = self.contacts().into_iter().filter(|node| node.id != self.settings.id);
+        let found = others.filter(|node| wanted(node.id, self.peers.get(&node.id)));
+        let names: Vec<_> = found.map(|node| &*node.name).collect();
+        (!names.is_empty()).then(|| names.join(", "))
+    }
+
+    fn sign_of_cluster(&self, now_us: u64) -> Option<String> {
+        if self.has_heard_of_cluster(now_us) {
+            let members = self.names(|_, peer| peer.is_some_and(|peer| peer.map_version.is_some()));
+            Some(format!(
+                "there is a cluster, which this node joins if it is a member and `regions`, \
+                 `shards` and `[[nodes]]` agree; it is known to: {}",
+                members.unwrap_or("a node that was added to it".into())
+            ))
         } else {
-            format!(
-                "it knows of no cluster, and a new one needs every founding node; no answer from: {silent}"
-            )
-        })
+            let why = "data has been set aside, so there was a cluster, yet no node that knows it \
+                       answers";
+            self.settings.has_lost_data.then(|| why.into())
+        }
+    }
+
+    fn obstacle_to_bootstrap(&self) -> Option<String> {
+        let silent = self.names(|_, peer| peer.is_none_or(|peer| !peer.has_answered));
+        let differing =
+            self.names(|_, peer| peer.is_some_and(|peer| peer.config_hash != self.config_hash));
+        let unwilling = self.names(|_, peer| peer.is_some_and(|peer| !peer.may_bootstrap));
+        match (differing, silent, unwilling) {
+            (Some(names), ..) => Some(format!(
+                "`regions`, `shards` or `[[nodes]]` differ between this config and that of: \
+                 {names}"
+            )),
+            (_, Some(names), _) => {
+                Some(format!("a new cluster needs every node in `nodes`; no answer from: {names}"))
+            }
+            (.., Some(names)) => Some(format!(
+                "these are not ready for a new cluster; if that lasts, their logs say why: {names}"
+            )),
+            _ => None,
+        }
     }
 
     /// A node of another cluster was found at `peer`'s address.
     pub fn handle_stranger(&mut self, peer: NodeId, out: &mut Vec<Action>) {
         let Some(peer) = self.map().and_then(|map| map.node(peer)) else { return };
-        self.check.foreign = self.check.foreign.with(peer.region);
-        if self.phase == Phase::Checking && self.check.is_foreign(self.regions()) {
+        self.foreign = self.foreign.with(peer.region);
+        // One stranger proves nothing: it may be the one with the wrong folder.
+        if self.phase == Phase::Checking && self.foreign.len() > self.regions() / 2 {
             self.stop(
                 Action::Refuse("the data belongs to another cluster than this node's peers".into()),
                 out,
@@ -59,39 +109,59 @@ impl Node {
         }
     }
 
-    /// By what each peer said last, so that a founding that died with its disks holds up no other. A cluster
-    /// of another charter is not the one that this config means, and counts only while it is heard.
+    /// By what each peer said last, so that a bootstrap that died with its disks holds up no other.
+    /// A cluster with another configuration is not the one that this config means, and counts only
+    /// while it is heard.
     fn has_heard_of_cluster(&self, now_us: u64) -> bool {
         self.peers.iter().any(|(&id, peer)| {
-            peer.map_version > 0 && (peer.charter == self.charter_hash || self.is_up(id, now_us))
+            peer.map_version.is_some()
+                && (peer.config_hash == self.config_hash || self.is_up(id, now_us))
         })
     }
 
-    pub(super) fn may_found(&self, now_us: u64) -> bool {
-        let NodeSettings { has_lost_data, has_seen_growth, only_joins, listen_us, .. } = self.settings;
+    pub(super) fn may_bootstrap(&self, now_us: u64) -> bool {
         self.phase == Phase::Unformed
-            && now_us >= self.started_us + listen_us
-            && !(has_lost_data || has_seen_growth || only_joins || self.has_heard_of_cluster(now_us))
+            && now_us >= self.started_us + self.settings.listen_us
+            && !(self.settings.has_lost_data || self.has_heard_of_cluster(now_us))
+    }
+
+    /// The operator is asking this node, or one that has said so to this very process.
+    fn is_bootstrap_wanted(&self, now_us: u64) -> bool {
+        let asks = |(&id, peer): (&NodeId, &Peer)| {
+            peer.wants_bootstrap && peer.has_answered && self.is_up(id, now_us)
+        };
+        now_us < self.bootstrap_until_us
+            || self.peers.iter().any(asks)
+            || broken(Break::BootstrapUnasked)
     }
 
     /// Moves on to the next phase, if it can.
     pub(super) fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        if self.may_found(now_us) && self.settings.id == Charter::FIRST {
-            let ready =
-                |peer: &&Peer| peer.has_answered && peer.may_found && peer.charter == self.charter_hash;
-            let others =
-                self.settings.charter.founders[1..].iter().map(|node| self.peers.get(&node.id).filter(ready));
-            let disks = std::iter::once(Some(self.boot.disk)).chain(others.map(|peer| Some(peer?.boot.disk)));
+        if self.may_bootstrap(now_us)
+            && self.settings.id == BootstrapConfig::FIRST
+            && self.is_bootstrap_wanted(now_us)
+        {
+            let ready = |peer: &&Peer| {
+                peer.has_answered && peer.may_bootstrap && peer.config_hash == self.config_hash
+            };
+            let others = self.settings.bootstrap_config.bootstrap_nodes[1..]
+                .iter()
+                .map(|node| self.peers.get(&node.id).filter(ready));
+            let disks = std::iter::once(Some(self.boot.disk))
+                .chain(others.map(|peer| Some(peer?.boot.disk)));
             if let Some(disks) = disks.collect() {
-                let map = self.settings.charter.map(self.boot.id);
-                self.form(Formed { genesis: Genesis { disks, map: map.clone() }, map }, out);
+                let map = self.settings.bootstrap_config.map(self.boot.id);
+                self.form(
+                    Formed { bootstrap_record: BootstrapRecord { disks, map: map.clone() }, map },
+                    out,
+                );
             }
         }
         if self.phase == Phase::Checking {
-            let answered = |id: &NodeId| self.peers.get(id).is_some_and(|peer| peer.has_answered);
-            let waited =
-                now_us >= self.started_us + self.settings.grace_us || self.targets().iter().all(answered);
-            if self.fresh || (waited && self.check.passes(self.regions())) {
+            let answered = |&id: &NodeId| self.has_answered(id);
+            let waited = now_us >= self.started_us + self.settings.grace_us
+                || self.targets().iter().all(answered);
+            if self.fresh || (waited && (self.is_disk_trusted || self.is_disk_confirmed())) {
                 self.run(out);
                 self.has_news = true;
             }
@@ -99,29 +169,30 @@ impl Node {
     }
 
     pub(super) fn form(&mut self, formed: Formed, out: &mut Vec<Action>) {
-        if formed.genesis.lists(self.settings.id, self.boot.disk) {
-            for (node, &disk) in formed.genesis.disks.iter().enumerate() {
-                self.record.marks.note_empty(node as NodeId, disk);
-            }
-        }
+        assert_eq!(self.phase, Phase::Unformed, "a node never moves to another cluster");
         self.record.formed = Some(formed);
         self.hearsay = None;
+        self.bootstrap_until_us = 0;
         self.phase = Phase::Checking;
         self.has_news = true;
         self.save(out);
     }
 
     fn run(&mut self, out: &mut Vec<Action>) {
+        assert_eq!(self.phase, Phase::Checking, "a disk is checked before it is used");
         self.phase = Phase::Running;
         out.push(Action::Run);
-        let genesis = &self.record.formed.as_ref().expect("only a formed node is checked").genesis;
-        // A log that has ever held the founding replicas has a stamp, even if they have all retired.
-        let is_founder = genesis.lists(self.settings.id, self.boot.disk) || broken(Break::ReuseReplicaId);
-        if is_founder && self.boot.stamp == 0 {
-            let replicas = genesis.replicas_of(self.settings.id);
+        let bootstrap_record =
+            &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;
+        // A log that has ever held the initial replicas has an LSN, even if they have all
+        // retired.
+        let is_bootstrap_node = bootstrap_record.lists(self.settings.id, self.boot.disk)
+            || broken(Break::ReuseReplicaId);
+        if is_bootstrap_node && self.boot.lsn == 0 {
+            let replicas = bootstrap_record.replicas_of(self.settings.id);
             if !replicas.is_empty() {
-                out.push(Action::Found(replicas));
-                self.record.founded = true;
+                out.push(Action::Bootstrap(replicas));
+                self.record.has_bootstrapped = true;
                 self.save(out);
             }
         }

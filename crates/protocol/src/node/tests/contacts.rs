@@ -1,4 +1,4 @@
-//! Clusters that have outlived their founders.
+//! Clusters that have outlived their bootstrap nodes.
 
 use super::*;
 
@@ -10,15 +10,18 @@ impl World {
             let name = format!("n{new}");
             self.hosts.push(Host { region, ..Host::default() });
             self.start(new);
-            self.change_map(old, MapChange::Replace { old: format!("n{old}"), address: name.clone(), name });
+            self.change_map(
+                old,
+                MapChange::Replace { old: format!("n{old}"), address: name.clone(), name },
+            );
             self.change_map(new, MapChange::Remove { name: format!("n{old}") });
             self.kill(old);
         }
     }
 
-    /// A new machine with the old config: neither the disk nor the note of growth is left.
+    /// Empties the disk, while a mistaken operator asks the first bootstrap node for a new cluster.
     fn rebuild(&mut self, id: usize) {
-        self.hosts[id].grown.clear();
+        self.bootstrap_at = Some(0);
         self.restart_with(id, Disk::default());
     }
 
@@ -26,7 +29,10 @@ impl World {
         let name = format!("n{}", self.hosts.len());
         self.hosts.push(Host { region, ..Host::default() });
         self.start(self.hosts.len() - 1);
-        self.change_map(0, MapChange::Add { address: name.clone(), name, region: format!("r{region}") });
+        self.change_map(
+            0,
+            MapChange::Add { address: name.clone(), name, region: format!("r{region}") },
+        );
     }
 
     fn change_map(&mut self, id: usize, change: MapChange) {
@@ -42,7 +48,7 @@ impl World {
 }
 
 #[test]
-fn emptied_nodes_are_found_though_no_founder_knows_the_cluster() {
+fn emptied_nodes_are_found_though_no_bootstrap_node_knows_the_cluster() {
     let mut world = World::running(5, 1, 1);
     world.replace(&[0, 1, 2]);
     [3, 4, 5].into_iter().for_each(|id| world.restart_with(id, Disk::default()));
@@ -66,7 +72,7 @@ fn a_node_is_found_after_all_the_others_in_its_map_were_replaced() {
 }
 
 #[test]
-fn emptied_founders_wait_for_their_cluster_however_long_it_is_silent() {
+fn emptied_bootstrap_nodes_wait_for_their_cluster_however_long_it_is_silent() {
     for regions in [1, 3] {
         let mut world = World::running(regions, 1, 1);
         world.replace(&Vec::from_iter(1..regions));
@@ -78,7 +84,7 @@ fn emptied_founders_wait_for_their_cluster_however_long_it_is_silent() {
         (0..regions).for_each(|id| world.restart_with(id, Disk::default()));
         world.run_ms(60_000);
         assert!((0..regions).all(|id| world.node(id).phase() == Phase::Unformed));
-        assert!(world.node(0).waiting_for(world.now_us).unwrap().contains(".grown"));
+        assert!(world.node(0).waiting_for(world.now_us).unwrap().contains("onetrip bootstrap"));
         (regions..all).for_each(|id| world.start(id));
         world.run_ms(5000);
         world.assert_runs_with_the_newest_map(0);
@@ -86,30 +92,22 @@ fn emptied_founders_wait_for_their_cluster_however_long_it_is_silent() {
 }
 
 #[test]
-fn growth_is_noted_before_anyone_is_told_of_it() {
-    let mut world = World::running(3, 1, 1);
-    let add = MapChange::Add { address: "n3".into(), name: "n3".into(), region: "r0".into() };
-    let (map, mut actions) = (world.node(0).map().unwrap().changed(&add).unwrap(), Vec::new());
-    world.hosts[0].node.as_mut().unwrap().handle_map(world.now_us, map, &mut actions);
-    assert!(matches!(actions[..], [Action::NoteGrowth, Action::Save(_), ..]));
-}
-
-#[test]
-fn a_lone_founder_on_a_new_machine_listens_for_its_cluster() {
+fn a_lone_bootstrap_node_on_a_new_machine_listens_for_its_cluster() {
     let mut world = World::running(1, 1, 1);
     world.add(0);
-    world.founders_listen = true;
+    world.bootstrap_listen = true;
     world.rebuild(0);
     world.run_ms(5000);
     world.assert_runs_with_the_newest_map(0);
 }
 
 #[test]
-fn founders_with_a_new_charter_start_once_the_old_cluster_has_gone() {
+fn bootstrap_nodes_with_a_new_config_start_once_the_old_cluster_has_gone() {
     let mut world = World::running(3, 1, 1);
     world.add(2);
-    world.founders_listen = true;
-    world.charter.shards += 1;
+    world.bootstrap_listen = true;
+    world.bootstrap_config.shards += 1;
+    world.bootstrap_at = Some(1);
     (0..3).for_each(|id| world.restart_with(id, Disk::default()));
     world.run_ms(10_000);
     assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
@@ -118,14 +116,14 @@ fn founders_with_a_new_charter_start_once_the_old_cluster_has_gone() {
     assert!((0..3).all(|id| world.node(id).phase() == Phase::Running));
 }
 
-/// Whichever founder is still a member, and however late it starts.
+/// Whichever bootstrap node is still a member, and however late it starts.
 #[test]
-fn founders_that_are_all_empty_start_no_second_cluster_and_the_removed_stay_out() {
+fn bootstrap_nodes_that_are_all_empty_start_no_second_cluster_and_the_removed_stay_out() {
     for (member, removed) in [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])] {
         for head_start_ms in [0, 130, 260, 390, 3000] {
             let mut world = World::running(3, 1, 1);
             world.replace(&removed);
-            world.founders_listen = true;
+            world.bootstrap_listen = true;
             removed.into_iter().for_each(|id| world.rebuild(id));
             world.run_ms(head_start_ms);
             world.rebuild(member);
@@ -136,17 +134,14 @@ fn founders_that_are_all_empty_start_no_second_cluster_and_the_removed_stay_out(
     }
 }
 
-/// Nobody dials them, so only the operator can tell them.
+/// Nobody dials them, so nothing tells them of their cluster.
 #[test]
-fn removed_founders_start_no_second_cluster_if_one_is_told_to_join() {
+fn removed_bootstrap_nodes_start_no_second_cluster() {
     let mut world = World::running(3, 1, 1);
     world.replace(&[0, 1, 2]);
-    world.hosts[1].only_joins = true;
-    (0..3).for_each(|id| world.rebuild(id));
-    world.run_ms(5000);
+    (0..3).for_each(|id| world.restart_with(id, Disk::default()));
+    world.run_ms(60_000);
     assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
-    assert!(world.node(0).waiting_for(world.now_us).unwrap().ends_with("n1"));
-    assert!(world.node(1).waiting_for(world.now_us).unwrap().contains("`join`"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ impl World {
     /// Copies a node's disk, and then has it write once more.
     fn copy_then_write(&mut self, id: usize) -> Disk {
         let copy = self.hosts[id].disk.clone();
-        self.hosts[id].disk.stamp += 1;
+        self.hosts[id].disk.lsn += 1;
         self.run_ms(300);
         copy
     }
@@ -41,14 +41,74 @@ fn peers_remember_across_a_restart_of_the_whole_cluster() {
 }
 
 #[test]
-fn a_sound_disk_runs_with_two_other_regions_down_but_not_with_three() {
-    let mut world = World::running(5, 1, 1);
-    (0..2).for_each(|id| world.kill(id));
-    assert!(world.accepts(4, world.hosts[4].disk.clone()));
-    world.kill(2);
+fn a_sound_disk_runs_once_a_majority_of_the_regions_without_its_own_vouches() {
+    for (regions, may_be_down) in [(3, 0), (5, 1), (7, 2)] {
+        let (mut world, last) = (World::running(regions, 1, 1), regions - 1);
+        (0..may_be_down).for_each(|id| world.kill(id));
+        assert!(world.accepts(last, world.hosts[last].disk.clone()));
+        world.kill(may_be_down);
+        world.in_flight.clear();
+        assert!(!world.accepts(last, world.hosts[last].disk.clone()));
+        let why = world.node(last).waiting_for(world.now_us).unwrap();
+        assert!(why.contains("from: n0") && why.ends_with(&format!("n{may_be_down}")), "{why}");
+        world.step(last, |node, _, _| assert!(node.trust_disk()));
+        world.run_ms(10);
+        assert!(world.hosts[last].has_run);
+    }
+}
+
+#[test]
+fn a_whole_cluster_restarts_by_itself() {
+    for (regions, nodes_per_region) in [(1, 2), (3, 1), (5, 3), (7, 1)] {
+        let mut world = World::running(regions, nodes_per_region, 1);
+        world.in_flight.clear();
+        (0..world.hosts.len()).for_each(|id| world.start(id));
+        world.run_ms(1000);
+        assert!(world.hosts.iter().all(|host| host.has_run));
+    }
+}
+
+#[test]
+fn four_regions_restart_without_the_fifth_unless_one_of_them_was_away() {
+    for was_away in [false, true] {
+        let mut world = World::running(5, 2, 1);
+        [0, 5].into_iter().for_each(|id| world.kill(id));
+        [1, 6].into_iter().filter(|_| was_away).for_each(|id| world.kill(id));
+        world.run_ms(5000);
+        world.in_flight.clear();
+        let back = || (0..10).filter(|id| id % 5 != 0);
+        back().for_each(|id| world.start(id));
+        world.run_ms(3000);
+        assert_eq!(back().all(|id| world.hosts[id].has_run), !was_away);
+    }
+}
+
+#[test]
+fn a_node_that_was_away_does_not_vouch_for_its_whole_region() {
+    let mut world = World::running(3, 2, 1);
+    [0, 1, 3].into_iter().for_each(|id| world.kill(id));
+    let copy = world.copy_then_write(2);
+    [2, 4, 5].into_iter().for_each(|id| world.kill(id));
     world.in_flight.clear();
-    assert!(!world.accepts(4, world.hosts[4].disk.clone()));
-    assert_eq!(world.node(4).phase(), Phase::Checking);
+    for id in [0, 1, 3] {
+        world.start(id);
+        world.step(id, |node, _, _| _ = node.trust_disk());
+    }
+    world.run_ms(2000);
+    assert!(!world.accepts(2, copy));
+    assert!(world.node(2).waiting_for(world.now_us).unwrap().ends_with("from: n4"));
+}
+
+#[test]
+fn a_peer_behind_a_cut_link_learns_of_the_disk_from_the_others() {
+    let mut world = World::running(5, 1, 1);
+    world.cut = vec![(4, 1), (4, 2), (4, 3)];
+    let copy = world.copy_then_write(4);
+    world.run_ms(1000);
+    world.kill(0);
+    world.cut.clear();
+    assert!(!world.accepts(4, copy));
+    assert!(world.hosts[4].disk.has_lost_data);
 }
 
 #[test]
@@ -66,8 +126,8 @@ fn a_wiped_peer_does_not_vouch_however_often_it_is_asked() {
 }
 
 #[test]
-fn a_copy_from_before_the_founding_does_not_found_again() {
-    let mut world = World::new(charter(3, 1), 1);
+fn a_copy_from_before_the_bootstrap_does_not_repeat_it() {
+    let mut world = World::new(bootstrap_config(3, 1), 1);
     (0..3).for_each(|id| world.start(id));
     let copy = world.hosts[1].disk.clone();
     world.run_ms(1000);
@@ -91,7 +151,10 @@ fn a_late_objection_stops_a_node_that_is_already_running() {
     world.kill(0);
     world.in_flight.clear();
     world.start(1);
-    assert!(world.accepts(2, copy), "node 1 was down for the write, so it vouches");
+    assert!(!world.accepts(2, copy), "node 1 was down for the write, so its word is not enough");
+    world.step(2, |node, _, _| _ = node.trust_disk());
+    world.run_ms(10);
+    assert!(world.hosts[2].has_run);
     world.start(0);
     world.run_ms(500);
     assert!(world.hosts[2].disk.has_lost_data);
@@ -101,7 +164,10 @@ fn a_late_objection_stops_a_node_that_is_already_running() {
 fn the_disk_of_another_cluster_is_refused_and_left_alone() {
     let (mut world, other) = (World::running(3, 1, 1), World::running(3, 1, 999));
     assert!(!world.accepts(1, other.hosts[1].disk.clone()));
-    assert_eq!(world.hosts.iter().map(|host| host.refused).collect::<Vec<_>>(), [false, true, false]);
+    assert_eq!(
+        world.hosts.iter().map(|host| host.refused).collect::<Vec<_>>(),
+        [false, true, false]
+    );
     assert_eq!(world.hosts[1].disk.record, other.hosts[1].disk.record);
 }
 

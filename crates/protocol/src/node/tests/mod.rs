@@ -1,19 +1,20 @@
 //! Nodes on a small simulated network, with no shards behind them.
 
+mod bootstrap;
 mod contacts;
 mod disks;
-mod founding;
 mod maps;
 
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::health::Condition;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
 
 const STEP_US: u64 = 10_000;
 const SHARDS: u16 = 8;
 
-fn charter(regions: usize, nodes_per_region: usize) -> Charter {
+fn bootstrap_config(regions: usize, nodes_per_region: usize) -> BootstrapConfig {
     let member = |id: usize| Member {
         id: id as NodeId,
         name: format!("n{id}"),
@@ -21,14 +22,18 @@ fn charter(regions: usize, nodes_per_region: usize) -> Charter {
         address: format!("host{id}:1"),
         state: MemberState::Active,
     };
-    let founders = (0..regions * nodes_per_region).map(member).collect();
-    Charter { regions: (0..regions).map(|region| format!("r{region}")).collect(), shards: SHARDS, founders }
+    let bootstrap_nodes = (0..regions * nodes_per_region).map(member).collect();
+    BootstrapConfig {
+        regions: (0..regions).map(|region| format!("r{region}")).collect(),
+        shards: SHARDS,
+        bootstrap_nodes,
+    }
 }
 
 #[derive(Clone, Default)]
 struct Disk {
     record: Option<Record>,
-    stamp: u64,
+    lsn: u64,
     holdings: Vec<Holding>,
     has_lost_data: bool,
 }
@@ -42,46 +47,53 @@ struct Host {
     refused: bool,
     saves: usize,
     region: Region,
-    only_joins: bool,
-    /// The hashes of the charters whose clusters it has seen grow.
-    grown: BTreeSet<u64>,
 }
 
 struct World {
-    charter: Charter,
+    bootstrap_config: BootstrapConfig,
     hosts: Vec<Host>,
     now_us: u64,
     random: u64,
     in_flight: Vec<(u64, NodeId, Heartbeat)>,
     /// Each message takes up to this much longer than its distance.
     jitter_us: u64,
-    /// Off at first, so that a story about the founding need not begin with a wait.
-    founders_listen: bool,
-    /// No replica may ever be founded twice.
-    founded: BTreeSet<(ShardId, ReplicaId)>,
+    /// Off at first, so that a story about the bootstrap need not begin with a wait.
+    bootstrap_listen: bool,
+    /// The node at which `onetrip bootstrap` is running.
+    bootstrap_at: Option<usize>,
+    /// Heartbeats from the first to the second are lost.
+    cut: Vec<(usize, usize)>,
+    /// No replica may ever be created twice.
+    bootstrapped: BTreeSet<(ShardId, ReplicaId)>,
 }
 
 impl World {
-    fn new(charter: Charter, seed: u64) -> World {
-        let hosts =
-            charter.founders.iter().map(|node| Host { region: node.region, ..Host::default() }).collect();
+    fn new(bootstrap_config: BootstrapConfig, seed: u64) -> World {
+        let hosts = bootstrap_config
+            .bootstrap_nodes
+            .iter()
+            .map(|node| Host { region: node.region, ..Host::default() })
+            .collect();
         World {
-            charter,
+            bootstrap_config,
             hosts,
             now_us: 0,
             random: seed,
             in_flight: Vec::new(),
             jitter_us: 0,
-            founders_listen: false,
-            founded: BTreeSet::new(),
+            bootstrap_listen: false,
+            bootstrap_at: Some(0),
+            cut: Vec::new(),
+            bootstrapped: BTreeSet::new(),
         }
     }
 
     fn running(regions: usize, nodes_per_region: usize, seed: u64) -> World {
-        let mut world = World::new(charter(regions, nodes_per_region), seed);
+        let mut world = World::new(bootstrap_config(regions, nodes_per_region), seed);
         (0..world.hosts.len()).for_each(|id| world.start(id));
         world.run_ms(2000);
         assert!(world.hosts.iter().all(|host| host.has_run));
+        world.bootstrap_at = None;
         world
     }
 
@@ -97,18 +109,18 @@ impl World {
 
     fn start(&mut self, id: usize) {
         let (random, disk) = ([self.draw(), self.draw()], self.hosts[id].disk.clone());
-        let settings = NodeSettings::new(id as NodeId, self.hosts[id].region, self.charter.clone());
-        let listen_us = if self.founders_listen { settings.listen_us } else { 0 };
+        let settings =
+            NodeSettings::new(id as NodeId, self.hosts[id].region, self.bootstrap_config.clone());
+        let listen_us = if self.bootstrap_listen { settings.listen_us } else { 0 };
         let settings = NodeSettings {
             listen_us,
             has_lost_data: disk.has_lost_data,
-            has_seen_growth: self.hosts[id].grown.contains(&self.charter.hash()),
-            only_joins: self.hosts[id].only_joins,
+            shards_on_disk: disk.holdings.iter().map(|holding| holding.shard).collect(),
             ..settings
         };
         let mut actions = Vec::new();
         self.hosts[id].node =
-            Some(Node::open(settings, disk.record, disk.stamp, random, self.now_us, &mut actions));
+            Some(Node::open(settings, disk.record, disk.lsn, random, self.now_us, &mut actions));
         self.hosts[id].has_run = false;
         self.carry_out(id, actions);
     }
@@ -137,26 +149,37 @@ impl World {
             match action {
                 Action::Send(to, _)
                     if !host.node.iter().flat_map(Node::contacts).any(|node| node.id == to) => {}
+                Action::Send(to, _) if self.cut.contains(&(id, to.into())) => {}
                 Action::Send(to, heartbeat) => {
                     let apart = heartbeat.region.abs_diff(self.hosts[usize::from(to)].region);
-                    self.in_flight.push((self.now_us + u64::from(apart) * 20_000 + jitter_us, to, heartbeat));
+                    self.in_flight.push((
+                        self.now_us + u64::from(apart) * 20_000 + jitter_us,
+                        to,
+                        heartbeat,
+                    ));
                 }
-                Action::Save(record) => (host.disk.record, host.saves) = (Some(record), host.saves + 1),
-                Action::NoteGrowth => _ = host.grown.insert(self.charter.hash()),
+                Action::Save(record) | Action::SaveInBackground(record) => {
+                    (host.disk.record, host.saves) = (Some(record), host.saves + 1)
+                }
                 Action::Run => host.has_run = true,
-                Action::Found(replicas) => {
-                    host.disk.stamp += 1;
+                Action::Bootstrap(replicas) => {
+                    host.disk.lsn += 1;
                     for (shard, voters) in replicas {
                         let own = voters[usize::from(host.region)];
-                        assert!(self.founded.insert((shard, own)), "{own:?} was founded twice");
+                        assert!(
+                            self.bootstrapped.insert((shard, own)),
+                            "{own:?} was created twice"
+                        );
                         host.disk.holdings.push(Holding { shard, is_voter: true });
                     }
                 }
                 Action::Join(shard) => {
-                    host.disk.stamp += 1;
+                    host.disk.lsn += 1;
                     host.disk.holdings.push(Holding { shard, is_voter: false });
                 }
-                Action::SetAside(_) => self.restart_with(id, Disk { has_lost_data: true, ..Disk::default() }),
+                Action::SetAside(_) => {
+                    self.restart_with(id, Disk { has_lost_data: true, ..Disk::default() })
+                }
                 Action::Refuse(_) => (host.node, host.refused) = (None, true),
             }
         }
@@ -165,15 +188,19 @@ impl World {
     fn run_ms(&mut self, ms: u64) {
         for _ in 0..ms * 1000 / STEP_US {
             self.now_us += STEP_US;
-            let due: Vec<_> = self.in_flight.extract_if(.., |message| message.0 <= self.now_us).collect();
+            let due: Vec<_> =
+                self.in_flight.extract_if(.., |message| message.0 <= self.now_us).collect();
             for (arrived_us, to, heartbeat) in due {
                 self.step(to.into(), |node, now_us, out| {
                     node.handle_heartbeat(now_us, arrived_us, heartbeat, out)
                 });
             }
+            if let Some(id) = self.bootstrap_at {
+                self.step(id, |node, now_us, _| _ = node.request_bootstrap(now_us));
+            }
             for id in 0..self.hosts.len() {
-                let stamp = self.hosts[id].disk.stamp;
-                self.step(id, |node, now_us, out| node.tick(now_us, stamp, out));
+                let lsn = self.hosts[id].disk.lsn;
+                self.step(id, |node, now_us, out| node.tick(now_us, lsn, out));
                 let holdings = self.hosts[id].disk.holdings.clone();
                 self.step(id, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
             }
@@ -188,13 +215,19 @@ impl World {
 #[test]
 fn every_node_knows_every_distance_soon_after_the_start() {
     let world = World::running(5, 2, 1);
-    for (id, a, b) in (0..10).flat_map(|id| (0..5).flat_map(move |a| (0..5).map(move |b| (id, a, b)))) {
-        assert_eq!(world.node(id).geography().rtt_us(a, b), Some(u32::from(a.abs_diff(b)) * 40_000));
+    for (id, a, b) in
+        (0..10).flat_map(|id| (0..5).flat_map(move |a| (0..5).map(move |b| (id, a, b))))
+    {
+        assert_eq!(
+            world.node(id).geography().rtt_us(a, b),
+            Some(u32::from(a.abs_diff(b)) * 40_000)
+        );
     }
 }
 
-/// Node 2's clock runs fast, so it overstates how long it held node 0's heartbeats: first by a little, which
-/// makes the round trip look short, and then by so much that node 0 gets no more samples.
+/// Node 2's clock runs fast, so it overstates how long it held node 0's heartbeats: first by a
+/// little, which makes the round trip look short, and then by so much that node 0 gets no more
+/// samples.
 #[test]
 fn a_node_believes_the_distances_that_it_tells_its_peers() {
     let mut world = World::running(3, 1, 1);
@@ -214,11 +247,15 @@ fn a_node_believes_the_distances_that_it_tells_its_peers() {
 #[test]
 fn a_node_stays_leaving_until_it_is_back() {
     let mut world = World::running(3, 1, 1);
+    let condition = |world: &World| world.node(0).health(world.now_us).condition(2);
     world.step(2, |node, now_us, out| node.leave(now_us, out));
     world.kill(2);
     world.run_ms(3000);
-    assert_eq!((world.node(0).leaving(), world.node(0).up(world.now_us)), (vec![2], vec![1, 0]));
+    assert_eq!(
+        (condition(&world), world.node(0).up(world.now_us)),
+        (Condition::Leaving, vec![1, 0])
+    );
     world.start(2);
     world.run_ms(200);
-    assert_eq!(world.node(0).leaving(), []);
+    assert_eq!(condition(&world), Condition::Recovering);
 }

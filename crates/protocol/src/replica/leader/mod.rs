@@ -1,285 +1,411 @@
-//! What a replica does only while it leads. All of it is dropped with the term.
+//! What a replica does only while it leads. All of it is dropped when the replica stops leading.
 //!
-//! A new leader first finds what the witnesses hold ([`recovery`]), [`replay`]s that, and logs its barrier.
-//! From the start of that replay it [`serve`]s: each request runs on
-//! arrival against the [`tail`], and its reply goes out at once, with a verdict that tells the client what
-//! it must hear from the replicas before it may believe that reply.
+//! Unlike a plain Raft leader, this one runs a write *before* the write is committed, and replies
+//! at once. The reply carries a commit rule, which tells the client what it must hear from the
+//! witnesses or the followers before it may believe the reply. Everything here follows from that:
+//! the leader needs the shard's contents as of the end of its log, it must know which keys have
+//! uncommitted writes, and a new leader must recover the writes that only witnesses hold.
+//!
+//! [`Leader`] owns the parts below, and passes the replica's events to them. A part uses only those
+//! that are listed below it.
+//!
+//! | Part | Job |
+//! |---|---|
+//! | [`maintenance`] | Background work: expiry, idle sessions, and records whose client died |
+//! | [`pipeline`] | A request's way from arrival to reply. Start with [`pipeline::write`] |
+//! | [`transactions`] | What the leaders of several shards do together |
+//! | [`phase`] | How far this leader has got: recovering, replaying, serving or handed off |
+//! | [`recovery`] | Finds and replays the writes that completed on the fast path alone |
+//! | [`handoff`] | Passes the lead to another replica without an election |
+//! | [`placement`] | Decides which region should lead, and which should be witnesses |
+//! | [`membership`] | Adds learners and replaces voters |
+//! | [`replication`] | Sends the log to the followers, and tracks how they are doing |
+//! | [`shard`] | Logs changes to keys, and keeps the indexes by key up to date |
+//! | [`parked`] | The requests that cannot run yet |
+//! | [`tail`] | The open log entry, and the shard's contents as of the end of the log |
 
-mod backlog;
-mod bequest;
-mod bulk;
-mod cache;
-mod conflicts;
-mod homes;
-mod members;
+mod handoff;
+mod maintenance;
+mod membership;
 mod parked;
+mod phase;
+mod pipeline;
 pub(super) mod placement;
 mod recovery;
-mod replay;
-mod sending;
-mod serve;
-mod swap;
+mod replication;
+mod shard;
 mod tail;
-mod turns;
-mod upkeep;
-pub(super) mod vacancies;
+#[cfg(test)]
+mod testing;
+mod transactions;
 
 use std::sync::Arc;
 
-use onetrip_commands::Key;
+use self::handoff::OutgoingHandoff;
+use self::maintenance::{Maintenance, orphans};
+use self::membership::Membership;
+use self::parked::{Blocker, Work, Write};
+use self::phase::Phase;
+use self::pipeline::{Pipeline, Throttles};
+use self::placement::Rebalancer;
+use self::recovery::{Recovery, Replay};
+use self::replication::{Balance, Demand, Followers, Group, Sender};
+pub(super) use self::shard::home_of_empty_tag;
+use self::shard::{Flusher, Shard};
+use self::transactions::Transactions;
+use super::{Context, Core, Milestone, Status, WarmId};
+use crate::entry::{Marker, Op};
+use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
+use crate::message::{ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion};
 
-use self::bulk::Bulk;
-use self::conflicts::Conflicts;
-use self::homes::Homes;
-use self::members::Followers;
-use self::parked::{Blocker, Parked};
-use self::placement::Traffic;
-use self::recovery::Recovery;
-use self::replay::Replay;
-use self::sending::Sender;
-use self::tail::Tail;
-use self::turns::{Licence, Turns};
-use self::upkeep::Upkeep;
-use self::vacancies::Vacancies;
-use super::{Context, Core, Milestone, Status, Task};
-use crate::entry::Op;
-use crate::ids::{ClientId, Index, MAX_REGIONS, Now, ReplicaId};
-use crate::message::{ClientBody, PeerBody, View, ViewVersion};
-
-/// Operators see a hot key for this long after it has cooled.
-const HOT_KEY_SHOWN_US: u64 = 10_000_000;
-
+/// One replica's time as the leader of its shard.
 pub struct Leader {
+    epoch: LeaderEpoch,
     phase: Phase,
-    view: Arc<View>,
-    /// The view has changed since all clients were last told.
-    must_announce: bool,
-    tail: Tail,
-    conflicts: Conflicts,
-    homes: Homes,
-    parked: Parked,
+    shard: Shard,
+    flusher: Flusher,
+    throttles: Throttles,
+    transactions: Transactions,
+    maintenance: Maintenance,
     followers: Followers,
     sender: Sender,
-    bulk: Bulk,
-    traffic: Traffic,
-    upkeep: Upkeep,
-    vacancies: Vacancies,
-    /// The entry with our barrier.
-    barrier_at: Index,
-    /// When clients will have heard of the twin.
-    twin_known_at_us: u64,
-    /// By home region: the entry that last renamed its witnesses.
-    renamed_at: [Index; MAX_REGIONS],
-    misplaced_since_us: Option<u64>,
-    settled: bool,
-    last_warm_token: u64,
-    turns: Turns,
-    /// With when it was last found hot.
-    hot_key: Option<(Key, u64)>,
-}
-
-enum Phase {
-    Recovering(Recovery),
-    Replaying(Replay),
-    Serving,
-    /// We log nothing more, and step down when the heir is heard from, or at this time.
-    Bequeathed {
-        heir: ReplicaId,
-        until_us: u64,
-    },
+    membership: Membership,
+    rebalancer: Rebalancer,
+    /// When we last looked, the members, the witnesses and the leader were all where they belong.
+    is_settled: bool,
 }
 
 impl Leader {
-    pub fn elected(core: &mut Core, cx: &mut Context, old_leader: Option<(ReplicaId, u64)>) -> Leader {
-        let tail = Tail::inherit(core);
-        // An heir's log has its predecessor's barrier, and every write of the term.
-        let is_heir = tail.state().barrier_term == core.term();
-        core.counters.elections_won += u64::from(!is_heir);
-        let last_index = core.raft.raft.raft_log.last_index();
-        core.report(cx, if is_heir { Milestone::Inherited } else { Milestone::Elected { last_index } });
-        let recovery = if is_heir { None } else { Recovery::begin(core, cx, tail.state()) };
-        let index = if recovery.is_some() { 0 } else { last_index };
+    /// Takes office, after an election or a handoff. `old_leader` is the last leader that this
+    /// replica heard from, and when.
+    pub fn elected(
+        core: &mut Core,
+        cx: &mut Context,
+        old_leader: Option<(ReplicaId, u64)>,
+    ) -> Leader {
+        // Raft has just appended the empty entry with which every leader begins.
+        let epoch = LeaderEpoch { term: core.term(), first_index: core.raft.last_index() };
+        let shard = Shard::inherit(core, cx.now);
+        let state = shard.tail.state();
+        // A handoff keeps the term, so a transferee's log has a barrier of this term already. It
+        // also has every write of the term, so there is nothing to recover.
+        let recovery = if state.barrier_term == core.term() {
+            core.report(cx, Milestone::HandoffAccepted);
+            None
+        } else {
+            core.counters.elections_won += 1;
+            core.report(cx, Milestone::Elected { last_index: epoch.first_index });
+            Recovery::begin(core, cx, state)
+        };
+        let barrier = shard.tail.open_index(core);
         let mut leader = Leader {
-            phase: Phase::Serving,
-            view: view_of(core, &tail, index),
-            // Clients send again at once, and their requests wait here for recovery to end.
-            must_announce: true,
-            tail,
-            conflicts: Conflicts::default(),
-            homes: Homes::default(),
-            parked: Parked::default(),
+            epoch,
+            phase: recovery.map_or(Phase::Serving { barrier }, Phase::Recovering),
+            flusher: Flusher::inherit(cx, &shard.tail),
+            shard,
+            throttles: Throttles::default(),
+            transactions: Transactions::new(epoch),
+            maintenance: Maintenance::new(core, cx.now),
             followers: Followers::new(core, cx.now, old_leader),
             sender: Sender::default(),
-            bulk: Bulk::default(),
-            traffic: Traffic::default(),
-            upkeep: Upkeep::new(core, cx.now),
-            vacancies: Vacancies::default(),
-            barrier_at: Index::MAX,
-            twin_known_at_us: 0,
-            renamed_at: [0; MAX_REGIONS],
-            misplaced_since_us: None,
-            settled: false,
-            // Tokens of an earlier term may still come back.
-            last_warm_token: core.term() << 40,
-            turns: Turns::default(),
-            hot_key: None,
+            membership: Membership::new(core),
+            rebalancer: Rebalancer::default(),
+            is_settled: false,
         };
-        match recovery {
-            Some(recovery) => leader.phase = Phase::Recovering(recovery),
-            None => leader.log_barrier(core, cx),
+        if leader.phase.has_logged_barrier() {
+            leader.log_barrier(core, cx);
         }
         leader
     }
 
-    fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
-        self.barrier_at = self.tail.open_index(core);
-        self.log_view_change(core, cx, Op::Barrier);
-        self.phase = Phase::Serving;
-        self.steer(core, cx);
+    /// Handles a client's write. See [`pipeline::write`].
+    pub fn handle_write(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        request: Request,
+        execute: Execute,
+    ) {
+        self.rebalancer.note_write(request.region);
+        if self.shard.parked.is_full(&core.settings) {
+            self.shard.parked.note_no_room(request.id, cx.now);
+        }
+        self.shard.views.update_client(core, cx, request.id.session.client, execute.view);
+        self.pipeline(core, cx).admit(Work::Write(Write::new(request, execute.witnesses)));
     }
 
-    /// Logs a change that clients must know of.
-    fn log_view_change(&mut self, core: &mut Core, cx: &Context, op: Op) {
-        self.tail.log(core, op);
-        // Each view gets an entry of its own, so that its version names it.
-        self.view = view_of(core, &self.tail, self.tail.open_index(core));
-        self.tail.close(core, cx.now);
-        self.must_announce = true;
+    /// Handles a client's read. `view` is the version that the client has.
+    pub fn handle_read(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        read: Read,
+        view: ViewVersion,
+    ) {
+        self.shard.views.update_client(core, cx, read.session.client, view);
+        self.pipeline(core, cx).admit(Work::Read(read));
     }
 
-    pub fn view(&self) -> &Arc<View> {
-        &self.view
-    }
-
-    fn is_serving(&self, core: &Core) -> bool {
-        matches!(self.phase, Phase::Serving) && core.committed.index >= self.barrier_at
-    }
-
-    pub fn heard(&mut self, from: ReplicaId, now: Now) {
-        self.followers.heard(from, now);
-    }
-
+    /// Tells a client the view and the commit index.
     pub fn handle_ask_view(&self, core: &Core, cx: &mut Context, client: ClientId) {
-        core.tell_client(cx, client, ClientBody::View(self.view.clone()));
+        core.tell_client(cx, client, ClientBody::View(self.view().clone()));
         tell_committed(core, cx, client);
     }
 
-    pub fn handle_peer(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, body: PeerBody) {
-        let state = self.tail.state();
+    /// Handles a peer's message that is neither Raft's nor for the witness.
+    pub fn handle_peer(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        from: ReplicaId,
+        body: PeerBody,
+    ) {
         match (body, &mut self.phase) {
             (PeerBody::RecordIds { term, after, ids, more }, Phase::Recovering(recovery))
                 if term == core.term() =>
             {
-                recovery.handle_list(core, cx, state, from, after, (ids, more));
+                recovery.handle_list(core, cx, self.shard.tail.state(), from, after, (ids, more));
             }
             (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
                 recovery.handle_bodies(core, cx, requests);
             }
-            (PeerBody::Records { requests, .. }, Phase::Serving) => self.adopt_orphans(core, cx, requests),
-            (PeerBody::Orphans { ids }, _) => self.handle_orphans(core, cx, from, ids),
-            (PeerBody::Knock, _) => self.handle_knock(core, cx, from),
+            (PeerBody::Records { requests, .. }, Phase::Serving { .. }) => {
+                orphans::adopt(&mut self.pipeline(core, cx), &requests);
+            }
+            (PeerBody::Orphans { ids }, _) => {
+                let bodies = orphans::fetch(core, cx, &self.phase, &self.shard.tail, from, ids);
+                orphans::adopt(&mut self.pipeline(core, cx), &bodies);
+            }
+            (PeerBody::FromShard(message) | PeerBody::ForwardedFromShard(message), _) => {
+                self.pipeline(core, cx).handle_shard_message(*message);
+            }
+            (PeerBody::JoinRequest, phase) if phase.is_serving(core) => {
+                self.membership.handle_join_request(core, cx, &mut self.shard.tail, from);
+            }
             _ => {}
         }
     }
 
+    /// The commit index has advanced, past entries that `clients` are waiting for.
     pub fn handle_committed(&mut self, core: &mut Core, cx: &mut Context, clients: Vec<ClientId>) {
         clients.into_iter().for_each(|client| tell_committed(core, cx, client));
-        if self.tail.commits(self.barrier_at, core.committed.index) {
+        if let Phase::Serving { barrier } = self.phase
+            && self.shard.tail.commits(barrier, core.committed.index)
+        {
             core.report(cx, Milestone::Serving);
         }
-        self.tail.handle_committed(core.committed.index);
-        self.homes.handle_committed(core.committed.index);
-        // Needing two replicas of one region is a little slower, so a swap's steps do not wait for ticks.
-        if self.tail.state().twin.is_some_and(|twin| twin.counts) && matches!(self.phase, Phase::Serving) {
-            self.steer_swap(core, cx);
+        self.shard.handle_committed(core.committed.index);
+        self.transactions.handle_committed(core, cx);
+        // While an incoming voter counts, a write needs two replicas of its region, which is a
+        // little slower. So the replacement's remaining steps do not wait for ticks.
+        if self.shard.tail.state().incoming.is_some_and(|incoming| incoming.counts)
+            && self.phase.has_logged_barrier()
+        {
+            let group =
+                &mut Group::new(&mut self.shard, &self.followers, self.phase.is_serving(core));
+            if let Balance::HandOffTo(transferee) =
+                self.membership.advance_replacement(core, cx, group)
+            {
+                self.hand_off(core, cx, transferee);
+            }
         }
     }
 
+    /// The store has applied the log through `index`.
     pub fn handle_stored(&mut self, index: Index) {
-        self.tail.handle_stored(index);
+        self.shard.tail.handle_stored(index);
     }
 
-    pub fn handle_warmed(&mut self, core: &mut Core, cx: &mut Context, token: u64) {
-        self.sweep_if_warmed(core, cx, token);
-        self.parked.wake(&Blocker::Disk(token));
-        self.run_woken(core, cx, Licence::ReadDisk);
+    /// A dry run has brought some cells into memory. Resumes whatever was waiting for it.
+    pub fn handle_warmed(&mut self, core: &mut Core, cx: &mut Context, id: WarmId) {
+        self.maintenance.handle_warmed(core, cx, &self.phase, &mut self.shard, id);
+        self.flusher.advance(core, cx, &mut self.shard, self.phase.is_serving(core), Some(id));
+        self.pipeline(core, cx).handle_warmed(id);
     }
 
-    pub fn request_digest(&mut self, core: &mut Core, cx: &mut Context, id: u64) -> bool {
-        let can_log = self.is_serving(core) && !self.tail.is_full(core);
+    /// Notes a sign of life from a follower.
+    pub fn heard(&mut self, from: ReplicaId, now: Now) {
+        self.followers.heard(from, now);
+    }
+
+    /// Logs `marker`. Returns false if the log cannot take an entry now.
+    pub fn log_marker(&mut self, core: &mut Core, cx: &mut Context, marker: Marker) -> bool {
+        let tail = &mut self.shard.tail;
+        let can_log = self.phase.is_serving(core) && !tail.is_full(core);
         if can_log {
-            self.tail.log(core, Op::Digest(id));
-            self.tail.close(core, cx.now);
+            tail.log(core, marker.into());
+            tail.close(core, cx.now);
         }
         can_log
     }
 
-    pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
-        self.hot_key.take_if(|(_, found_us)| cx.now.mono_us > *found_us + HOT_KEY_SHOWN_US);
-        self.followers.tick(core, cx.now);
-        self.bulk.tick(core, cx.now, self.sender.slowest_working_follower(core, cx.now));
-        if !self.bulk.is_holding() {
-            self.parked.wake(&Blocker::Follower);
-        }
-        self.traffic.tick();
-        self.conflicts.prune(core.committed.index);
-        self.homes.prune(cx.now);
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.tick(core, cx, self.tail.state());
-        }
-        self.tidy(core, cx);
-        self.steer(core, cx);
+    /// Returns the index of an entry that comes after every write so far, and has it proposed at
+    /// the next flush. Returns `None` if the log cannot take one now.
+    pub fn log_fence(&mut self, core: &mut Core, cx: &mut Context) -> Option<Index> {
+        let tail = &mut self.shard.tail;
+        (self.phase.is_serving(core) && !tail.is_full(core))
+            .then(|| tail.close_even_if_empty(core, cx.now))
     }
 
-    /// Does one slice of the work that is waiting.
+    /// Runs every part's timers.
+    pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
+        self.followers.tick(core, cx.now);
+        let slowest = self.sender.slowest_working_follower(core, cx.now);
+        self.throttles.tick(core, cx.now, slowest, &mut self.shard.parked);
+        self.rebalancer.tick(core, cx);
+        self.shard.tick(core, cx.now);
+        self.phase.tick(core, cx, &mut self.shard);
+        self.pipeline(core, cx).tick_transactions();
+        self.flusher.tick(cx.now, &mut self.shard.parked);
+        self.maintenance.tick(core, cx, &self.phase, &mut self.shard, &mut self.throttles);
+        self.rebalance(core, cx);
+    }
+
+    /// Does one bounded slice of the work that is waiting.
     pub fn work(&mut self, core: &mut Core, cx: &mut Context) {
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.is_done()
         {
             core.report(cx, Milestone::Fetched);
-            self.phase = Phase::Replaying(Replay::new(recovery.take_backlog(core)));
+            self.phase = Phase::Replaying(Box::new(Replay::new(recovery.take_backlog(core))));
         }
-        self.run_woken(core, cx, Licence::Plain);
-        self.work_off_queues(core, cx);
-        self.give_turns(core, cx);
-        self.sweep_if_due(core, cx);
+        self.pipeline(core, cx).resume();
+        if let Phase::Replaying(replay) = &self.phase
+            && replay.is_finished()
+        {
+            core.report(cx, Milestone::Replayed { writes: replay.writes() });
+            self.log_barrier(core, cx);
+        }
+        self.flusher.advance(core, cx, &mut self.shard, self.phase.is_serving(core), None);
+        self.pipeline(core, cx).resume_rate_limited();
+        self.maintenance.sweep_if_due(core, cx, &self.phase, &mut self.shard);
     }
 
+    /// Proposes the open entry if it is due, and sends followers and clients what they lack.
     pub fn flush(&mut self, core: &mut Core, cx: &mut Context) {
-        if self.tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
-            self.tail.close(core, cx.now);
+        let tail = &mut self.shard.tail;
+        if tail.close_at_us().is_some_and(|at_us| at_us <= cx.now.mono_us) {
+            tail.close(core, cx.now);
         }
-        self.sender.flush(core, cx.now, self.tail.is_all_committed());
-        if std::mem::take(&mut self.must_announce) {
-            cx.out.tasks.push(Task::Announce(self.view.clone()));
-        }
+        let demand = Demand {
+            is_idle: tail.is_all_committed(),
+            is_urgent: self.phase.handoff().is_some() || tail.is_lagging(core, cx.now),
+        };
+        self.sender.flush(core, cx.now, demand);
+        self.shard.views.announce_if_due(cx);
     }
 
+    /// When [`Leader::work`] or [`Leader::flush`] will have something to do without further input.
     pub fn flush_due_us(&self, core: &Core) -> Option<u64> {
-        if self.has_queued_work(core) || self.parked.has_woken() {
+        let parked = &self.shard.parked;
+        if self.phase.has_work(core)
+            || self.phase.may_run_requests() && parked.waits_for(&Blocker::Leader)
+            || parked.has_woken()
+            || self.transactions.has_work(core)
+        {
             return Some(0);
         }
-        self.tail.close_at_us().into_iter().chain(self.upkeep.due_us()).chain(self.turns.due_us).min()
+        let timers = [
+            self.shard.tail.close_at_us(),
+            self.maintenance.due_us(),
+            self.flusher.due_us(),
+            self.throttles.due_us(),
+        ];
+        timers.into_iter().flatten().min()
     }
 
+    /// Names this replica's present time as the leader.
+    pub fn epoch(&self) -> LeaderEpoch {
+        self.epoch
+    }
+
+    /// What clients are told of the leader, the voters and the witnesses.
+    pub fn view(&self) -> &Arc<View> {
+        self.shard.views.current()
+    }
+
+    /// How the followers are doing, which decides how much of the log must be kept.
+    pub fn followers(&self) -> &Followers {
+        &self.followers
+    }
+
+    /// The handoff that is under way, if we have logged our last entry.
+    pub fn handoff(&self) -> Option<&OutgoingHandoff> {
+        self.phase.handoff()
+    }
+
+    /// Whether to step down and leave the others to hold an election.
+    pub fn must_resign(&self, core: &Core, cx: &Context) -> bool {
+        self.phase.handoff().is_none() && self.rebalancer.must_resign(core, cx, &self.followers)
+    }
+
+    /// The requests that have yet to run, as their clients sent them, for the transferee to run.
+    pub fn into_unserved(self) -> impl Iterator<Item = (ClientId, ToReplica)> {
+        let view = self.view().version;
+        let reads = self.transactions.into_reads().map(Work::Read);
+        self.shard.parked.into_work().chain(reads).filter_map(move |work| work.into_message(view))
+    }
+
+    /// Fills in the leader's part of a replica's status.
     pub fn describe(&self, core: &Core, status: &mut Status) {
         status.is_leader = true;
-        status.serving = self.is_serving(core);
-        status.settled = status.serving && self.settled && status.learners.is_empty();
-        status.unordered_writes = self.tail.unordered_writes();
-        status.hot_key = self
-            .hot_key
-            .as_ref()
-            .and_then(|(key, _)| Some(String::from_utf8_lossy(key.user_name()?).into_owned()));
+        status.serving = self.phase.is_serving(core);
+        status.settled = status.serving && self.is_settled && status.learners.is_empty();
+        status.unordered_writes = self.shard.tail.unordered_writes();
+        let hot_key = self.shard.conflicts.hot_key().and_then(|key| key.user_name());
+        status.hot_key = hot_key.map(|name| String::from_utf8_lossy(name).into_owned());
     }
-}
 
-fn view_of(core: &Core, tail: &Tail, index: Index) -> Arc<View> {
-    let (voters, witnesses) = (tail.state().voters.clone(), tail.state().witnesses.clone());
-    let version = ViewVersion { term: core.term(), index };
-    Arc::new(View { version, leader: core.id, voters, twin: tail.state().twin, witnesses })
+    fn pipeline<'a, 'c>(
+        &'a mut self,
+        core: &'a mut Core,
+        cx: &'a mut Context<'c>,
+    ) -> Pipeline<'a, 'c> {
+        let Leader { phase, shard, flusher, throttles, transactions, .. } = self;
+        Pipeline { core, cx, phase, shard, flusher, throttles, transactions }
+    }
+
+    /// Ends recovery. The barrier says that every write which completed under an earlier leader
+    /// lies before it in the log, so a successor that has it asks only for this term's records.
+    fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
+        let Shard { tail, views, .. } = &mut self.shard;
+        self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };
+        self.rebalance(core, cx);
+    }
+
+    /// Takes the next step towards the members, witnesses and leader that the shard should have.
+    fn rebalance(&mut self, core: &mut Core, cx: &mut Context) {
+        if !self.phase.has_logged_barrier() {
+            return;
+        }
+        let group = &mut Group::new(&mut self.shard, &self.followers, self.phase.is_serving(core));
+        let mut next = self.membership.reconcile(core, cx, group);
+        self.is_settled = false;
+        if !matches!(next, Balance::HandOffTo(_)) {
+            let keeps_witnesses = self.rebalancer.rebalance_witnesses(core, cx, group);
+            self.membership.publish_change(core, cx.now, group.tail);
+            // The lead stays where it is while the members are changing.
+            if next == Balance::Steady {
+                next = self.rebalancer.rebalance_leader(core, cx, group);
+            }
+            self.is_settled = next == Balance::Steady
+                && keeps_witnesses
+                && self.membership.is_known_to_majority(core);
+        }
+        if let Balance::HandOffTo(transferee) = next {
+            self.hand_off(core, cx, transferee);
+        }
+    }
+
+    fn hand_off(&mut self, core: &mut Core, cx: &mut Context, to: ReplicaId) {
+        // The transferee replays nothing, so it relies on our barrier.
+        assert!(self.phase.is_serving(core), "only a leader whose barrier is committed hands off");
+        let handoff = OutgoingHandoff::begin(core, cx, &mut self.shard.tail, &mut self.sender, to);
+        self.phase = Phase::HandedOff(handoff);
+    }
 }
 
 fn tell_committed(core: &Core, cx: &mut Context, client: ClientId) {
-    core.tell_client(cx, client, ClientBody::Committed { term: core.term(), index: core.committed.index });
+    let (term, index) = (core.term(), core.committed.index);
+    core.tell_client(cx, client, ClientBody::Committed { term, index });
 }

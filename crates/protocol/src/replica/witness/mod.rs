@@ -1,42 +1,56 @@
 //! Keeps writes safe, unordered, until the log has committed them.
 //!
-//! Invariant: within a term, all records on one key belong to one session. A new leader replays records
-//! without knowing in what order they ran. A session's own order is in its sequence numbers, but two
-//! sessions' writes to a key could swap places and contradict a reply that a client has seen.
+//! A client may finish a write that is in no log but the leader's. If that leader dies, the
+//! witnesses' records are all that is left of it, and the next leader runs them again. So a witness
+//! says that it has a record only once the record is on disk. Records are saved in numbered
+//! batches, and a batch is deleted once all its records are gone.
 //!
-//! A record goes only when the committed log has made it needless: never on a timer, a change of term or
-//! a client's word. Memory is bounded by refusing.
+//! Invariant: within a term, all records on one key belong to one session. A new leader replays
+//! records without knowing in what order they ran. A session's own order is in its sequence
+//! numbers, but two sessions' writes to a key could swap places and contradict a reply that a
+//! client has seen.
+//!
+//! A record goes only when the committed log has made it needless: never on a timer, a change of
+//! term or a client's word. Memory is bounded by refusing, which only sends a write by the ordered
+//! path.
 
+mod arena;
 mod pool;
-mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
+use self::arena::Arena;
 use self::pool::{Pool, Record};
-use self::shelf::Shelf;
 use super::Damaged;
 use crate::codec;
 use crate::ids::{Now, RequestId, Term};
 use crate::message::Request;
 use crate::sabotage::{Break, broken};
+use crate::settings::ReplicaSettings;
 use crate::state::State;
 
 /// What a record is charged beyond its body, for its place in the maps.
 const RECORD_OVERHEAD: usize = 128;
 const ORPHANS_PER_OFFER: usize = 256;
 
+/// Why a write was not recorded. Its client is told nothing, and waits for the ordered path.
 pub enum Refusal {
+    /// Another session has a record on one of its keys.
     Conflict,
+    /// The records have reached the bound on their memory.
     Full,
 }
 
+/// One replica's records of writes that it does not yet know to be committed.
 pub struct Witness {
+    /// The records, by the term in which each was accepted.
     pools: BTreeMap<Term, Pool>,
     records: usize,
-    shelf: Shelf,
+    arena: Arena,
     max_bytes: usize,
+    key_hashes: Option<u32>,
     /// The saved batches from `first_batch` on, and last the one that is being filled.
     batches: VecDeque<Batch>,
     first_batch: u64,
@@ -49,25 +63,28 @@ pub struct Witness {
 
 #[derive(Default)]
 struct Batch {
+    /// How many of its records are still held.
     live: u32,
     saved_at_us: u64,
 }
 
 impl Witness {
-    /// Records that had been dropped may come back here, and may even conflict with later ones. That is
-    /// harmless: they are committed, so recovery passes over them, and they go again as the log replays.
+    /// Records that had been dropped may come back here, and may even conflict with later ones.
+    /// That is harmless: they are committed, so recovery passes over them, and they go again as the
+    /// log replays.
     pub fn open(
         saved: Vec<(u64, Bytes)>,
         state: &State,
-        max_bytes: usize,
+        settings: &ReplicaSettings,
         now: Now,
     ) -> Result<Witness, Damaged> {
         let first_batch = saved.first().map_or(1, |&(number, _)| number);
         let mut witness = Witness {
             pools: BTreeMap::new(),
             records: 0,
-            shelf: Shelf::new(max_bytes),
-            max_bytes,
+            arena: Arena::new(settings.witness_bytes),
+            max_bytes: settings.witness_bytes,
+            key_hashes: settings.bounds.key_hashes,
             batches: VecDeque::from([Batch::default()]),
             first_batch,
             freed_below: first_batch,
@@ -84,7 +101,8 @@ impl Witness {
                 let (term, body): (Term, Bytes);
                 ((term, body), rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
                 let request: Request = codec::decode(&body).map_err(|_| damaged())?;
-                let is_repeat = witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
+                let is_repeat =
+                    witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
                 if term >= state.barrier_term
                     && state.is_new(request.id)
                     && !is_repeat
@@ -98,21 +116,26 @@ impl Witness {
         Ok(witness)
     }
 
+    /// How many records it holds.
     pub fn len(&self) -> usize {
         self.records
     }
 
+    /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        self.shelf.bytes() + self.records * RECORD_OVERHEAD
+        self.arena.bytes() + self.records * RECORD_OVERHEAD
     }
 
-    /// The caller may say "accepted" only once the next save is synced.
+    /// Records a write, whose encoding is `body`. The client may finish on our answer, so the
+    /// caller may say "accepted" only once the next save is synced. That holds for a repeat too,
+    /// since its first copy may not be on disk yet.
     pub fn record(&mut self, term: Term, request: &Request, body: &[u8]) -> Result<(), Refusal> {
         if let Some(pool) = self.pools.get(&term) {
             if pool.get(request.id).is_some() {
                 return Ok(());
             }
-            if pool.conflicts_with(&self.shelf, request) && !broken(Break::WitnessIgnoresConflicts) {
+            if pool.conflicts_with(&self.arena, request) && !broken(Break::WitnessIgnoresConflicts)
+            {
                 return Err(Refusal::Conflict);
             }
         }
@@ -138,12 +161,14 @@ impl Witness {
     }
 
     fn insert(&mut self, term: Term, request: &Request, body: &[u8]) {
-        let record = Record::new(self.shelf.put(body), self.open_batch() as u32);
-        self.pools.entry(term).or_default().insert(&self.shelf, request, record);
+        let record = Record::new(self.arena.put(body), self.open_batch() as u32);
+        let pool = self.pools.entry(term).or_insert_with(|| Pool::new(self.key_hashes));
+        pool.insert(&self.arena, request, record);
         self.batches.back_mut().expect("one is always open").live += 1;
         self.records += 1;
     }
 
+    /// Closes the open batch if it has records, and returns its number and bytes to be saved.
     pub fn take_unsaved(&mut self, now: Now) -> Option<(u64, Bytes)> {
         (!self.unsaved.is_empty()).then(|| {
             let number = self.open_batch();
@@ -154,29 +179,35 @@ impl Witness {
 
     /// The number below which batches are no longer needed, if that has moved.
     pub fn take_freed(&mut self) -> Option<u64> {
-        while self.batches.len() > 1 && self.batches.pop_front_if(|batch| batch.live == 0).is_some() {
+        while self.batches.len() > 1 && self.batches.pop_front_if(|batch| batch.live == 0).is_some()
+        {
             self.first_batch += 1;
         }
         (std::mem::replace(&mut self.freed_below, self.first_batch) < self.first_batch)
             .then_some(self.first_batch)
     }
 
-    /// Call only when the request is committed.
+    /// Drops the request's records of every term. Call it only when the request is committed, since
+    /// until then a record may be its only copy.
     pub fn drop_request(&mut self, id: RequestId) {
         self.drop_from(.., id);
     }
 
     fn drop_from(&mut self, terms: impl std::ops::RangeBounds<Term>, id: RequestId) {
         for pool in self.pools.range_mut(terms).map(|(_, pool)| pool) {
-            if let Some(record) = pool.remove(&self.shelf, id) {
-                self.batches[record.batch.wrapping_sub(self.first_batch as u32) as usize].live -= 1;
+            if let Some(record) = pool.remove(&self.arena, id) {
+                let batch = record.batch.wrapping_sub(self.first_batch as u32) as usize;
+                let live = &mut self.batches[batch].live;
+                // A count that is too low would delete a batch that still has a needed record.
+                *live = live.checked_sub(1).expect("a batch counts each of its records");
                 self.records -= 1;
-                self.shelf.free(record.body);
+                self.arena.free(record.body);
             }
         }
     }
 
-    /// Call only when `term`'s barrier is committed: all that completed earlier is in the log before it.
+    /// Call only when `term`'s barrier is committed: all that completed earlier is in the log
+    /// before it.
     pub fn drop_terms_before(&mut self, term: Term) {
         let old = self.pools.range(..term).flat_map(|(_, pool)| pool.iter(None));
         for id in old.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -195,7 +226,12 @@ impl Witness {
     }
 
     /// A page of the ids recorded in `term`, synced or not, and whether there may be more.
-    pub fn list(&self, term: Term, after: Option<RequestId>, limit: usize) -> (Vec<RequestId>, bool) {
+    pub fn list(
+        &self,
+        term: Term,
+        after: Option<RequestId>,
+        limit: usize,
+    ) -> (Vec<RequestId>, bool) {
         let limit = limit.max(1);
         let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after));
         let ids: Vec<_> = records.map(|(id, _)| id).take(limit).collect();
@@ -203,8 +239,9 @@ impl Witness {
         (ids, more)
     }
 
+    /// The encoded request, if it was recorded in `term`.
     pub fn body_of_term(&self, term: Term, id: RequestId) -> Option<&[u8]> {
-        self.pools.get(&term)?.get(id).map(|record| self.shelf.get(record.body))
+        self.pools.get(&term)?.get(id).map(|record| self.arena.get(record.body))
     }
 
     /// Those of `ids` that we hold, until `max_bytes` is reached.
@@ -219,19 +256,23 @@ impl Witness {
         ids.iter().filter_map(body).take_while(fits).map(Bytes::copy_from_slice).collect()
     }
 
-    /// Now and then, a few of `term`'s records that are older than `age_us`.
+    /// Now and then, returns a few of `term`'s records that are older than `age_us`. Their clients
+    /// may have died before they reached the leader, and only the log can free their keys.
     pub fn orphans(&mut self, term: Term, now: Now, age_us: u64) -> Vec<RequestId> {
         if self.records == 0 || now.mono_us < self.offer_orphans_at_us {
             return Vec::new();
         }
         self.offer_orphans_at_us = now.mono_us + age_us / 8;
         let open = self.batches.len() - 1;
-        let old = self.batches.range(..open).take_while(|batch| batch.saved_at_us + age_us <= now.mono_us);
+        let old = self
+            .batches
+            .range(..open)
+            .take_while(|batch| batch.saved_at_us + age_us <= now.mono_us);
         let (batches, live) =
             old.fold((0, 0), |(batches, live), batch| (batches + 1, live + batch.live as usize));
         let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(None));
-        let orphans =
-            records.filter(|(_, record)| record.batch.wrapping_sub(self.first_batch as u32) < batches);
+        let orphans = records
+            .filter(|(_, record)| record.batch.wrapping_sub(self.first_batch as u32) < batches);
         orphans.map(|(id, _)| id).take(live.min(ORPHANS_PER_OFFER)).collect()
     }
 }

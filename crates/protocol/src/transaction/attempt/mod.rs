@@ -1,25 +1,37 @@
 //! One attempt at a batch of jobs: lock, then decide.
+//!
+//! An attempt has an id of its own, which its locks carry and under which its decision is recorded.
+//! One that fails is never resumed. Its locks are released, and its jobs go back to the queue for a
+//! new attempt. This file takes the steps one by one; [`early`] and [`staged`] are the shortcuts
+//! that are tried first.
 
-mod setbacks;
+mod early;
+mod reading;
+mod retrying;
+mod staged;
 
 use std::collections::BTreeMap;
 
 use onetrip_commands::Key;
 use onetrip_commands::limits::TRANSACTION_BYTES;
-use onetrip_commands::transaction::{self, AttemptId, Carried, Step, StepReply, Wanted};
+use onetrip_commands::transaction::{self, AttemptId, Carried, Commit, Step, StepReply, Wanted};
 
-use super::heat::HOT;
+use self::reading::Reading;
+use self::staged::{LockEnd, Staged};
 use super::queue::JobId;
 use super::{Context, Coordinator, Purpose, Serial};
 use crate::client::{Completion, Failure, Path};
 use crate::ids::{Now, ShardId};
 use crate::sabotage::{Break, broken};
 
+/// An attempt that is under way.
 pub struct Attempt {
     id: AttemptId,
+    /// The shard that decides.
     pub home: ShardId,
     /// In the order in which they run.
     pub jobs: Vec<JobId>,
+    /// The parts of the locked values that the jobs are expected to read.
     pub wanted: Wanted,
     /// By shard, the home included.
     parts: BTreeMap<ShardId, Part>,
@@ -28,14 +40,30 @@ pub struct Attempt {
     doubts_home: bool,
     began_us: u64,
     /// Whether its decision has been refused because one that it followed had not committed.
-    was_out_of_turn: bool,
+    was_out_of_order: bool,
+    /// Its decision was sent [with its locks](early).
+    is_early: bool,
+    /// None of its jobs has been tried before.
+    pub is_first_try: bool,
+    /// One of its locks follows another attempt's of this client, so the leader will not see it
+    /// until that one has been granted or refused.
+    pub is_behind_own: bool,
+    /// Its leaders may [stage](staged) the decision.
+    pub may_stage: bool,
+    /// What they answered, if they did.
+    staged: Option<Staged>,
+    /// Why an early lock could not be sent, or went unanswered.
+    lock_failure: Option<&'static str>,
 }
 
+/// An attempt's keys in one shard, and how far locking them has got.
 #[derive(Default)]
 struct Part {
     keys: Vec<Key>,
-    /// Once the keys are locked.
+    /// Their values, once they are locked.
     carried: Option<Vec<Carried>>,
+    /// The answer to an early lock, once it has come.
+    end: Option<LockEnd>,
     /// Whether a step may have left locks or claims there.
     is_touched: bool,
     sent_us: u64,
@@ -45,6 +73,8 @@ struct Part {
 }
 
 enum Phase {
+    /// It only [reads](reading), and takes no locks.
+    Reading(Box<Reading>),
     /// A lock is outstanding, or a blocked step is paused.
     Locking,
     /// It has its locks, and waits until the decisions that it must follow have been sent.
@@ -52,7 +82,7 @@ enum Phase {
     /// Invariant: in this phase alone it may commit, so nothing is released until the answer comes.
     Deciding {
         /// The attempts whose decisions were made conditional on this one.
-        followers: Vec<Serial>,
+        dependents: Vec<Serial>,
         /// One that it follows has failed, so it will too. Nothing more should follow it.
         is_doomed: bool,
     },
@@ -61,22 +91,39 @@ enum Phase {
 type Answer = Result<(StepReply, Path), Failure>;
 
 impl Attempt {
-    pub fn new(id: AttemptId, home: ShardId, home_heat: u32, now: Now) -> Attempt {
+    pub fn new(
+        id: AttemptId,
+        home: ShardId,
+        wanted: Wanted,
+        is_home_hot: bool,
+        now: Now,
+    ) -> Attempt {
         Attempt {
             id,
             home,
             jobs: Vec::new(),
-            wanted: Wanted::default(),
+            wanted,
             parts: BTreeMap::new(),
             phase: Phase::Locking,
-            doubts_home: home_heat < HOT,
+            doubts_home: !is_home_hot,
             began_us: now.mono_us,
-            was_out_of_turn: false,
+            was_out_of_order: false,
+            is_early: false,
+            is_first_try: true,
+            is_behind_own: false,
+            may_stage: false,
+            staged: None,
+            lock_failure: None,
         }
     }
 
     pub fn add_key(&mut self, shard: ShardId, key: Key) {
         self.parts.entry(shard).or_default().keys.push(key);
+    }
+
+    /// Whether it is the simplest kind of trade, and has met no trouble yet.
+    pub fn is_simple(&self) -> bool {
+        self.is_first_try && self.is_early && self.parts.len() == 2
     }
 
     pub fn is_deciding(&self) -> bool {
@@ -88,7 +135,10 @@ impl Attempt {
     }
 
     fn locked_parts(&self) -> impl Iterator<Item = (ShardId, &Part)> {
-        self.parts.iter().filter(|(shard, _)| **shard != self.home).map(|(&shard, part)| (shard, part))
+        self.parts
+            .iter()
+            .filter(|(shard, _)| **shard != self.home)
+            .map(|(&shard, part)| (shard, part))
     }
 
     fn carried(&self) -> impl Iterator<Item = &Carried> {
@@ -96,8 +146,13 @@ impl Attempt {
     }
 
     fn send_lock<T>(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId) {
-        let step =
-            Step::Lock { id: self.id.clone(), wanted: self.wanted.clone(), spare_busy: self.doubts_home };
+        let step = Step::Lock {
+            id: self.id.clone(),
+            is_early: self.is_early,
+            may_offer: self.may_stage,
+            wanted: self.wanted.clone(),
+            spare_busy: self.doubts_home,
+        };
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
         cx.send(Purpose::Attempt(serial), shard, step.on(part.keys.clone(), cx.now.wall_ms));
@@ -109,12 +164,19 @@ impl<T> Coordinator<T> {
         self.attempts.get_mut(&serial).expect("the attempt is under way")
     }
 
-    pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
+    pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, attempt: Attempt) {
+        self.attempts.insert(serial, attempt);
+        let early = self.decisions_to_follow(cx, serial).filter(|_| self.may_decide_early(serial));
+        let may_stage = early.as_ref().is_some_and(Vec::is_empty) && self.may_stage(serial);
+        let attempt = self.attempt(serial);
+        (attempt.is_early, attempt.may_stage) = (early.is_some(), may_stage);
         for shard in attempt.locked_parts().map(|(shard, _)| shard).collect::<Vec<_>>() {
             attempt.send_lock(cx, serial, shard);
         }
-        self.attempts.insert(serial, attempt);
-        self.proceed_if_locked(cx, serial);
+        match early {
+            Some(followed) => self.decide(cx, serial, followed),
+            None => self.proceed_if_locked(cx, serial),
+        }
     }
 
     fn proceed_if_locked(&mut self, cx: &mut Context<T>, serial: Serial) {
@@ -125,52 +187,70 @@ impl<T> Coordinator<T> {
         if attempt.carried().map(Carried::size).sum::<usize>() > TRANSACTION_BYTES {
             return self.split_or_refuse(cx, serial);
         }
+        // An attempt that is ready may be withdrawn, which would unlock the keys under its
+        // decision.
+        assert!(!attempt.is_deciding(), "locks are kept until the decision is known");
         attempt.phase = Phase::Ready { since_us: cx.now.mono_us };
         self.try_decide(cx, serial);
     }
 
     pub(super) fn try_decide(&mut self, cx: &mut Context<T>, serial: Serial) {
-        let Some(leaders) = self.decisions_to_follow(serial) else { return };
-        // A job may start behind a plain command, and one that was ahead of it may since have left as one.
-        if self.attempts[&serial].jobs.iter().any(|&job| self.keys_behind_plain(cx, job).next().is_some()) {
-            return;
+        if let Phase::Ready { .. } = self.attempts[&serial].phase
+            && let Some(followed) = self.decisions_to_follow(cx, serial)
+        {
+            self.decide(cx, serial, followed);
         }
+    }
+
+    /// Sends the decision, which is to commit only if those of the `followed` attempts have.
+    fn decide(&mut self, cx: &mut Context<T>, serial: Serial, followed: Vec<Serial>) {
         let mut after = Vec::new();
-        for leader in leaders {
-            let leader = self.attempt(leader);
-            if let Phase::Deciding { followers, .. } = &mut leader.phase {
-                followers.push(serial);
+        for ahead in followed {
+            let ahead = self.attempt(ahead);
+            if let Phase::Deciding { dependents, .. } = &mut ahead.phase {
+                dependents.push(serial);
             }
-            after.extend((!broken(Break::DecideOutOfTurn)).then(|| leader.id.clone()));
+            after.extend((!broken(Break::DecideOutOfOrder)).then(|| ahead.id.clone()));
         }
         let attempt = self.attempts.get_mut(&serial).expect("the attempt is under way");
         let (id, home) = (attempt.id.clone(), attempt.home);
-        let mut keys = attempt.part(home).keys.clone();
-        keys.extend(after.iter().chain([&id]).map(|id| id.key().clone()));
+        let mut keys: Vec<_> = after.iter().chain([&id]).map(|id| id.key().clone()).collect();
         let requests = attempt.jobs.iter().map(|&job| self.queue[job].command.clone()).collect();
-        let carried = attempt.carried().cloned().collect();
-        let step = Step::Decide { id, after, requests, carried };
+        let step = if attempt.is_early {
+            Step::DecideEarly { id, after, requests }
+        } else {
+            keys.extend_from_slice(&attempt.part(home).keys);
+            Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
+        };
         cx.send(Purpose::Attempt(serial), home, step.on(keys, cx.now.wall_ms));
         attempt.part(home).sent_us = cx.now.mono_us;
-        attempt.phase = Phase::Deciding { followers: Vec::new(), is_doomed: false };
-        self.stirred.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));
+        attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };
+        self.woken.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));
     }
 
-    /// `None` unless the attempt is ready, and each unfinished job ahead of its own is being decided.
-    fn decisions_to_follow(&self, serial: Serial) -> Option<Vec<Serial>> {
+    /// The attempts whose decisions this one's must be conditional on, to keep its jobs' streams in
+    /// order. `None` if it cannot be sent yet, because something ahead of its jobs is not being
+    /// decided on the same home shard.
+    fn decisions_to_follow(&self, cx: &Context<T>, serial: Serial) -> Option<Vec<Serial>> {
         let attempt = &self.attempts[&serial];
-        let Phase::Ready { .. } = attempt.phase else { return None };
-        let mut leaders = Vec::new();
+        // A job may start behind a plain command, and one that was ahead of it may since have left
+        // as one.
+        if attempt.jobs.iter().any(|&job| self.keys_behind_plain(cx, job).next().is_some()) {
+            return None;
+        }
+        let mut followed = Vec::new();
         for (_, earlier) in attempt.jobs.iter().flat_map(|&job| self.queue.predecessors(job)) {
-            let leader = self.queue[earlier].attempt?;
-            let Attempt { home, phase, .. } = &self.attempts[&leader];
+            let ahead = self.queue[earlier].attempt?;
+            let Attempt { home, phase, may_stage, .. } = &self.attempts[&ahead];
             match phase {
-                _ if leader == serial || leaders.contains(&leader) => {}
-                Phase::Deciding { is_doomed: false, .. } if *home == attempt.home => leaders.push(leader),
+                _ if ahead == serial || followed.contains(&ahead) => {}
+                Phase::Deciding { is_doomed: false, .. } if *home == attempt.home && !may_stage => {
+                    followed.push(ahead)
+                }
                 _ => return None,
             }
         }
-        Some(leaders)
+        Some(followed)
     }
 
     pub(super) fn handle_step(
@@ -180,8 +260,19 @@ impl<T> Coordinator<T> {
         shard: ShardId,
         answer: Answer,
     ) {
+        if let Ok((StepReply::Busy(key), _)) = &answer {
+            self.hot_keys.note_busy(key);
+        }
         match self.attempts.get(&serial) {
+            Some(Attempt { phase: Phase::Reading(_), .. }) => {
+                self.handle_reading(cx, serial, answer)
+            }
             Some(attempt) if attempt.home == shard => self.handle_decision(cx, serial, answer),
+            Some(attempt) if attempt.is_early => {
+                self.note_lock_end(serial, shard, &answer);
+                self.handle_early_lock(serial, answer);
+                self.conclude_staged(cx, serial);
+            }
             Some(_) => self.handle_lock(cx, serial, shard, answer),
             // It was withdrawn, and a release has followed this lock.
             None => {}
@@ -196,10 +287,7 @@ impl<T> Coordinator<T> {
                 self.proceed_if_locked(cx, serial);
             }
             Ok(StepReply::Blocked(rival)) => self.handle_blocked(cx, serial, shard, rival),
-            Ok(StepReply::Busy(key)) => {
-                self.heat.note_busy(&key);
-                self.withdraw(cx, serial);
-            }
+            Ok(StepReply::Busy(_) | StepReply::GaveWay) => self.withdraw(cx, serial),
             Ok(_) => self.split_or_refuse(cx, serial),
             Err(failure) => {
                 part.is_touched = part.times_blocked > 0 || matches!(failure, Failure::Unknown(_));
@@ -212,38 +300,61 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// A decision may have run only the first of its jobs. The others go back to the queue.
+    fn handle_commit(&mut self, cx: &mut Context<T>, serial: Serial, commit: Commit, path: Path) {
+        let Commit { replies, missing, write_back, traffic } = commit;
+        traffic.iter().for_each(|(key, count)| self.hot_keys.note_traffic(key, *count));
+        let attempt = self.dissolve(serial);
+        // The releases are sent before any caller is answered, so that its next command does not
+        // meet the locks.
+        self.cleanup.complete(cx, attempt.id, write_back);
+        let (ran, rest) = attempt.jobs.split_at(replies.len().min(attempt.jobs.len()));
+        for (&job, reply) in ran.iter().zip(replies) {
+            self.finish(cx, job, Ok(Completion { reply, path }));
+        }
+        match (rest, missing) {
+            ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
+                self.refuse(cx, *job, &transaction::too_large());
+                self.requeue(cx, later);
+            }
+            _ => self.requeue(cx, rest),
+        }
+    }
+
     fn handle_decision(&mut self, cx: &mut Context<T>, serial: Serial, answer: Answer) {
         let attempt = self.attempt(serial);
-        let home = attempt.home;
-        let Phase::Deciding { followers, .. } = std::mem::replace(&mut attempt.phase, Phase::Locking) else {
+        let (home, is_early) = (attempt.home, attempt.is_early);
+        if let Ok((StepReply::Staged(receipts, commit), _)) = answer {
+            attempt.staged = Some(Staged { receipts, commit });
+            return self.conclude_staged(cx, serial);
+        }
+        let Phase::Deciding { dependents, .. } =
+            std::mem::replace(&mut attempt.phase, Phase::Locking)
+        else {
             unreachable!("only a decision goes to the home shard")
         };
-        if !matches!(&answer, Ok((StepReply::Committed { replies, .. }, _)) if replies.len() == attempt.jobs.len())
-        {
-            self.doom(followers);
+        let ran_all = |commit: &Commit| commit.replies.len() == attempt.jobs.len();
+        if !matches!(&answer, Ok((StepReply::Committed(commit), _)) if ran_all(commit)) {
+            self.doom(dependents);
         }
         match answer {
-            Ok((StepReply::Committed { replies, missing, write_back }, path)) => {
-                let attempt = self.dissolve(serial);
-                // Before anyone is answered, so that what they send next is behind it.
-                self.cleanup.complete(cx, attempt.id, write_back);
-                let (ran, rest) = attempt.jobs.split_at(replies.len().min(attempt.jobs.len()));
-                for (&job, reply) in ran.iter().zip(replies) {
-                    self.finish(cx, job, Ok(Completion { reply, path }));
-                }
-                match (rest, missing) {
-                    ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
-                        self.refuse(cx, *job, &transaction::too_large());
-                        self.requeue(cx, later);
-                    }
-                    _ => self.requeue(cx, rest),
-                }
+            Ok((StepReply::Committed(commit), path)) => {
+                self.handle_commit(cx, serial, commit, path)
+            }
+            Ok((
+                reply @ (StepReply::GaveWay
+                | StepReply::Unassisted
+                | StepReply::OutOfOrder
+                | StepReply::Blocked(_)),
+                _,
+            )) if is_early => {
+                self.handle_early_failure(cx, serial, &reply);
             }
             Ok((StepReply::Blocked(rival), _)) => {
                 self.attempt(serial).part(home).is_touched = true;
                 self.handle_blocked(cx, serial, home, rival);
             }
-            Ok((StepReply::OutOfTurn, _)) => self.handle_out_of_turn(cx, serial),
+            Ok((StepReply::OutOfOrder, _)) => self.handle_out_of_order(cx, serial),
             Ok((StepReply::TooLarge, _)) => self.split_or_refuse(cx, serial),
             Ok((StepReply::TooOld { horizon_ms }, _)) => {
                 self.earliest_birth_ms = self.earliest_birth_ms.max(horizon_ms + 1);
@@ -251,7 +362,8 @@ impl<T> Coordinator<T> {
             }
             Ok((reply, _)) => {
                 if reply == StepReply::Aborted {
-                    // Our one decision has been answered, so the record that forbade it has done its work.
+                    // Our one decision has been answered, so the record that forbade it has done
+                    // its work.
                     self.cleanup.forget(self.attempts[&serial].id.clone());
                 }
                 self.withdraw(cx, serial);
@@ -259,7 +371,7 @@ impl<T> Coordinator<T> {
             Err(failure) => {
                 let jobs = match failure {
                     Failure::TryAgain(_) => self.release(cx, serial),
-                    // It may have committed, so its locks are left to a patrol.
+                    // It may have committed, so its locks are left to a lock resolver.
                     Failure::Unknown(_) => self.dissolve(serial).jobs,
                 };
                 jobs.into_iter().for_each(|job| self.finish(cx, job, Err(failure)));

@@ -6,7 +6,9 @@ mod stories;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::{Cell, Command, Executor, Key, Moment, Outcome, Placement, Reply, Version};
+use onetrip_commands::{
+    Cell, Command, Deadlines, Effects, Executor, Key, Moment, Outcome, Placement, Reply, Version,
+};
 
 use super::{Coordinator, Host, Token};
 use crate::client::{Completion, Failure, Path};
@@ -26,7 +28,9 @@ struct Wire {
 impl Host<usize> for Wire {
     fn is_busy(&self, _: ShardId, stream: u64, key: &Key) -> bool {
         let is_plain = |token: &Token<usize>| matches!(token, Token::Caller(_));
-        self.sent.iter().any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
+        self.sent
+            .iter()
+            .any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
@@ -46,10 +50,17 @@ struct World {
     executor: Executor,
     gateways: BTreeMap<u64, (Coordinator<usize>, Wire)>,
     round: u64,
-    /// The gateway that patrols.
-    patroller: u64,
+    /// The gateway that resolves abandoned locks.
+    resolving_gateway: u64,
     /// For each call: the round in which it was made, then its reply and how many rounds that took.
     calls: Vec<(u64, Option<(Reply, u64)>)>,
+}
+
+fn apply(cells: &mut BTreeMap<Cell, Bytes>, effects: Effects) {
+    for (cell, value) in effects {
+        cells.remove(&cell);
+        cells.extend(value.map(|value| (cell, value)));
+    }
 }
 
 impl World {
@@ -57,11 +68,20 @@ impl World {
         Now { mono_us: self.round * ROUND_MS * 1000, wall_ms: self.round * ROUND_MS }
     }
 
+    fn moment(&self) -> Moment {
+        Moment { now_ms: self.now().wall_ms, seed: 0 }
+    }
+
     fn send(&mut self, gateway: u64, stream: u64, words: &[&str]) -> usize {
+        self.submit(gateway, stream, Command::parse(words, self.moment()).unwrap())
+    }
+
+    fn submit(&mut self, gateway: u64, stream: u64, command: Command) -> usize {
         let (now, call) = (self.now(), self.calls.len());
-        let command = Command::parse(words, Moment { now_ms: now.wall_ms, seed: 0 }).unwrap();
         self.calls.push((self.round, None));
-        let start = || (Coordinator::new(gateway, SHARDS, ClientSettings::default()), Wire::default());
+        // There are no leaders here. What they do among themselves is the simulator's business too.
+        let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
+        let start = || (Coordinator::new(gateway, SHARDS, settings), Wire::default());
         let (coordinator, wire) = self.gateways.entry(gateway).or_insert_with(start);
         match command.placement(SHARDS) {
             Placement::Shard(shard) if !coordinator.is_ahead_of(stream, &command) => {
@@ -80,25 +100,33 @@ impl World {
             for (stream, command, token) in std::mem::take(&mut wire.sent) {
                 let is_plain = matches!(token, Token::Caller(_));
                 let is_held = is_plain
-                    && wire.sent.iter().any(|held| held.1.keys.iter().any(|key| command.keys.contains(key)));
+                    && wire
+                        .sent
+                        .iter()
+                        .any(|held| held.1.keys.iter().any(|key| command.keys.contains(key)));
                 let reply = loop {
-                    let (reply, effects) =
-                        match self.executor.execute(&command, Version::default(), now.wall_ms, &self.cells) {
-                            _ if is_held => break None,
-                            Outcome::Locked(_) => break None,
-                            Outcome::Overdue(key) => (None, self.executor.expire(&key, &self.cells)),
-                            Outcome::Done { reply, effects } => (Some(reply), effects),
-                        };
-                    for (cell, value) in effects {
-                        self.cells.remove(&cell);
-                        self.cells.extend(value.map(|value| (cell, value)));
-                    }
+                    let (reply, effects) = match self.executor.execute(
+                        &command,
+                        Version::default(),
+                        now.wall_ms,
+                        &self.cells,
+                    ) {
+                        _ if is_held => break None,
+                        Outcome::Locked(_) => break None,
+                        Outcome::Overdue(key) => {
+                            (None, self.executor.expire(&key, &self.cells).unwrap())
+                        }
+                        Outcome::Done { reply, effects } => (Some(reply), effects),
+                    };
+                    apply(&mut self.cells, effects);
                     if reply.is_some() {
                         break reply;
                     }
                 };
                 match reply {
-                    Some(reply) => answers.push((gateway, token, Ok(Completion { reply, path: Path::Fast }))),
+                    Some(reply) => {
+                        answers.push((gateway, token, Ok(Completion { reply, path: Path::Fast })))
+                    }
                     None => wire.sent.push((stream, command, token)),
                 }
             }
@@ -111,8 +139,8 @@ impl World {
             }
         }
         for (&gateway, (coordinator, wire)) in &mut self.gateways {
-            // With one map for all shards, one patrol sees every ledger.
-            coordinator.tick(now, &|shard| (gateway, shard) == (self.patroller, 0), wire);
+            // With one map for all shards, one lock resolver sees every ledger.
+            coordinator.tick(now, &|shard| (gateway, shard) == (self.resolving_gateway, 0), wire);
             for (call, result) in wire.finished.drain(..) {
                 let reply = result.map_or_else(
                     |failure| Reply::error(format!("{failure:?}")),
@@ -144,6 +172,13 @@ impl World {
     /// Once all is quiet, nothing may be left of any transaction.
     fn assert_tidy(&mut self) {
         (0..50).for_each(|_| self.step());
+        // Deleted hashes are left to the leader's sweep.
+        while let sweep =
+            self.executor.sweep(Deadlines::Expiries, self.now().wall_ms, &[], 1, &self.cells)
+            && sweep.more
+        {
+            apply(&mut self.cells, sweep.effects);
+        }
         assert!(self.gateways.values().all(|(coordinator, _)| coordinator.pending() == 0));
         assert!(!self.cells.keys().any(|cell| onetrip_commands::transaction::is_ledger(cell)));
     }

@@ -1,4 +1,4 @@
-use onetrip_commands::{Reply, limits};
+use onetrip_commands::{Command, Op, Reply, limits};
 
 use super::World;
 use crate::client::Outbox;
@@ -26,7 +26,9 @@ impl World {
 
     fn fill(&mut self, hash: &str, fields: usize, bytes: usize) {
         let value = "v".repeat(bytes);
-        (0..fields).for_each(|field| _ = self.send(0, 0, &["HSET", hash, &format!("item{field}"), &value]));
+        (0..fields).for_each(|field| {
+            _ = self.send(0, 0, &["HSET", hash, &format!("item{field}"), &value])
+        });
         self.step();
     }
 }
@@ -41,7 +43,10 @@ fn a_trade_takes_two_rounds_however_large_the_inventories() {
     let lengths = |a, b| (Reply::Array(vec![Reply::Int(a), Reply::Int(b)]), 2);
     assert_eq!(world.call(&["EVAL", give, "2", "a", "b", "item7", "gift"]), lengths(99, 101));
     assert_eq!(world.call(&["EVAL", give, "2", "b", "a", "gift", "back"]), lengths(100, 100));
-    assert_eq!([world.run("HSTRLEN a back"), world.run("HLEN b")], [Reply::Int(50_000), Reply::Int(100)]);
+    assert_eq!(
+        [world.run("HSTRLEN a back"), world.run("HLEN b")],
+        [Reply::Int(50_000), Reply::Int(100)]
+    );
     world.assert_tidy();
 }
 
@@ -49,7 +54,8 @@ fn a_trade_takes_two_rounds_however_large_the_inventories() {
 fn a_script_that_needs_more_than_was_carried_runs_again_and_takes_effect_once() {
     let mut world = World::default();
     ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 100, 1000));
-    let script = "for _, key in ipairs(KEYS) do redis.call('HINCRBY', key, 'cou' .. 'nt', #redis.call('HKEYS', key)) end";
+    let script = "for _, key in ipairs(KEYS) do redis.call('HINCRBY', key, 'cou' .. 'nt', \
+        #redis.call('HKEYS', key)) end";
     assert_eq!(world.call(&["EVAL", script, "2", "a", "b"]), (Reply::Nil, 4));
     assert_eq!(
         [world.run("HGET a count"), world.run("HGET b count")],
@@ -65,12 +71,17 @@ fn a_transaction_over_the_limit_is_refused_and_changes_nothing() {
     let mut world = World::default();
     let value = "v".repeat(limits::VALUE_BYTES);
     ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 5, limits::VALUE_BYTES));
-    ["c", "d", "e", "f", "g", "h"].into_iter().for_each(|key| drop(world.call(&["SET", key, &value])));
+    ["c", "d", "e", "f", "g", "h"]
+        .into_iter()
+        .for_each(|key| drop(world.call(&["SET", key, &value])));
     let before = world.cells.clone();
-    for line in ["DEL a b", "DEL c d e f g h"] {
+    let take = "for _, key in ipairs(KEYS) do redis.pcall('HVALS', key) redis.pcall('GET', key) \
+        redis.call('DEL', key) end";
+    for keys in [&["2", "a", "b"][..], &["6", "c", "d", "e", "f", "g", "h"]] {
+        let (reply, _) = world.call(&[&["EVAL", take], keys].concat());
         assert!(
-            matches!(world.run(line), Reply::Error(text) if text.contains("from other shards")),
-            "{line}"
+            matches!(reply, Reply::Error(text) if text.contains("from other shards")),
+            "{keys:?}"
         );
     }
     world.assert_tidy();
@@ -78,18 +89,66 @@ fn a_transaction_over_the_limit_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn ten_thousand_keys_are_counted_and_deleted_whatever_their_size_and_their_shards() {
+    let names: [fn(usize) -> String; 3] = [
+        |n| format!("key{n}"),
+        |n| format!("{{{}}}{n}", n % 2),
+        |n| format!("{{{}}}{n}", n.min(1)),
+    ];
+    for name in names {
+        let (mut world, keys) = (World::default(), (0..10_000).map(name).collect::<Vec<_>>());
+        for (number, key) in keys.iter().enumerate() {
+            match number % 1000 {
+                0..10 => _ = world.send(0, 0, &["SET", key, &"v".repeat(limits::VALUE_BYTES)]),
+                10..12 => world.fill(key, 200, 5_000),
+                12..100 => world.fill(key, 3, 1_000),
+                _ => _ = world.send(0, 0, &["SET", key, &"v".repeat(1_024)]),
+            }
+        }
+        world.step();
+        for verb in ["EXISTS", "DEL"] {
+            let words: Vec<_> = [verb].into_iter().chain(keys.iter().map(|key| &**key)).collect();
+            assert_eq!(world.call(&words), (Reply::Int(10_000), 2), "{verb}");
+        }
+        world.assert_tidy();
+        assert!(world.cells.is_empty());
+    }
+}
+
+#[test]
+fn a_string_that_stayed_behind_keeps_its_value_when_its_time_to_live_changes() {
+    let mut world = World::default();
+    for bytes in [5, 5_000] {
+        let value = "v".repeat(bytes);
+        world.call(&["MSET", "a", &value, "b", &value]);
+        let block = ["EXPIRE a 1000", "EXPIRE b 1000"]
+            .map(|line| Op::parse(line.split(' ').map(Into::into).collect()));
+        let call = world.submit(
+            0,
+            0,
+            Command::block(&block.map(Result::unwrap), &[], None, world.moment()).unwrap(),
+        );
+        assert_eq!(world.wait(call).0, Reply::Array(vec![Reply::Int(1); 2]));
+        assert_eq!(world.run("MGET a b"), Reply::Array(vec![Reply::bulk(&value); 2]));
+    }
+}
+
+#[test]
 fn deposits_do_not_queue_for_the_bank_even_at_first_or_in_one_pipeline() {
-    // With no heat yet, the first key is the home: the wallet for one bank, and the bank for the other.
+    // With no heat yet, the first key is the home: the wallet for one bank, and the bank for the
+    // other.
     for bank in ["bank", "zurich"] {
         let (mut world, mut calls) = (World::default(), Vec::new());
         for round in 0..10 {
-            calls.extend((0..100).map(|n| world.pay(n % 5, 1, &format!("wallet{round}:{n}"), bank)));
+            calls
+                .extend((0..100).map(|n| world.pay(n % 5, 1, &format!("wallet{round}:{n}"), bank)));
             world.step();
         }
         for (before, after) in calls.iter().zip(&calls[5..]) {
-            assert!(
-                matches!((world.wait(*before).0, world.wait(*after).0), (Reply::Int(a), Reply::Int(b)) if a < b)
-            );
+            assert!(matches!(
+            (world.wait(*before).0, world.wait(*after).0),
+                            (Reply::Int(a), Reply::Int(b)) if a < b
+                        ));
         }
         assert!(world.slowest(calls) <= 3);
         world.assert_tidy();
@@ -113,11 +172,15 @@ fn a_gateway_that_has_seen_no_deposits_does_not_lock_the_bank() {
 #[test]
 fn those_who_want_one_lock_share_a_turn() {
     let mut world = World::default();
-    let calls =
-        (0..500).map(|n| world.send(n % 5, n, &["EVAL", PAY, "3", &format!("buyer{n}"), "stock", "seller"]));
+    let calls = (0..500).map(|n| {
+        world.send(n % 5, n, &["EVAL", PAY, "3", &format!("buyer{n}"), "stock", "seller"])
+    });
     let calls = calls.collect();
     assert!(world.slowest(calls) <= 40);
-    assert_eq!(world.run("MGET stock seller"), Reply::Array(vec![Reply::bulk("-500"), Reply::bulk("1000")]));
+    assert_eq!(
+        world.run("MGET stock seller"),
+        Reply::Array(vec![Reply::bulk("-500"), Reply::bulk("1000")])
+    );
     world.assert_tidy();
 }
 
@@ -174,12 +237,18 @@ fn opposing_trades_neither_deadlock_nor_starve() {
 #[test]
 fn a_pipelined_trade_gives_up_its_locks_when_the_one_before_it_stays_blocked() {
     let mut world = World::default();
-    // The oldest locks bob and decides at ann. The pipeline decides at bob, and its second trade locks ann.
-    // Nobody patrols, so they must get out of that circle by themselves.
-    let calls =
-        vec![world.pay(1, 0, "ann", "bob"), world.pay(2, 0, "bob", "eve"), world.pay(2, 0, "bob", "ann")];
+    // The oldest locks bob and decides at ann. The pipeline decides at bob, and its second trade
+    // locks ann. Nobody resolves locks, so they must get out of that circle by themselves.
+    let calls = vec![
+        world.pay(1, 0, "ann", "bob"),
+        world.pay(2, 0, "bob", "eve"),
+        world.pay(2, 0, "bob", "ann"),
+    ];
     assert!(world.slowest(calls) <= 10);
-    assert_eq!(world.run("MGET ann bob eve"), Reply::Array(["0", "-1", "1"].map(Reply::bulk).into()));
+    assert_eq!(
+        world.run("MGET ann bob eve"),
+        Reply::Array(["0", "-1", "1"].map(Reply::bulk).into())
+    );
     world.assert_tidy();
 }
 
@@ -230,9 +299,9 @@ fn a_dead_gateways_lock_does_not_outlast_a_series_of_leaders() {
     world.step();
     world.gateways.remove(&9);
     let reads = ["ann", "bob"].map(|wallet| world.send(8, 0, &["GET", wallet]));
-    // Each leads for 1.6 s, which is less than a patrol gives an attempt that it saw arrive.
+    // Each leads for 1.6 s, which is less than a lock resolver gives an attempt that it saw arrive.
     for leader in 1..=3 {
-        world.patroller = leader;
+        world.resolving_gateway = leader;
         world.send(leader, 0, &["GET", "patrol"]);
         (0..16).for_each(|_| world.step());
     }
@@ -240,12 +309,15 @@ fn a_dead_gateways_lock_does_not_outlast_a_series_of_leaders() {
 }
 
 #[test]
-fn a_full_leader_does_not_stop_the_patrol() {
+fn a_full_leader_does_not_stop_the_lock_resolver() {
     let settings = ClientSettings { max_pending: 0, ..ClientSettings::default() };
-    let (mut sessions, mut out) = (Sessions::<()>::new(1, 0, vec![0], settings), Outbox::default());
-    for (purpose, refusals) in [(Purpose::Survey, 0), (Purpose::Resolve(1), 0), (Purpose::Attempt(1), 1)] {
+    let (mut sessions, mut out) =
+        (Sessions::<()>::new(1, 0, 0, vec![0], settings), Outbox::default());
+    for (purpose, refusals) in
+        [(Purpose::ScanLedger, 0), (Purpose::Resolve(1), 0), (Purpose::Attempt(1), 1)]
+    {
         let token = Token::Step(Ticket { purpose, shard: 0 });
-        sessions.submit(Now::default(), 0, Step::survey(0, 2), token, &mut out);
+        sessions.submit(Now::default(), 0, Step::scan_ledger(0, 2), token, &mut out);
         assert_eq!(out.done.len(), refusals);
     }
 }

@@ -1,0 +1,68 @@
+//! Random commands on sets and sorted sets that are well enough formed to reach their trees.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Moment, limits};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::requests::word;
+use crate::scripts::pick;
+
+/// `s` is a set's key, `z` a sorted set's, `m` a member, `f` a score, `n` a number, `x` a bound by
+/// bytes, and `w` any word. What follows `*` is repeated, up to thousands of times.
+const TEMPLATES: &str = "SADD s * m|SREM s * m|SMISMEMBER s * m|SPOP s n|SRANDMEMBER s n|\
+    SMEMBERS s|SMOVE s s m|SSCAN s n COUNT n MATCH w|SUNION * s|SINTER * s|SDIFFSTORE s * s|\
+    SUNIONSTORE s s s|SINTERCARD 2 s s LIMIT n|ZADD z * f m|ZADD z GT CH * f m|ZINCRBY z f m|\
+    ZREM z * m|ZMSCORE z * m|ZRANK z m|ZCOUNT z f f|ZLEXCOUNT z x x|ZRANGE z n n WITHSCORES|\
+    ZRANGE z f f BYSCORE REV LIMIT n n|ZRANGEBYLEX z x x|ZRANGESTORE z z n n|ZPOPMAX z n|\
+    ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z f f|ZREMRANGEBYLEX z x x|ZMPOP 2 z z MIN COUNT n|\
+    ZSCAN z n COUNT n|ZRANDMEMBER z n WITHSCORES|ZUNION 3 z s z WEIGHTS f f f WITHSCORES|\
+    ZINTERSTORE z 2 z s|ZDIFF 2 z z|DEL s z|RENAME z h|COPY s z REPLACE|PEXPIRE z n|SET s w|\
+    EVAL for/i=1,ARGV[1]+0/do/redis.call('ZINCRBY',KEYS[1],i,i%999)/end 1 z n|\
+    EVAL for/i=1,ARGV[1]+0/do/redis.call('SADD',KEYS[1],redis.call('SPOP',KEYS[1])..'')/end 1 s n|\
+    EVAL for/i=1,ARGV[1]+0/do/redis.call('ZRANGE',KEYS[1],i,2*i,'WITHSCORES')/end 1 z n";
+
+fn fill(random: &mut StdRng, letter: &str, padding: usize) -> Bytes {
+    match letter {
+        "s" => pick(random, "set set set {a}set").into(),
+        "z" => pick(random, "board board board {a}board").into(),
+        "m" => format!("{}{}", "x".repeat(padding), random.random_range(0..20_000)).into(),
+        "f" if random.random_ratio(1, 8) => pick(random, "inf -inf 0 -0 1e308 5e-324 0.1").into(),
+        "f" => random.random_range(-1000..9000).to_string().into(),
+        "n" => {
+            ((random.random_range(-3..9i64) << random.random_range(0..16)) / 4).to_string().into()
+        }
+        "x" => format!("{}{}", pick(random, "( ["), random.random_range(0..10)).into(),
+        "w" => word(random),
+        text => text.replace('/', " ").into(),
+    }
+}
+
+fn expand(random: &mut StdRng, template: &str, repeats: usize) -> Vec<Bytes> {
+    let padding =
+        *[0, 0, 0, 0, 0, 0, 100, limits::MEMBER_BYTES - 5].choose(random).expect("there are some");
+    let (once, repeated) = template.split_once('*').unwrap_or((template, ""));
+    let repeats = repeats.min(limits::EFFECT_BYTES / 4 / (padding + 40));
+    let letters =
+        once.split_whitespace().chain((0..repeats).flat_map(|_| repeated.split_whitespace()));
+    letters.map(|letter| fill(random, letter, padding)).collect()
+}
+
+pub fn command(random: &mut StdRng) -> Vec<Bytes> {
+    let (templates, repeats) =
+        (Vec::from_iter(TEMPLATES.split('|')), 1 << random.random_range(0..15));
+    let template = templates.choose(random).expect("there are some");
+    expand(random, template, repeats)
+}
+
+/// What a seed's shard starts with. A seed has too few requests to grow a large collection by
+/// chance.
+pub fn stock(random: &mut StdRng) -> Vec<Command> {
+    let (commands, members) = (random.random_range(0..10), 1 << random.random_range(0..12));
+    let stock = |at: usize| expand(random, ["ZADD z * f m", "SADD s * m"][at % 2], members);
+    (0..commands)
+        .map(stock)
+        .filter_map(|words| Command::parse(&words, Moment::default()).ok())
+        .collect()
+}

@@ -1,0 +1,126 @@
+//! The marks among a request's effects that say what they mean.
+//!
+//! A note is the deletion of a cell that never exists. So it passes through the log, the leader's
+//! tail and the store like any other effect, and changes nothing.
+
+use bytes::Bytes;
+
+use crate::Cell;
+use crate::keyspace::layout::NOTES;
+use crate::keyspace::string::STRING_FIELD;
+use crate::keyspace::{Fields, Header, Value, collection};
+
+/// What the effects of one slot, which follow, have done to its key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Note {
+    /// Follows the slot's last effect.
+    End,
+    /// Nothing that a user could see: the key was locked, watched or tidied.
+    Unchanged,
+    Deleted,
+    Expired,
+    /// It is a new string. The header is among the effects.
+    String,
+    /// A string has another time to live, or none.
+    Expiry,
+    Fields {
+        kind: Kind,
+        /// The key existed, and nothing of its old value is left.
+        is_replaced: bool,
+        has_new_expiry: bool,
+    },
+    /// Stands alone, before the cells of a backup.
+    Restore,
+}
+
+/// The types whose values are kept in field cells.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Hash,
+    Set,
+    Sorted,
+}
+
+impl Kind {
+    const ALL: [Kind; 3] = [Kind::Hash, Kind::Set, Kind::Sorted];
+
+    pub fn of(value: &Value) -> Option<Kind> {
+        match value {
+            Value::Hash(_) => Some(Kind::Hash),
+            Value::Collection(summary) if summary.kind == collection::Kind::Set => Some(Kind::Set),
+            Value::Collection(_) => Some(Kind::Sorted),
+            Value::Absent | Value::String(_) | Value::LongString { .. } => None,
+        }
+    }
+}
+
+/// Whether the effect on this cell is a note, and no real deletion.
+pub fn is_note(cell: &[u8]) -> bool {
+    cell.first() == Some(&NOTES)
+}
+
+/// The notes that carry nothing, by their number in the log.
+const SIMPLE: [Note; 7] = [
+    Note::End,
+    Note::Unchanged,
+    Note::Deleted,
+    Note::Expired,
+    Note::String,
+    Note::Expiry,
+    Note::Restore,
+];
+
+impl Note {
+    /// For a user's key that goes from `before` to `after` with these edits. `None` if its effects
+    /// are understood without a note, or if it has none.
+    pub fn describing(before: &Header, after: &Header, edits: &Fields) -> Option<Note> {
+        let existed = before.value != Value::Absent;
+        let old_expiry = before.expire_at_ms.filter(|_| existed);
+        if let Some(kind) = Kind::of(&after.value) {
+            let is_replaced = existed
+                && (Kind::of(&before.value) != Some(kind) || before.generation != after.generation);
+            let has_new_expiry = after.expire_at_ms != old_expiry.filter(|_| !is_replaced);
+            let are_edits_plain = edits.values().all(|value| kind == Kind::Hash && value.is_some());
+            return (is_replaced || has_new_expiry || !are_edits_plain).then_some(Note::Fields {
+                kind,
+                is_replaced,
+                has_new_expiry,
+            });
+        }
+        match &after.value {
+            Value::Absent => existed.then_some(Note::Deleted),
+            Value::String(_) if after.value != before.value => None,
+            _ if matches!(edits.get(STRING_FIELD), Some(Some(_))) => Some(Note::String),
+            _ if after.expire_at_ms != old_expiry => Some(Note::Expiry),
+            Value::String(_) if after != before => Some(Note::Unchanged),
+            _ => None,
+        }
+    }
+
+    pub fn effect(self) -> (Cell, Option<Bytes>) {
+        let cell = match self {
+            Note::Fields { kind, is_replaced, has_new_expiry } => {
+                vec![NOTES, kind as u8, u8::from(is_replaced) | u8::from(has_new_expiry) << 1]
+            }
+            simple => {
+                vec![
+                    NOTES,
+                    SIMPLE.iter().position(|&note| note == simple).expect("it is listed") as u8,
+                ]
+            }
+        };
+        (cell, None)
+    }
+
+    pub fn of_cell(cell: &[u8]) -> Option<Note> {
+        match *cell {
+            [NOTES, number] => SIMPLE.get(usize::from(number)).copied(),
+            [NOTES, kind, flags] => Some(Note::Fields {
+                kind: *Kind::ALL.get(usize::from(kind))?,
+                is_replaced: flags & 1 != 0,
+                has_new_expiry: flags & 2 != 0,
+            }),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The cells of a backup, as the changes that would make its keys from nothing.
+
+use super::{Change, Kind, Part, Visit, decode, name, part_of_users_key};
+use crate::keyspace::{Header, Value, layout};
+
+/// Reads the cells of one shard in order, which puts each key's header before its fields.
+#[derive(Default)]
+pub struct StoredKeys {
+    /// Of the last key.
+    header: Header,
+    /// What the names of that key's fields begin with. Its other cells are garbage.
+    field_prefix: Vec<u8>,
+}
+
+impl StoredKeys {
+    /// Visits the changes that the next cell makes. The cell must be a valid one.
+    pub fn read(&mut self, cell: &[u8], value: &[u8], visit: Visit) {
+        let Some((key, part)) = part_of_users_key(cell) else { return };
+        let mut visit = |change: Change| visit(name(&key), change);
+        match part {
+            Part::Header => {
+                self.header = decode(value);
+                self.field_prefix = layout::field_cell(cell, self.header.generation, b"");
+                if let Value::String(value) = &self.header.value {
+                    visit(Change::Set { value, expires_ms: self.header.expire_at_ms });
+                }
+            }
+            Part::Field(_)
+                if self.field_prefix.is_empty() || !cell.starts_with(&self.field_prefix) => {}
+            Part::Field(_) if self.header.value.is_long_string() => {
+                visit(Change::Set { value, expires_ms: self.header.expire_at_ms });
+            }
+            Part::Field(field) => {
+                let kind = Kind::of(&self.header.value);
+                let Some(change) = kind.and_then(|kind| kind.change(field, Some(value))) else {
+                    return;
+                };
+                visit(change);
+                // Only a key that exists can be given a time to live.
+                if let Some(expires_ms) = self.header.expire_at_ms.take() {
+                    visit(Change::Expire { expires_ms });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! How a [`Command`] is encoded.
+//!
+//! Its keys are listed for the protocol, and most of them are also arguments in its program. They
+//! are a fifth of a typical request, which goes to three regions and their disks. So a key in the
+//! list may point at its name in the program, and a token at the earlier key whose tag it has.
+//!
+//! Only a command's first few keys may, and only to short names. That bounds the search, and what a
+//! hostile client can make of a few bytes.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::key::Space;
+use crate::{Command, Key, bounded};
+
+/// How many of a command's keys may point elsewhere.
+const POINTING_KEYS: usize = 16;
+/// The longest name whose length a program writes as one byte.
+const SHORT_BYTES: usize = 127;
+/// How much of a program is searched for a name, and how many places in it are compared.
+const SEARCHED_BYTES: usize = 16 << 10;
+const TRIED_OFFSETS: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+enum Listed<'a> {
+    Whole(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// A user's key. The program has its name's length at this offset, and then the name.
+    InProgram(usize),
+    /// A token under the tag of the key at this position in the list.
+    Token(u8, #[serde(serialize_with = "as_bytes")] &'a [u8]),
+}
+
+fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> Listed<'a> {
+    fn pointer(key: &'a Key, earlier: &[Key], program: &[u8]) -> Option<Listed<'a>> {
+        if earlier.len() >= POINTING_KEYS {
+            return None;
+        }
+        if let Some(name) = key.user_name().filter(|name| name.len() <= SHORT_BYTES) {
+            let offsets = memchr::memchr_iter(
+                name.len() as u8,
+                &program[..program.len().min(SEARCHED_BYTES)],
+            );
+            return offsets
+                .take(TRIED_OFFSETS)
+                .find(|&at| program[at + 1..].starts_with(name))
+                .map(Listed::InProgram);
+        }
+        let (tag, name) = key.token_parts().filter(|(tag, _)| tag.len() <= SHORT_BYTES)?;
+        Some(Listed::Token(earlier.iter().position(|key| key.tag() == tag)? as u8, name))
+    }
+
+    fn resolve(self, earlier: &[Key], program: &[u8]) -> Option<Key> {
+        match self {
+            Listed::Whole(bytes) => Some(Key::from_bytes(bytes)),
+            _ if earlier.len() >= POINTING_KEYS => None,
+            Listed::InProgram(at) => {
+                let (&length, rest) = program.get(at..)?.split_first()?;
+                rest.get(..usize::from(length))
+                    .filter(|name| name.len() <= SHORT_BYTES)
+                    .map(Key::user)
+            }
+            Listed::Token(of, name) => {
+                let tag = earlier.get(usize::from(of))?.tag();
+                (tag.len() <= SHORT_BYTES).then(|| Key::hidden(Space::Token, tag, name))
+            }
+        }
+    }
+}
+
+impl Serialize for Command {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.read_only, &self.program, KeysOf(self)).serialize(serializer)
+    }
+}
+
+struct KeysOf<'a>(&'a Command);
+
+impl Serialize for KeysOf<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Command { keys, program, .. } = self.0;
+        serializer.collect_seq(keys.iter().enumerate().map(|(position, key)| {
+            Listed::pointer(key, &keys[..position], program)
+                .unwrap_or(Listed::Whole(key.as_bytes()))
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for Command {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Command, D::Error> {
+        deserializer.deserialize_tuple(3, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Command;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a command")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Command, A::Error> {
+        let missing = || A::Error::custom("a part of the command is missing");
+        let read_only = parts.next_element()?.ok_or_else(missing)?;
+        let program: Bytes = parts.next_element()?.ok_or_else(missing)?;
+        let keys = parts.next_element_seed(KeysBeside(&program))?.ok_or_else(missing)?;
+        Ok(Command { keys, read_only, program })
+    }
+}
+
+/// Decodes the keys of this program.
+struct KeysBeside<'a>(&'a [u8]);
+
+impl<'de> DeserializeSeed<'de> for KeysBeside<'_> {
+    type Value = Vec<Key>;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Vec<Key>, D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for KeysBeside<'_> {
+    type Value = Vec<Key>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a command's keys")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Key>, A::Error> {
+        let mut keys = Vec::with_capacity(bounded::admit(&list, bounded::MAX_ITEMS)?);
+        while let Some(listed) = list.next_element::<Listed>()? {
+            keys.push(
+                listed
+                    .resolve(&keys, self.0)
+                    .ok_or_else(|| A::Error::custom("a key points nowhere"))?,
+            );
+        }
+        Ok(keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Moment, Once, Op};
+
+    fn encode(value: &impl Serialize) -> Vec<u8> {
+        postcard::to_allocvec(value).unwrap()
+    }
+
+    #[test]
+    fn any_keys_read_back_and_usual_ones_are_not_repeated() {
+        let once = Once { token: "first".into(), ttl_ms: 1 };
+        for (count, padding) in
+            [(1, 0), (2, 20), (15, 0), (16, 0), (40, 0), (2, 121), (2, 122), (2, 300)]
+        {
+            let names = (0..count)
+                .map(|number| Bytes::from(format!("{{p:1}}{}{number}", "x".repeat(padding))));
+            let op = Op::parse(["DEL".into()].into_iter().chain(names).collect()).unwrap();
+            let command = Command::single(&op, Some(&once), Moment::default()).unwrap();
+            let bytes = encode(&command);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(command.clone()));
+            assert!(padding != 20 || bytes.len() < command.program.len() + 20);
+        }
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let mut bytes =
+                |most| (0..random.usize(..most)).map(|_| random.u8(..3)).collect::<Vec<_>>();
+            let keys = (0..4).map(|_| Key::from_bytes(&bytes(7))).collect();
+            let command = Command { keys, read_only: false, program: bytes(20).into() };
+            assert_eq!(postcard::from_bytes(&encode(&command)), Ok(command));
+        }
+    }
+
+    #[test]
+    fn keys_that_point_nowhere_or_are_too_many_are_refused() {
+        let decodes = |keys: Vec<Listed>| {
+            postcard::from_bytes::<Command>(&encode(&(false, &b"\x01k\x09"[..], keys))).is_ok()
+        };
+        let pointers = |count| (0..count).map(|_| Listed::InProgram(0)).collect();
+        assert!(decodes(pointers(POINTING_KEYS)));
+        assert!(!decodes(pointers(POINTING_KEYS + 1)));
+        for at in [2, 3, usize::MAX] {
+            assert!(!decodes(vec![Listed::InProgram(at)]));
+        }
+        assert!(!decodes(vec![Listed::Token(0, b"t")]));
+        assert!(!decodes(vec![Listed::Whole(&[0; 200]), Listed::Token(0, b"t")]));
+        assert!(!decodes((0..=bounded::MAX_ITEMS).map(|_| Listed::Whole(b"")).collect()));
+    }
+}

@@ -1,0 +1,94 @@
+//! Making a collection's changes the slot's, and deleting a collection.
+
+use bytes::Bytes;
+
+use super::{Base, Collection, Order, Summary, Update, member_field};
+use crate::keyspace::{Slot, Value};
+use crate::meter::{Meter, cost};
+use crate::table::Verb;
+use crate::{Reply, limits};
+
+/// A collection with more members than this is left to the sweep when it is deleted.
+const DELETED_AT_ONCE: usize = 64;
+
+impl Collection<'_, '_> {
+    /// Deletes every cell by name. Unlike removing each member, it reads only the trees.
+    fn clear(&mut self) -> Result<(), Reply> {
+        if self.natural_order() == Order::ByScore {
+            self.range(Order::ByScore, 0..self.len())?;
+        }
+        for entry in self.range(Order::BySerial, 0..self.len())? {
+            self.storage.write(member_field(&entry.member), None);
+        }
+        self.by_serial.delete_open_nodes();
+        self.by_score.delete_open_nodes();
+        Ok(())
+    }
+}
+
+impl Slot<'_> {
+    pub(in crate::keyspace) fn has_stored_collection(&self) -> bool {
+        self.stored.value.is_collection() && self.header.generation == self.stored.generation
+    }
+
+    /// Makes the changes, which must have been worked out on this slot as it is now.
+    pub fn save(&mut self, update: Update, meter: &Meter) -> Result<(), Reply> {
+        let expire_at_ms = self.expire_at_ms().filter(|_| update.base == Base::Cleared);
+        if update.base != Base::Slot {
+            self.delete(meter)?;
+        }
+        if update.fields.is_empty() {
+            return Ok(());
+        }
+        self.touch();
+        for (field, value) in update.fields {
+            // Only the last of several values is written, and a block may change one leaf thousands
+            // of times.
+            let size = |value: &Option<Bytes>| {
+                self.cell.len() + field.len() + value.as_ref().map_or(0, Bytes::len)
+            };
+            meter.charge_write(
+                size(&value).saturating_sub(self.edits.get(&field).map_or(0, size)),
+            )?;
+            meter.charge_store(cost::reading(self.cell.len() + field.len()))?;
+            self.edit(field, value, meter)?;
+        }
+        match update.summary {
+            Summary { members: 0, .. } => self.set_absent(),
+            summary => {
+                self.header.value = Value::Collection(summary);
+                self.header.expire_at_ms = self.header.expire_at_ms.or(expire_at_ms);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes a small collection's cells, and leaves a large one's to the sweep. There must be no
+    /// edits.
+    pub(in crate::keyspace) fn delete_stored_collection(
+        &mut self,
+        meter: &Meter,
+    ) -> Result<(), Reply> {
+        // Once a request has done much, reading more collections might take it over the limit.
+        let can_read = !self.is_partial
+            && meter.store_steps() < limits::STEPS / 16
+            && meter.written_bytes() < limits::EFFECT_BYTES / 8;
+        let (Value::Collection(summary @ Summary { members: ..=DELETED_AT_ONCE, .. }), true) =
+            (&self.stored.value, can_read)
+        else {
+            self.header.generation = self.stored.generation.saturating_add(1);
+            return meter.charge_write(self.cell.len());
+        };
+        let mut collection = Collection::new(self, *summary, Base::Stored, meter);
+        collection.clear()?;
+        self.edits = collection.finish()?.fields;
+        meter.charge_store(self.edits.len() * cost::FIELD_WRITE)?;
+        meter.charge_write(self.edits.keys().map(|field| self.cell.len() + field.len()).sum())
+    }
+
+    /// Notes a call of `verb` on this key, if it is [wanted](Slot::calls). `args` are those after
+    /// the key.
+    pub fn note_call(&self, verb: Verb, args: &[&[u8]], seed: u64) {
+        self.calls.inspect(|calls| calls.note(verb, args, seed));
+    }
+}

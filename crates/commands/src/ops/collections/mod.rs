@@ -1,0 +1,198 @@
+//! Sets and sorted sets. The commands that are alike for both are here.
+//!
+//! Where two mistakes could each give an error, they are checked in Redis's order.
+
+pub mod algebra;
+mod bounds;
+pub mod ranges;
+pub mod sets;
+pub mod sorted;
+
+use bytes::Bytes;
+
+use super::{Answer, Call, count, picking, scanning};
+use crate::keyspace::Slot;
+use crate::keyspace::collection::{Collection, Entry, Kind, Order};
+use crate::meter::{Meter, cost};
+use crate::table::Verb;
+use crate::{Reply, text};
+
+/// Redis answers a scan of a collection up to this size with all of it, and some programs count on
+/// that.
+const SCANNED_AT_ONCE: usize = 128;
+
+impl<'a> Call<'_, 'a> {
+    /// The kind of collection that the command is for, which its name's first letter says.
+    fn kind(&self) -> Kind {
+        if self.spec.name.starts_with('z') { Kind::Sorted } else { Kind::Set }
+    }
+
+    fn open(&self) -> Result<Collection<'_, 'a>, Reply> {
+        self.slot.note_call(self.spec.verb, self.args, self.seed);
+        Collection::open(self.slot, self.kind(), self.meter)
+    }
+
+    /// Runs `change` on the collection, and keeps what it did unless it fails.
+    fn change<T>(
+        &mut self,
+        change: impl FnOnce(&mut Collection) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        let mut collection = self.open()?;
+        let result = change(&mut collection)?;
+        let update = collection.finish()?;
+        self.slot.save(update, self.meter).map(|()| result)
+    }
+}
+
+/// Reads a score or a weight.
+fn score(word: &[u8], error: &str, meter: &Meter) -> Result<f64, Reply> {
+    meter.charge_ahead(cost::parsing(word.len()))?;
+    text::double(word).ok_or_else(|| Reply::error(format!("ERR {error}")))
+}
+
+fn score_text(score: f64, meter: &Meter) -> Result<String, Reply> {
+    meter.charge_ahead(if text::is_plain_integer(score) {
+        cost::CELL_VISITED
+    } else {
+        cost::printing(score)
+    })?;
+    Ok(text::general(score, 17))
+}
+
+fn score_reply(score: f64, meter: &Meter) -> Answer {
+    score_text(score, meter).map(Reply::Double)
+}
+
+/// Members, each with its score if that is wanted.
+fn listing(
+    members: impl Iterator<Item = (Bytes, f64)>,
+    with_scores: bool,
+    meter: &Meter,
+) -> Answer {
+    if !with_scores {
+        return Ok(Reply::Array(members.map(|(member, _)| Reply::Bulk(member)).collect()));
+    }
+    let pairs =
+        members.map(|(member, score)| Ok((Reply::Bulk(member), score_reply(score, meter)?)));
+    Ok(Reply::Pairs(pairs.collect::<Result<_, Reply>>()?))
+}
+
+/// Reads a number that must be at least `least`. Any other text gets the same error.
+fn at_least(least: i64, word: &[u8], error: &str) -> Result<usize, Reply> {
+    let number = text::parse_integer(word).filter(|&number| number >= least);
+    number.map(|number| number as usize).ok_or_else(|| Reply::error(format!("ERR {error}")))
+}
+
+/// The count of SPOP, ZPOPMIN and ZPOPMAX, if there is one.
+fn pop_count(args: &[&[u8]]) -> Result<Option<usize>, Reply> {
+    match args {
+        [] => Ok(None),
+        [count] => at_least(0, count, "value is out of range, must be positive").map(Some),
+        _ => Err(text::syntax_error()),
+    }
+}
+
+/// Members chosen as [`picking::ranks`] chooses.
+fn pick(
+    collection: &mut Collection,
+    count: i64,
+    seed: u64,
+    meter: &Meter,
+) -> Result<Vec<Entry>, Reply> {
+    let (order, size) = (collection.natural_order(), collection.len());
+    if usize::try_from(count).is_ok_and(|count| count >= size) {
+        return collection.range(order, 0..size);
+    }
+    let ranks = picking::ranks(count, size, &mut fastrand::Rng::with_seed(seed), meter)?;
+    let mut picked = Vec::with_capacity(ranks.len());
+    for rank in ranks {
+        picked.append(&mut collection.range(order, rank..rank + 1)?);
+    }
+    Ok(picked)
+}
+
+/// Replaces whatever the key holds, and answers how many members there are. They must be distinct.
+pub fn store(
+    slot: &mut Slot,
+    kind: Kind,
+    members: impl Iterator<Item = (Bytes, f64)>,
+    meter: &Meter,
+) -> Answer {
+    let mut collection = Collection::replacing(slot, kind, meter);
+    for (member, score) in members {
+        collection.put(&member, None, score)?;
+    }
+    let (size, update) = (collection.len(), collection.finish()?);
+    slot.save(update, meter)?;
+    count(size)
+}
+
+/// SCARD and ZCARD.
+pub fn cardinality(call: Call) -> Answer {
+    count(call.open()?.len())
+}
+
+/// SREM and ZREM.
+pub fn remove(mut call: Call) -> Answer {
+    let members = call.args;
+    count(call.change(|collection| {
+        members
+            .iter()
+            .map(|member| collection.remove(&Bytes::copy_from_slice(member)).map(usize::from))
+            .sum()
+    })?)
+}
+
+/// SRANDMEMBER and ZRANDMEMBER.
+pub fn random_members(call: Call) -> Answer {
+    let (wanted, with_scores) = match call.args {
+        [] => (1, false),
+        [_, _, ..] if call.spec.verb == Verb::SRandMember => return Err(text::syntax_error()),
+        words => picking::parse_count(words, "WITHSCORES")?,
+    };
+    let mut picked = pick(&mut call.open()?, wanted, call.seed, call.meter)?;
+    if call.args.is_empty() {
+        return Ok(picked.pop().map(|entry| entry.member).into());
+    }
+    listing(picked.into_iter().map(Entry::into_scored), with_scores, call.meter)
+}
+
+/// SSCAN and ZSCAN. The cursor is the serial number of the oldest member seen so far. A scan goes
+/// from the newest member to the oldest, so it ends however fast members are added.
+pub fn scan(call: Call) -> Answer {
+    let cursor = scanning::cursor(call.args[0])?;
+    let mut collection = call.open()?;
+    if collection.len() == 0 {
+        return Ok(scanning::page(0, Vec::new()));
+    }
+    let options = scanning::Options::parse(&call.args[1..])?;
+    let (order, ranks) = if collection.len() <= SCANNED_AT_ONCE {
+        (collection.natural_order(), 0..collection.len())
+    } else {
+        let end = match cursor {
+            0 => collection.len(),
+            order => collection.rank(Order::BySerial, &Entry { order, member: Bytes::new() })?,
+        };
+        (Order::BySerial, end.saturating_sub(options.count)..end)
+    };
+    let entries = collection.range(order, ranks.clone())?;
+    let next = entries.first().filter(|_| ranks.start > 0).map_or(0, |oldest| oldest.order);
+    let mut items = Vec::new();
+    for entry in entries {
+        if !options.matches(&entry.member, call.meter)? {
+            continue;
+        }
+        let score = match (collection.kind(), order) {
+            (Kind::Set, _) => None,
+            (Kind::Sorted, Order::ByScore) => Some(entry.score()),
+            (Kind::Sorted, Order::BySerial) => {
+                collection.find(&entry.member)?.map(|record| record.score)
+            }
+        };
+        items.push(Reply::Bulk(entry.member));
+        if let Some(score) = score {
+            items.push(Reply::Bulk(score_text(score, call.meter)?.into()));
+        }
+    }
+    Ok(scanning::page(next, items))
+}

@@ -1,0 +1,134 @@
+//! RENAME and COPY. A key's name is part of the names of all its cells, so both write the whole
+//! value again.
+
+use bytes::Bytes;
+
+use super::{Answer, Scope, collections, count};
+use crate::keyspace::collection::{Collection, Kind};
+use crate::keyspace::layout::Reading;
+use crate::keyspace::{Slot, Value};
+use crate::meter::{Meter, cost};
+use crate::table::{Spec, Verb};
+use crate::{Reply, limits, text};
+
+/// A value on its way from one key to another.
+enum Contents {
+    String(Bytes),
+    Hash(Vec<(Bytes, Bytes)>),
+    Collection(Kind, Vec<(Bytes, f64)>),
+}
+
+impl Contents {
+    /// The key must exist. It gives up as soon as the value is more than one request may write.
+    fn read(slot: &Slot, meter: &Meter) -> Result<Contents, Reply> {
+        match slot.header.value {
+            Value::Absent => unreachable!("the callers have checked that it exists"),
+            Value::String(_) | Value::LongString { .. } => {
+                Ok(Contents::String(slot.string(meter)?.unwrap_or_default()))
+            }
+            Value::Hash(_) => {
+                let (mut fields, mut bytes) = (Vec::new(), 0);
+                slot.visit_fields(Reading::NamesAndValues, meter, |field, value| {
+                    fields.push((Bytes::copy_from_slice(field), Bytes::copy_from_slice(value)));
+                    bytes += field.len() + value.len();
+                    meter
+                        .check("the number of fields written", fields.len(), limits::REQUEST_FIELDS)
+                        .is_ok()
+                        && meter
+                            .check(
+                                "what the request writes, in bytes,",
+                                bytes,
+                                limits::EFFECT_BYTES,
+                            )
+                            .is_ok()
+                })?;
+                Ok(Contents::Hash(fields))
+            }
+            Value::Collection(summary) => {
+                meter.check(
+                    "the number of fields written",
+                    summary.members,
+                    limits::REQUEST_FIELDS,
+                )?;
+                Ok(Contents::Collection(
+                    summary.kind,
+                    Collection::open(slot, summary.kind, meter)?.members()?,
+                ))
+            }
+        }
+    }
+
+    /// The key must not exist.
+    fn write(self, slot: &mut Slot, now_ms: u64, meter: &Meter) -> Result<(), Reply> {
+        match self {
+            Contents::String(value) => slot.set_string(value, meter),
+            Contents::Collection(kind, members) => {
+                collections::store(slot, kind, members.into_iter(), meter).map(drop)
+            }
+            Contents::Hash(fields) => {
+                meter.charge_ahead(fields.len() * cost::CELL_READ)?;
+                fields.into_iter().try_for_each(|(field, value)| {
+                    slot.set_field(&field, value, true, now_ms, meter)
+                })
+            }
+        }
+    }
+}
+
+/// Gives `to` the value and the time to live of `from`, which exists and is another key.
+fn replace(scope: &mut Scope, from: &[u8], to: &[u8]) -> Result<(), Reply> {
+    let (meter, now_ms) = (scope.meter, scope.moment.now_ms);
+    let source = scope.slot(from)?;
+    let (contents, expire_at_ms) = (Contents::read(source, meter)?, source.expire_at_ms());
+    let target = scope.slot(to)?;
+    target.delete(meter)?;
+    contents.write(target, now_ms, meter)?;
+    target.set_expiry(expire_at_ms, meter)
+}
+
+pub fn rename(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
+    let (from, to, only_new) = (args[0], args[1], spec.verb == Verb::RenameNx);
+    if !scope.slot(from)?.exists() {
+        return Err(Reply::error("ERR no such key"));
+    }
+    if only_new && scope.slot(to)?.exists() {
+        return count(0);
+    }
+    if from != to {
+        replace(scope, from, to)?;
+        let meter = scope.meter;
+        scope.slot(from)?.delete(meter)?;
+    }
+    if only_new { count(1) } else { Ok(Reply::OK) }
+}
+
+pub fn copy(scope: &mut Scope, args: &[&[u8]]) -> Answer {
+    let (from, to, mut options, mut may_replace) = (args[0], args[1], args[2..].iter(), false);
+    while let Some(option) = options.next() {
+        if option.eq_ignore_ascii_case(b"REPLACE") {
+            may_replace = true;
+        } else if let Some(database) = options.next().filter(|_| option.eq_ignore_ascii_case(b"DB"))
+        {
+            match i32::try_from(text::integer(database)?) {
+                Ok(0) => {}
+                Ok(_) => return Err(Reply::error("ERR DB index is out of range")),
+                Err(_) => {
+                    let (least, most) = (i32::MIN, i32::MAX);
+                    return Err(Reply::error(format!(
+                        "ERR value is out of range, value must between {least} and {most}"
+                    )));
+                }
+            }
+        } else {
+            return Err(text::syntax_error());
+        }
+    }
+    if from == to {
+        return Err(Reply::error("ERR source and destination objects are the same"));
+    }
+    let is_copied = scope.slot(from)?.exists() && (may_replace || !scope.slot(to)?.exists());
+    if is_copied {
+        replace(scope, from, to)?;
+    }
+    count(is_copied.into())
+}

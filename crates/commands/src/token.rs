@@ -1,0 +1,196 @@
+//! ONCE tokens: what a command finds in one, and the forms in which a shard keeps them.
+//!
+//! To a command, a token is a hidden key. Its value is a fingerprint of the first request and that
+//! request's reply, and it has a [timer](crate::keyspace::timer). A shard can keep it just so, as a
+//! *loose* token. But nearly every token is written once and never read, so leaders take those out
+//! of the effects and put them in *packs*: cells that hold hundreds of records, each a [`TokenId`]
+//! and the token's header.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher13;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::key::{SLOTS, Space, shard_of_slot, slot_of_tag};
+use crate::keyspace::timer::Timer;
+use crate::keyspace::{Header, Slot, Value, layout};
+use crate::program::Program;
+use crate::wire::{Put, Reader};
+use crate::{Cell, Key, Reply};
+
+/// The names of all packs are at least the first of these, and less than the second.
+pub const PACK_CELLS: (&[u8], &[u8]) = (&[layout::TOKEN_PACKS], &[layout::TOKEN_PACKS + 1]);
+
+/// Stands for a token's key in a pack: the hash slot of its tag, and 96 bits of a hash of the key.
+///
+/// With ten million tokens in each shard and a million writes a second, a fresh token would be
+/// taken for a used one about once in 250 million years. The slot lets a restore deal tokens to
+/// another number of shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenId([u8; 14]);
+
+impl TokenId {
+    pub fn of(key: &Key) -> TokenId {
+        let mut id = [0; 14];
+        id[..2].copy_from_slice(&slot_of_tag(key.tag()).to_be_bytes());
+        id[2..].copy_from_slice(&SipHasher13::new().hash(key.as_bytes()).as_bytes()[..12]);
+        TokenId(id)
+    }
+
+    /// The token whose header has this cell while it is loose. It is quick to refuse any other
+    /// cell.
+    pub fn of_loose_cell(cell: &[u8]) -> Option<TokenId> {
+        let (key, header_bytes) = is_about_a_token(cell).then(|| layout::owner_of(cell))??;
+        (header_bytes == cell.len()).then(|| TokenId::of(&key))
+    }
+
+    /// Sixteen bits that are spread evenly over tokens.
+    pub fn short_hash(self) -> u16 {
+        u16::from_be_bytes([self.0[2], self.0[3]])
+    }
+
+    pub(crate) fn shard(self, shards: u16) -> u16 {
+        shard_of_slot(u16::from_be_bytes([self.0[0], self.0[1]]) % SLOTS, shards)
+    }
+
+    /// The name under which a restore carries a packed token's header. No store has such a cell.
+    pub(crate) fn restored_cell(self) -> Cell {
+        [&[layout::RESTORED_TOKEN][..], &self.0].concat()
+    }
+
+    pub(crate) fn of_restored_cell(cell: &[u8]) -> Option<TokenId> {
+        Some(TokenId(cell.strip_prefix(&[layout::RESTORED_TOKEN])?.try_into().ok()?))
+    }
+}
+
+/// An effect by which a command asks for a token to be kept.
+pub enum Keep {
+    /// The token's timer. The next effect writes its header, and the two may be replaced by a
+    /// record.
+    Timed { id: TokenId, life_ms: u64 },
+    /// Its value is the header of a token whose key is not known. It must be replaced by a record.
+    Restored { id: TokenId, life_ms: u64 },
+}
+
+impl Keep {
+    /// Call it before the effects' timers are started.
+    pub fn of((cell, value): &(Cell, Option<Bytes>)) -> Option<Keep> {
+        if let [layout::TIMER_INDEX, rest @ ..] = &cell[..] {
+            let (life_ms, key) = rest.split_first_chunk()?;
+            let key = Some(Key::from_bytes(key)).filter(Key::is_token)?;
+            return Some(Keep::Timed {
+                id: TokenId::of(&key),
+                life_ms: u64::from_be_bytes(*life_ms),
+            });
+        }
+        let id = TokenId::of_restored_cell(cell)?;
+        Some(Keep::Restored { id, life_ms: life_ms(value.as_ref()?)? })
+    }
+}
+
+/// Whether the cell is a token's header or a token's timer.
+pub fn is_about_a_token(cell: &[u8]) -> bool {
+    match cell {
+        [layout::TIMER_INDEX, rest @ ..] => {
+            rest.get(size_of::<u64>()) == Some(&(Space::Token as u8))
+        }
+        // After the tag comes the start of the key, with its length: for a hidden key, three bytes.
+        [layout::TAGS, high, low, rest @ ..] => {
+            let after_tag = rest.get(usize::from(u16::from_be_bytes([*high, *low]))..);
+            after_tag.is_some_and(|after_tag| after_tag.starts_with(&[3, Space::Token as u8]))
+        }
+        _ => false,
+    }
+}
+
+/// How long a token with this header is to be kept. `None` if no pack may hold such a header.
+pub(crate) fn life_ms(header: &Bytes) -> Option<u64> {
+    Header::decode(header).filter(is_at_rest)?.timer.map(|timer| timer.life_ms)
+}
+
+/// Whether a token's header has its reply, and no transaction has a hold on it. Only then does its
+/// timer run.
+pub(crate) fn is_at_rest(header: &Header) -> bool {
+    matches!(header.value, Value::String(_)) && header.holder.is_none() && header.claimant.is_none()
+}
+
+/// The cell of the token's header while it is loose.
+pub fn loose_cell(key: &Key) -> Cell {
+    layout::header_cell(key)
+}
+
+pub fn pack_cell(number: u64) -> Cell {
+    [PACK_CELLS.0, &number.to_be_bytes()].concat()
+}
+
+/// `None` if the cell is no pack.
+pub fn pack_number(cell: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(cell.strip_prefix(PACK_CELLS.0)?.try_into().ok()?))
+}
+
+pub fn push_record(pack: &mut Vec<u8>, id: TokenId, header: &[u8]) {
+    pack.extend_from_slice(&id.0);
+    pack.put_bytes(header);
+}
+
+/// A pack's tokens with their headers, oldest first. It ends with `None` if the pack is malformed.
+pub fn records(pack: &[u8]) -> impl Iterator<Item = Option<(TokenId, &[u8])>> {
+    let mut rest = Reader(pack);
+    std::iter::from_fn(move || {
+        (!rest.0.is_empty()).then(|| {
+            let id = rest.take(size_of::<TokenId>()).and_then(|id| id.try_into().ok());
+            let record = id.map(TokenId).zip(rest.bytes());
+            rest.0 = if record.is_some() { rest.0 } else { &[] };
+            record
+        })
+    })
+}
+
+/// Tells a repeat from another command that was sent under the same token by mistake.
+pub(crate) fn fingerprint(program: &Program) -> [u8; 8] {
+    xxh3_64_with_seed(program.text, program.is_block.into()).to_le_bytes()
+}
+
+/// The same for a token from a backup of format 1.
+pub(crate) fn old_fingerprint(program: &Program) -> Vec<u8> {
+    let digest = sha1_smol::Sha1::from(program.text).digest().bytes();
+    [&digest[1..16], &[program.is_block.into()]].concat()
+}
+
+/// The answer to a request whose token has been used before.
+pub(crate) fn earlier_reply(
+    token: &Slot,
+    fingerprint: &[u8],
+    old_fingerprint: impl FnOnce() -> Vec<u8>,
+) -> Option<Bytes> {
+    let old_fingerprint = token.header.expire_at_ms.map(|_| old_fingerprint());
+    let fingerprint = old_fingerprint.as_deref().unwrap_or(fingerprint);
+    match &token.header.value {
+        Value::Absent => None,
+        Value::String(kept) if kept.starts_with(fingerprint) => {
+            Some(kept.slice(fingerprint.len()..))
+        }
+        _ => {
+            let text = "ERR this ONCE token was used with a different command; nothing was changed";
+            Some(Reply::error(text).encode())
+        }
+    }
+}
+
+pub(crate) fn keep_reply(token: &mut Slot, fingerprint: &[u8], reply: &[u8], timer: Timer) {
+    token.header.value = Value::String([fingerprint, reply].concat().into());
+    (token.header.timer, token.header.expire_at_ms) = (Some(timer), None);
+    token.changed = true;
+}
+
+/// Runs [`crate::Command::refused_with`]. `None` if it is malformed.
+pub(crate) fn refuse(token: &mut Slot, mut body: Reader) -> Option<Bytes> {
+    let (now_ms, life_ms) = (body.number()?, body.number()?);
+    let (fingerprint, old_fingerprint) = (body.take(8)?, body.bytes()?);
+    token.key.is_token().then(|| {
+        earlier_reply(token, fingerprint, || old_fingerprint.to_vec()).unwrap_or_else(|| {
+            keep_reply(token, fingerprint, body.0, Timer { life_ms, id: now_ms });
+            Bytes::copy_from_slice(body.0)
+        })
+    })
+}

@@ -1,0 +1,245 @@
+//! Finding out which cells of a large collection a request needs, so that only those travel between
+//! shards.
+//!
+//! Nobody can name the nodes on a path through a tree without reading the tree, and learning them
+//! one miss at a time would take a new attempt for each level. So the shard that has the key
+//! *rehearses* the request's calls on it: it runs them, notes which cells they read, and throws
+//! their changes away.
+//!
+//! The calls are those in the request's text, or else those that it made on its last attempt. They
+//! are only a guess. A request that reads any cell which did not travel is not run, as with hashes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::carried::{FIELD_OVERHEAD, field_size};
+use crate::keyspace::collection::{Collection, Summary};
+use crate::keyspace::{Fields, Slot, layout};
+use crate::lua::Interpreter;
+use crate::meter::{Meter, cost};
+use crate::ops::{Scope, destinations};
+use crate::program::{Args, Call, Program};
+use crate::table::{COMMANDS, Verb};
+use crate::wire::{Put, Reader};
+use crate::{Cells, Key, Moment, Reply, bounded, limits};
+
+/// This many members of each input of a union, an intersection or a difference travel before
+/// anybody asks.
+pub const LISTED_UNASKED: usize = 1_000;
+/// How far a rank may move between two attempts. The members within it take about 40 kB.
+const RANK_MARGIN: usize = 1_000;
+/// Hardly any member takes less room on its way, with its share of the trees.
+const LEAST_MEMBER_BYTES: usize = FIELD_OVERHEAD + 16;
+
+/// The calls that one request makes on one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rehearsal {
+    key: Key,
+    /// A hash of the request, by which a better guess replaces a worse one.
+    request: u64,
+    /// For each call: its seed, its verb, and its arguments after the key.
+    calls: Bytes,
+}
+
+/// Calls as they are being noted.
+#[derive(Default)]
+pub struct Calls {
+    encoded: RefCell<Vec<u8>>,
+    has_margin: Cell<bool>,
+}
+
+impl Calls {
+    /// Once they are as long as a request may be, the rest are left out.
+    pub fn note(&self, verb: Verb, args: &[&[u8]], seed: u64) {
+        let mut out = self.encoded.borrow_mut();
+        if out.len() + args.iter().map(|arg| 4 + arg.len()).sum::<usize>() < limits::REQUEST_BYTES {
+            out.put_number(seed);
+            out.push(verb as u8);
+            out.put_number(args.len() as u64);
+            args.iter().for_each(|arg| out.put_bytes(arg));
+        }
+    }
+
+    /// Asks also for the members on both sides of these ranks of a sorted set, once in each
+    /// request.
+    ///
+    /// A script that lists a player's neighbours first asks for the player's rank. On a busy
+    /// leaderboard that is another by the next attempt, so the same call would bring the wrong
+    /// members every time.
+    pub fn note_margin(&self, ranks: &Range<usize>) {
+        if !ranks.is_empty() && !self.has_margin.replace(true) {
+            let [first, last] = [ranks.start.saturating_sub(RANK_MARGIN), ranks.end + RANK_MARGIN]
+                .map(|rank| rank.to_string());
+            self.note(Verb::ZRange, &[first.as_bytes(), last.as_bytes()], 0);
+        }
+    }
+
+    /// Those noted since the last time, as what `request` does to `key`.
+    pub fn take(&self, key: &Key, request: u64) -> Option<Rehearsal> {
+        let calls = Some(self.encoded.take()).filter(|calls| !calls.is_empty())?;
+        Some(Rehearsal { key: key.clone(), request, calls: calls.into() })
+    }
+
+    pub fn clear(&self) {
+        self.encoded.borrow_mut().clear();
+        self.has_margin.set(false);
+    }
+}
+
+impl Rehearsal {
+    /// What can be told from the request's text.
+    pub fn guess(program: &Program, request: &[u8]) -> Vec<Rehearsal> {
+        let mut by_key: BTreeMap<&[u8], Calls> = BTreeMap::new();
+        let mut note = |key, verb, args: &[&[u8]]| {
+            by_key.entry(key).or_default().note(verb, args, program.moment.seed);
+        };
+        for call in &program.calls {
+            let Call::Run(spec, args) = call else { continue };
+            if spec.is_for_one_collection() {
+                note(args[0], spec.verb, &args[1..]);
+            } else if spec.verb == Verb::SMove {
+                note(args[0], Verb::SRem, &args[2..]);
+                note(args[1], Verb::SAdd, &args[2..]);
+            } else if let Some(destinations) = destinations(spec.verb) {
+                let (count, last) = (LISTED_UNASKED.to_string(), (LISTED_UNASKED - 1).to_string());
+                for index in spec.key_indexes(args).into_iter().flatten().skip(destinations) {
+                    // One of the two is for the wrong type, and reads nothing.
+                    note(args[index], Verb::SScan, &[b"0", b"COUNT", count.as_bytes()]);
+                    note(args[index], Verb::ZRange, &[b"0", last.as_bytes()]);
+                }
+            }
+        }
+        let request = if by_key.is_empty() { 0 } else { hash(request) };
+        by_key.into_iter().filter_map(|(key, calls)| calls.take(&Key::user(key), request)).collect()
+    }
+
+    /// Adds `more` to `all`, which stays in the order of the requests.
+    pub fn merge(all: &mut Vec<Rehearsal>, more: &[Rehearsal]) {
+        if more.is_empty() {
+            return;
+        }
+        let replaced: BTreeSet<_> = more.iter().map(|new| (new.request, &new.key)).collect();
+        all.retain(|old| !replaced.contains(&(old.request, &old.key)));
+        all.extend_from_slice(more);
+        all.truncate(bounded::MAX_ITEMS);
+    }
+
+    /// `None` if the calls are malformed. Their errors do not matter, unless they halt the meter.
+    fn run(&self, slot: &mut Slot, meter: &Meter, lua: &mut Interpreter) -> Option<()> {
+        let (name, mut reader) = (slot.key.user_name()?, Reader(&self.calls));
+        while !reader.0.is_empty() && meter.running().is_ok() {
+            let moment = Moment { now_ms: 0, seed: reader.number()? };
+            let spec = COMMANDS
+                .get(usize::from(reader.byte()?))
+                .filter(|spec| spec.is_for_one_collection())?;
+            let count = reader.number().filter(|&count| count <= limits::REQUEST_WORDS as u64)?;
+            let args: Args = [Some(name)]
+                .into_iter()
+                .chain((0..count).map(|_| reader.bytes()))
+                .collect::<Option<_>>()?;
+            spec.accepts(args.len()).then_some(())?;
+            let before = meter.steps();
+            _ = Scope { slots: std::slice::from_mut(slot), meter, moment }.run(spec, &args);
+            lua.note_command(meter.steps() - before, meter);
+        }
+        Some(())
+    }
+}
+
+/// What tells requests apart, for [`Calls::take`].
+pub fn hash(request: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(request)
+}
+
+/// Notes the fields that are read through it. Once they are too many bytes, the rest read as
+/// absent.
+struct Recorder<'a> {
+    cells: &'a dyn Cells,
+    /// The length of what comes before a field's name in its cell's. The header's name is shorter.
+    prefix_length: usize,
+    fields: RefCell<Fields>,
+    /// `None` once it has run out.
+    room: Cell<Option<usize>>,
+}
+
+impl Cells for Recorder<'_> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        let Some(field) = cell.get(self.prefix_length..) else { return self.cells.get(cell) };
+        let room = self.room.get()?;
+        let value = self.cells.get(cell);
+        if self.fields.borrow_mut().insert(Bytes::copy_from_slice(field), value.clone()).is_none() {
+            self.room
+                .set(room.checked_sub(field_size(field, value.as_deref().unwrap_or_default())));
+        }
+        value
+    }
+
+    fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        unreachable!("a collection reads its cells by name");
+    }
+}
+
+/// What one step reads of its shard's collections.
+pub struct Rehearser<'r> {
+    cells: &'r dyn Cells,
+    by_key: BTreeMap<&'r Key, Vec<&'r Rehearsal>>,
+    lua: &'r mut Interpreter,
+}
+
+impl<'r> Rehearser<'r> {
+    pub fn new(
+        rehearsals: &'r [Rehearsal],
+        cells: &'r dyn Cells,
+        lua: &'r mut Interpreter,
+    ) -> Rehearser<'r> {
+        let mut by_key: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        rehearsals
+            .iter()
+            .for_each(|rehearsal| by_key.entry(&rehearsal.key).or_default().push(rehearsal));
+        Rehearser { cells, by_key, lua }
+    }
+
+    /// The fields of the slot's collection that are to travel, and whether there are no others. If
+    /// nothing is known of the calls, the whole collection travels, provided that it takes no more
+    /// than `unasked_bytes`.
+    pub fn read(
+        &mut self,
+        slot: &Slot,
+        summary: Summary,
+        named: &BTreeSet<Bytes>,
+        unasked_bytes: usize,
+        meter: &Meter,
+    ) -> Result<(Fields, bool), Reply> {
+        let rehearsals = self.by_key.remove(slot.key).unwrap_or_default();
+        let prefix =
+            layout::field_cell(&layout::header_cell(slot.key), slot.header.generation, b"");
+        let recorder = |room| Recorder {
+            cells: self.cells,
+            prefix_length: prefix.len(),
+            fields: RefCell::default(),
+            room: Cell::new(Some(room)),
+        };
+        if rehearsals.is_empty() && summary.members <= unasked_bytes / LEAST_MEMBER_BYTES {
+            let recorder = recorder(unasked_bytes);
+            Collection::open(&Slot::load(slot.key, &recorder), summary.kind, meter)?.read_all()?;
+            if recorder.room.get().is_some() {
+                return Ok((recorder.fields.take(), true));
+            }
+        }
+        // What goes beyond this room is refused by the caller.
+        let recorder = recorder(limits::TRANSACTION_BYTES);
+        let mut scratch = Slot::load(slot.key, &recorder);
+        rehearsals
+            .into_iter()
+            .for_each(|rehearsal| _ = rehearsal.run(&mut scratch, meter, self.lua));
+        for field in named {
+            let bytes = recorder.get(&[&prefix[..], field].concat()).map_or(0, |value| value.len());
+            meter.charge_store(cost::LOOKUP + cost::reading(prefix.len() + field.len() + bytes))?;
+        }
+        meter.running().map(|()| (recorder.fields.take(), false))
+    }
+}

@@ -1,0 +1,97 @@
+//! What the feed makes of each kind of write. `lab/tests/cluster/feed.rs` has the transactions
+//! across shards.
+
+mod common;
+
+use common::Shard;
+use onetrip_commands::Reply;
+
+/// Runs each command, and expects these changes of it.
+#[track_caller]
+fn expect(shard: &mut Shard, steps: &[(&str, &[&str])]) {
+    for (command, changes) in steps {
+        shard.changes.clear();
+        assert!(!matches!(shard.run(command), Reply::Error(_)), "{command}");
+        assert_eq!(shard.changes, *changes, "{command}");
+    }
+}
+
+#[test]
+fn each_write_shows_as_what_it_changed() {
+    let mut shard = Shard { now_ms: 1000, ..Shard::default() };
+    let steps: &[(&str, &[&str])] = &[
+        ("SET k 1", &["k set 1"]),
+        ("SET k 1", &[]),
+        ("INCR k", &["k set 2"]),
+        ("PEXPIRE k 50", &["k expire 1050"]),
+        ("INCR k", &["k set 3 until 1050"]),
+        ("PERSIST k", &["k persist"]),
+        ("DEL k other", &["k del"]),
+        ("HSET k a 1 b 2", &["k hset a 1", "k hset b 2"]),
+        ("PEXPIRE k 50", &["k expire 1050"]),
+        ("HDEL k a", &["k hdel a"]),
+        ("SET k text", &["k set text"]),
+        ("DEL k", &["k del"]),
+        ("HSET k a 1", &["k hset a 1"]),
+        ("HDEL k a", &["k del"]),
+        ("SADD k a b", &["k sadd a", "k sadd b"]),
+        ("SMEMBERS k", &[]),
+        ("SREM k a c", &["k srem a"]),
+        ("ZADD z 1 a 2 b", &["z zadd a 1", "z zadd b 2"]),
+        ("ZINCRBY z 0.5 a", &["z zadd a 1.5"]),
+        ("ZPOPMAX z", &["z zrem b"]),
+        ("ZUNIONSTORE k 1 z", &["k del", "k zadd a 1.5"]),
+        ("ZREM z a", &["z del"]),
+        ("SET z 1", &["z set 1"]),
+        ("RENAME z k", &["k set 1", "z del"]),
+    ];
+    expect(&mut shard, steps);
+}
+
+#[test]
+fn a_long_string_shows_whole_with_its_time_to_live() {
+    let (mut shard, [a, b]) = (Shard::default(), ["a", "b"].map(|letter| letter.repeat(2000)));
+    expect(&mut shard, &[("HSET k f v", &["k hset f v"])]);
+    expect(&mut shard, &[(&format!("SET k {a} PX 9"), &[&format!("k set {a} until 9")])]);
+    expect(&mut shard, &[(&format!("SET k {b} KEEPTTL"), &[&format!("k set {b} until 9")])]);
+    expect(&mut shard, &[("PEXPIRE k 20", &["k expire 20"]), ("DEL k", &["k del"])]);
+}
+
+#[test]
+fn a_request_that_replaces_a_value_deletes_the_old_one_first() {
+    let mut shard = Shard::default();
+    let script = |shard: &mut Shard, script: &str| {
+        shard.changes.clear();
+        shard.eval(script);
+        shard.changes.clone()
+    };
+    shard.run("SET k text PX 9");
+    let replace =
+        "redis.call('DEL', 'k') redis.call('HSET', 'k', 'z', 1) redis.call('PEXPIRE', 'k', 9)";
+    assert_eq!(script(&mut shard, replace), ["k del", "k hset z 1", "k expire 9"]);
+    let swap = "redis.call('HSET', 'k', 'zz', 2) redis.call('HDEL', 'k', 'z')";
+    assert_eq!(script(&mut shard, swap), ["k hset zz 2", "k hdel z"]);
+    script(&mut shard, "for i = 1, 1000 do redis.call('HSET', 'k', i, i) end");
+    assert_eq!(script(&mut shard, replace), ["k del", "k hset z 1", "k expire 9"]);
+    assert!(script(&mut shard, "redis.call('DEL', 'k') error('undone')").is_empty());
+}
+
+#[test]
+fn expiry_shows_and_garbage_watches_and_tokens_do_not() {
+    let mut shard = Shard::default();
+    shard.eval("for i = 1, 1000 do redis.call('HSET', 'k', i, i) end");
+    expect(
+        &mut shard,
+        &[("SET k text", &["k set text"]), ("SET brief 1 PX 5", &["brief set 1 until 5"])],
+    );
+    shard.changes.clear();
+    for key in ["k", "absent"] {
+        shard.submit(&onetrip_commands::Command::watch(key.as_bytes(), shard.moment()).unwrap());
+    }
+    let once = onetrip_commands::Once { token: "t".into(), ttl_ms: 10 };
+    let op = common::op(&["DEL", "absent"]);
+    shard.submit(&onetrip_commands::Command::single(&op, Some(&once), shard.moment()).unwrap());
+    shard.now_ms = 10_000_000;
+    shard.sweep();
+    assert_eq!(shard.changes, ["brief expired"]);
+}

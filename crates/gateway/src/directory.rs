@@ -1,0 +1,99 @@
+//! Which node of this region a cluster client should send each hash slot to.
+//!
+//! This is only advice, since any node serves any key. So it needs no agreement: each node tells
+//! the others of its region where it serves, again and again, and one that falls silent is left
+//! out.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use onetrip_commands::slots_of_shard;
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::ClusterMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// Where Redis clients reach a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RedisAddress {
+    /// A name or an IP address, without brackets.
+    pub host: String,
+    /// Its Redis port.
+    pub port: u16,
+}
+
+/// The Redis addresses of this node and of the others in its region.
+pub struct Directory {
+    own: NodeId,
+    /// With when each was last announced. None once its node has hung up.
+    entries: Mutex<BTreeMap<NodeId, (RedisAddress, Option<Instant>)>>,
+}
+
+/// A node that serves, and the slots that clients should send to it.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Listing {
+    pub node: NodeId,
+    pub address: RedisAddress,
+    pub slots: Vec<RangeInclusive<u16>>,
+}
+
+impl Directory {
+    /// How often a node that serves must be announced.
+    pub const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
+    const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+    /// A directory for the node `own`, which lists nobody yet.
+    pub fn new(own: NodeId) -> Directory {
+        Directory { own, entries: Mutex::default() }
+    }
+
+    /// Notes that `node`, which may be this one, serves clients at `address`.
+    pub fn announce(&self, node: NodeId, address: RedisAddress, now: Instant) {
+        self.entries.lock().insert(node, (address, Some(now)));
+    }
+
+    /// Leaves `node` out until it is announced again.
+    pub fn withdraw(&self, node: NodeId) {
+        self.entries.lock().entry(node).and_modify(|(_, announced)| *announced = None);
+    }
+
+    pub(crate) fn own(&self) -> NodeId {
+        self.own
+    }
+
+    /// Gives every slot to the node that holds this region's replica of its shard, or else to one
+    /// that serves. If none does, this node takes them all, since the client has reached it.
+    pub(crate) fn listings(&self, map: &ClusterMap, now: Instant) -> Vec<Listing> {
+        let Some(region) = map.node(self.own).map(|own| own.region) else { return Vec::new() };
+        let entries = self.entries.lock().clone();
+        let serves = |node: &NodeId| {
+            let announced = entries.get(node).and_then(|(_, announced)| *announced);
+            announced.is_some_and(|then| now.saturating_duration_since(then) < Self::SILENT_AFTER)
+        };
+        let neighbours = map.present().filter(|node| node.region == region).map(|node| node.id);
+        let mut nodes: Vec<NodeId> = neighbours.filter(serves).collect();
+        if nodes.is_empty() {
+            nodes.push(self.own);
+        }
+        let listing = |node| {
+            Some(Listing { node, address: entries.get(&node)?.0.clone(), slots: Vec::new() })
+        };
+        let mut listings: Vec<Listing> = nodes.into_iter().filter_map(listing).collect();
+        let mut stand_ins = (0..listings.len()).cycle();
+        for shard in 0..map.shards() {
+            let owner = map.owners(shard)[usize::from(region)];
+            let position = listings.iter().position(|listing| listing.node == owner);
+            let Some(position) = position.or_else(|| stand_ins.next()) else { break };
+            let (ranges, slots) =
+                (&mut listings[position].slots, slots_of_shard(shard, map.shards()));
+            match ranges.last_mut() {
+                Some(last) if last.end() + 1 == *slots.start() => {
+                    *last = *last.start()..=*slots.end()
+                }
+                _ => ranges.push(slots),
+            }
+        }
+        listings
+    }
+}

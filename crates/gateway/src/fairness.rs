@@ -1,0 +1,155 @@
+//! Keeps Redis clients from starving the links that share their thread.
+//!
+//! A runtime runs its ready tasks in order. With thousands of connections that all have input, one
+//! pass would take as long as all that input does, which under overload grows to seconds:
+//! heartbeats are missed, and the answers that would end the overload go unread. So connections
+//! share an allowance of commands for each pass. Beyond it they queue, and their input waits in the
+//! kernel, where it gathers into cheaper batches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
+
+use onetrip_transport::IoThread;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+
+use crate::shedding::{Backlog, Shedder};
+
+/// A few milliseconds of work.
+const COMMANDS_A_PASS: usize = 1024;
+const CALLED_A_PASS: usize = 64;
+
+/// One for each network thread.
+pub struct FairnessLimiter {
+    pub thread: IoThread,
+    state: Mutex<State>,
+    running_low: Notify,
+}
+
+struct State {
+    commands_left: usize,
+    /// Those with the tickets from `called` on.
+    queue: VecDeque<Waker>,
+    called: u64,
+    /// How many commands each of those last called may start.
+    share: usize,
+    /// How many were in the queue then.
+    queued: usize,
+    shedder: Shedder,
+}
+
+/// A connection's place in the queue, while it has one.
+#[derive(Default)]
+pub struct Ticket(Option<u64>);
+
+impl FairnessLimiter {
+    pub fn start(thread: IoThread) -> Arc<FairnessLimiter> {
+        let state = State {
+            commands_left: COMMANDS_A_PASS,
+            queue: VecDeque::new(),
+            called: 0,
+            share: 0,
+            queued: 0,
+            shedder: Shedder::default(),
+        };
+        let limiter = Arc::new(FairnessLimiter {
+            thread,
+            state: Mutex::new(state),
+            running_low: Notify::new(),
+        });
+        limiter.thread.spawn(limiter.clone().end_passes());
+        limiter
+    }
+
+    /// How many commands the connection may start now. If none, it is woken when it may.
+    pub fn enter(&self, ticket: &mut Ticket, waker: &Waker) -> usize {
+        let mut state = self.state.lock();
+        match ticket.0 {
+            Some(number) if number >= state.called => 0,
+            Some(_) => {
+                ticket.0 = None;
+                state.share
+            }
+            None if state.queue.is_empty() && state.commands_left > 0 => state.commands_left,
+            None => {
+                ticket.0 = Some(state.called + state.queue.len() as u64);
+                state.queue.push_back(waker.clone());
+                self.running_low.notify_one();
+                0
+            }
+        }
+    }
+
+    /// Whether the rest of `backlog` has waited so long that it should be refused.
+    pub fn is_stale(&self, backlog: Backlog) -> bool {
+        let State { shedder, queued, .. } = &mut *self.state.lock();
+        shedder.is_stale(Instant::now(), backlog, *queued)
+    }
+
+    pub fn note_started(&self, commands: usize) {
+        let mut state = self.state.lock();
+        state.commands_left = state.commands_left.saturating_sub(commands);
+        // Early, so that under an ordinary load nobody ever queues.
+        if state.commands_left < COMMANDS_A_PASS / 2 {
+            self.running_low.notify_one();
+        }
+    }
+
+    async fn end_passes(self: Arc<Self>) {
+        loop {
+            self.running_low.notified().await;
+            // This ends the pass: it returns once the ready tasks have run, and the sockets have
+            // been looked at.
+            yield_now().await;
+            let mut state = self.state.lock();
+            state.queued = state.queue.len();
+            let count = state.queue.len().min(CALLED_A_PASS);
+            (state.commands_left, state.share) = (COMMANDS_A_PASS, COMMANDS_A_PASS / count.max(1));
+            state.called += count as u64;
+            state.queue.drain(..count).for_each(Waker::wake);
+            if !state.queue.is_empty() {
+                self.running_low.notify_one();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::task::Poll;
+
+    use onetrip_transport::IoPool;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn endless_input_on_many_connections_leaves_short_passes_and_starves_none() {
+        let limiter = FairnessLimiter::start(IoPool::current().pick().clone());
+        let started: Arc<[AtomicUsize]> = (0..2000).map(|_| AtomicUsize::new(0)).collect();
+        for connection in 0..started.len() {
+            let (limiter, started, mut ticket) =
+                (limiter.clone(), started.clone(), Ticket::default());
+            tokio::spawn(poll_fn(move |cx| {
+                let commands = limiter.enter(&mut ticket, cx.waker());
+                if commands > 0 {
+                    limiter.note_started(commands);
+                    started[connection].fetch_add(commands, Relaxed);
+                    cx.waker().wake_by_ref();
+                }
+                Poll::<()>::Pending
+            }));
+        }
+        let total = || started.iter().map(|count| count.load(Relaxed)).sum::<usize>();
+        for _ in 0..500 {
+            let before = total();
+            yield_now().await;
+            assert!(total() - before <= 2 * COMMANDS_A_PASS);
+        }
+        assert!(started.iter().all(|count| count.load(Relaxed) > 0));
+    }
+}

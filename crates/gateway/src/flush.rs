@@ -1,0 +1,63 @@
+//! FLUSHDB and FLUSHALL, which are the same here. Each shard is flushed at an instant of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use onetrip_commands::Reply;
+use onetrip_commands::flush::Flush;
+
+use crate::replies::reply_of;
+use crate::shared::Shared;
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// The keys are gone once the shards have answered. Unless told ASYNC, it also waits for their
+/// cells to be deleted.
+pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply> {
+    let waits = match &args[..] {
+        [] => true,
+        [mode] if mode.eq_ignore_ascii_case(b"SYNC") => true,
+        [mode] if mode.eq_ignore_ascii_case(b"ASYNC") => false,
+        _ => return Err(Reply::error("ERR syntax error")),
+    };
+    let shards = shared.client.map().shards();
+    let asked: Vec<_> =
+        (0..shards).map(|shard| shared.client.submit(Flush::command(shard, shards))).collect();
+    let mut failures = Vec::new();
+    for answer in asked {
+        if let Reply::Error(why) = reply_of(answer.await) {
+            failures.push(why);
+        }
+    }
+    if let Some(why) = failures.first() {
+        // TRYAGAIN promises that nothing was applied, which must hold for every shard.
+        let is_untouched = failures.len() == usize::from(shards)
+            && failures.iter().all(|why| why.starts_with("TRYAGAIN"));
+        let count = failures.len();
+        return Err(Reply::error(match is_untouched {
+            true => why.clone(),
+            false => format!("UNKNOWN {count} of {shards} shards may not have been flushed: {why}"),
+        }));
+    }
+    if waits {
+        wait_for_deletions(&shared, (0..shards).collect()).await;
+    }
+    Ok(Reply::OK)
+}
+
+/// A shard that fails to answer is not waited for. Its flush has taken effect, and its next leader
+/// will finish it.
+async fn wait_for_deletions(shared: &Shared, mut shards: Vec<u16>) {
+    while !shards.is_empty() {
+        let ask = |shard| (shard, shared.client.submit_to_shard(shard, Flush::progress_command()));
+        for (shard, answer) in shards.drain(..).map(ask).collect::<Vec<_>>() {
+            if reply_of(answer.await) == Reply::Int(1) {
+                shards.push(shard);
+            }
+        }
+        if !shards.is_empty() {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What a connection remembers for its next EXEC: the commands since MULTI, and the watched keys.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use onetrip_commands::{Op, Reply, Watch};
+
+/// What an op takes in memory beyond its words.
+const OP_OVERHEAD_BYTES: usize = 160;
+
+#[derive(Default)]
+pub struct Block {
+    pub ops: Vec<Op>,
+    pub bytes: usize,
+    pub doomed: bool,
+}
+
+impl Block {
+    pub fn doom(&mut self) {
+        *self = Block { doomed: true, ..Block::default() };
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes + self.ops.len() * OP_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Default)]
+pub struct Watches {
+    pub keys: HashSet<Bytes>,
+    pub key_bytes: usize,
+    /// Those of `keys` whose mark has come back.
+    pub marked: Vec<Watch>,
+    /// A key could not be marked, so no EXEC can tell whether it has changed.
+    pub broken: bool,
+    /// Counts the times that all keys were unwatched, since marks may still be on their way then.
+    pub round: u64,
+    /// The first error among the keys of the WATCH that is being answered.
+    pub error: Option<Reply>,
+}
+
+impl Watches {
+    pub fn held_bytes(&self) -> usize {
+        self.key_bytes
+    }
+
+    /// Returns the reply to the WATCH, with its last key.
+    pub fn handle_mark(
+        &mut self,
+        key: Bytes,
+        round: u64,
+        last: bool,
+        reply: Reply,
+    ) -> Option<Reply> {
+        match reply {
+            Reply::Bulk(mark) if round == self.round => {
+                self.marked.push(Watch { key, mark: Bytes::copy_from_slice(&mark) });
+            }
+            Reply::Bulk(_) => {}
+            error => {
+                self.broken |= round == self.round;
+                self.error.get_or_insert(error);
+            }
+        }
+        last.then(|| self.error.take().unwrap_or(Reply::OK))
+    }
+
+    /// Unwatches all keys, and returns them as they were.
+    pub fn take(&mut self) -> Watches {
+        let next =
+            Watches { round: self.round + 1, error: self.error.take(), ..Watches::default() };
+        std::mem::replace(self, next)
+    }
+}

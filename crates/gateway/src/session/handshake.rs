@@ -1,0 +1,172 @@
+//! What clients send as they connect.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use onetrip_commands::{Reply, parse_integer};
+
+use super::describe::REDIS_VERSION;
+use super::state::{Handled, Session};
+use super::verbs::{unknown_subcommand, wrong_arity};
+use crate::resp::Version;
+
+/// Slows down guessing.
+const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(100);
+const MAX_NAME_BYTES: usize = 256;
+
+pub fn ping(args: Vec<Bytes>) -> Reply {
+    match &args[..] {
+        [] => Reply::Status(Bytes::from_static(b"PONG")),
+        [text] => Reply::bulk(text),
+        _ => wrong_arity("ping"),
+    }
+}
+
+pub fn select(database: &[u8]) -> Reply {
+    match parse_integer(database) {
+        Some(0) => Reply::OK,
+        Some(index) if i32::try_from(index).is_ok() => Reply::error("ERR DB index is out of range"),
+        Some(_) => {
+            Reply::error("ERR value is out of range, value must between -2147483648 and 2147483647")
+        }
+        None => Reply::error("ERR value is not an integer or out of range"),
+    }
+}
+
+impl Session {
+    pub(super) fn auth(&mut self, args: Vec<Bytes>) -> Handled {
+        let (user, password) = match &args[..] {
+            [_] if self.shared.security.users.anonymous().is_some() => {
+                return Err(Reply::error(
+                    "ERR AUTH <password> called without any password configured for the default \
+                     user. Are you sure your configuration is correct?",
+                ));
+            }
+            [password] => (Bytes::from_static(b"default"), password.clone()),
+            [user, password] => (user.clone(), password.clone()),
+            _ => return Err(Reply::error("ERR syntax error")),
+        };
+        self.log_in(user, password, |session| session.answer(Reply::OK))
+    }
+
+    fn log_in(
+        &mut self,
+        user: Bytes,
+        password: Bytes,
+        then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
+    ) -> Handled {
+        let shared = self.shared.clone();
+        let check = async move {
+            let access = shared.security.users.login(&user, &password).await;
+            if access.is_none() {
+                tokio::time::sleep(WRONG_PASSWORD_DELAY).await;
+            }
+            access
+        };
+        self.after(check, |session, access| {
+            let wrong =
+                || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
+            session.access = Some(access.ok_or_else(wrong)?);
+            then(session)
+        })
+    }
+
+    pub(super) fn hello(&mut self, args: Vec<Bytes>) -> Handled {
+        let version = match args.first().map(|version| parse_integer(version)) {
+            None => self.version,
+            Some(Some(2)) => Version::Resp2,
+            Some(Some(3)) => Version::Resp3,
+            Some(Some(_)) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+            Some(None) => {
+                return Err(Reply::error("ERR Protocol version is not an integer or out of range"));
+            }
+        };
+        let (mut login, mut name) = (None, self.name.clone());
+        let mut options = args.get(1..).unwrap_or_default();
+        while let [option, rest @ ..] = options {
+            match (&option.to_ascii_uppercase()[..], rest) {
+                (b"AUTH", [user, password, rest @ ..]) => {
+                    (login, options) = (Some((user.clone(), password.clone())), rest);
+                }
+                (b"SETNAME", [given, rest @ ..]) => (name, options) = (checked_name(given)?, rest),
+                _ => return Err(Reply::error("ERR Syntax error in HELLO option")),
+            }
+        }
+        let greet = move |session: &mut Session| {
+            (session.version, session.name) = (version, name);
+            session.answer(session.hello_reply())
+        };
+        match login {
+            Some((user, password)) => self.log_in(user, password, greet),
+            None if self.is_logged_in() => greet(self),
+            None => Err(Reply::error(
+                "NOAUTH log in first, or use HELLO <proto> AUTH <user> <password>",
+            )),
+        }
+    }
+
+    /// Libraries choose their behaviour by these, so they describe the Redis that we behave as.
+    fn hello_reply(&self) -> Reply {
+        let fields = [
+            ("server", Reply::bulk("redis")),
+            ("version", Reply::bulk(REDIS_VERSION)),
+            ("proto", Reply::Int(self.version as i64)),
+            ("id", Reply::Int(self.stream.0 as i64)),
+            ("mode", Reply::bulk("standalone")),
+            ("role", Reply::bulk("master")),
+            ("modules", Reply::Array(Vec::new())),
+        ];
+        Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
+    }
+
+    pub(super) fn client(&mut self, args: &[Bytes]) -> Reply {
+        match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
+            (b"ID", []) => Reply::Int(self.stream.0 as i64),
+            (b"GETNAME", []) => self.name.clone().into(),
+            (b"SETNAME", [name]) => {
+                checked_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
+            }
+            (b"SETINFO", [field, _])
+                if matches!(&field.to_ascii_uppercase()[..], b"LIB-NAME" | b"LIB-VER") =>
+            {
+                Reply::OK
+            }
+            (b"INFO", []) => {
+                let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
+                Reply::bulk(format!(
+                    "id={} name={name} db=0 resp={}\n",
+                    self.stream.0, self.version as u8
+                ))
+            }
+            (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {
+                let name = String::from_utf8_lossy(&args[0]);
+                Reply::error(format!(
+                    "ERR unknown subcommand 'CLIENT {name}': Onetrip does not support \
+                     client-side caching"
+                ))
+            }
+            _ => unknown_subcommand("CLIENT", &args[0], "ID, GETNAME, SETNAME, SETINFO and INFO"),
+        }
+    }
+
+    pub(super) fn reset(&mut self) -> Reply {
+        (self.block, self.name, self.version) = (None, None, Version::Resp2);
+        self.access = self.shared.security.users.anonymous();
+        self.watches.take();
+        Reply::Status(Bytes::from_static(b"RESET"))
+    }
+}
+
+fn checked_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {
+    if !name.iter().all(u8::is_ascii_graphic) {
+        return Err(Reply::error(
+            "ERR Client names cannot contain spaces, newlines or special characters.",
+        ));
+    }
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Reply::error(format!(
+            "ERR a client's name may have {MAX_NAME_BYTES} bytes at most"
+        )));
+    }
+    Ok((!name.is_empty()).then(|| Bytes::copy_from_slice(name)))
+}

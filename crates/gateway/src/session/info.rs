@@ -1,0 +1,133 @@
+//! INFO, with the fields of Redis's that monitoring reads and that mean something here.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use onetrip_commands::Reply;
+
+use super::describe::REDIS_VERSION;
+use super::state::{Handled, Session};
+use crate::key_count;
+use crate::shared::Shared;
+
+/// An INFO that does not name the keyspace makes do with a count of this age. Libraries send one as
+/// they connect.
+const INCIDENTAL_COUNT_AGE: Duration = Duration::from_secs(10);
+
+fn names(wanted: &[Bytes], section: &str) -> bool {
+    wanted.iter().any(|word| word.eq_ignore_ascii_case(section.as_bytes()))
+}
+
+fn shows(wanted: &[Bytes], section: &str) -> bool {
+    wanted.is_empty()
+        || [section, "all", "default", "everything"].iter().any(|name| names(wanted, name))
+}
+
+impl Session {
+    /// INFO outside a block, where it can wait for the keys to be counted.
+    pub(super) fn info(&mut self, wanted: Vec<Bytes>) -> Handled {
+        if !shows(&wanted, "keyspace") {
+            return self.answer(info(&self.shared, &wanted));
+        }
+        let is_incidental = wanted.is_empty() || names(&wanted, "default");
+        let shared = self.shared.clone();
+        self.answer_in_turn(async move {
+            key_count::refresh(
+                &shared.key_count,
+                &shared.client,
+                if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO },
+            )
+            .await;
+            Ok(info(&shared, &wanted))
+        })
+    }
+}
+
+/// It shows the latest count of the keys, however old.
+pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
+    let (gateway, client, map) = (shared.stats(), shared.client.stats(), shared.client.map());
+    let (memory, key_count, errors) =
+        (shared.admin.memory(), shared.key_count.latest(), shared.errors.totals());
+    let completed =
+        [&client.fast_writes, &client.ordered_writes, &client.fast_reads, &client.ordered_reads];
+    let line = |field: &str, value: &dyn Display| format!("{field}:{value}\r\n");
+    let mebibytes = |bytes: u64| format!("{:.2}M", bytes as f64 / f64::from(1 << 20));
+
+    let mut own = vec![
+        line("regions", &map.regions.join(",")),
+        line("shards", &map.shards()),
+        line("fast_writes", &client.fast_writes.count()),
+        line("ordered_writes", &client.ordered_writes.count()),
+        line("pending_commands", &client.pending),
+    ];
+    let mut keyspace = Vec::new();
+    if let Some((count, age)) = key_count {
+        own.push(line("keys_counted_seconds_ago", &age.as_secs()));
+        own.push(line("keys_estimated", &u8::from(count.is_estimate)));
+        let counts = format!("keys={},expires={},avg_ttl=0", count.keys, count.expiring);
+        keyspace.extend((count.keys > 0).then(|| line("db0", &counts)));
+    }
+    let sections = [
+        (
+            "Server",
+            vec![
+                line("redis_version", &REDIS_VERSION),
+                line("redis_mode", &"standalone"),
+                line("onetrip_version", &env!("CARGO_PKG_VERSION")),
+                line("process_id", &std::process::id()),
+                line("uptime_in_seconds", &shared.started.elapsed().as_secs()),
+            ],
+        ),
+        (
+            "Clients",
+            vec![
+                line("connected_clients", &gateway.connections),
+                line("maxclients", &shared.limits.max_connections),
+            ],
+        ),
+        (
+            "Memory",
+            vec![
+                line("used_memory", &memory.resident_bytes),
+                line("used_memory_human", &mebibytes(memory.resident_bytes)),
+                line("used_memory_rss", &memory.resident_bytes),
+                line("maxmemory", &memory.budget_bytes),
+                line("maxmemory_human", &mebibytes(memory.budget_bytes)),
+                line("maxmemory_policy", &"noeviction"),
+            ],
+        ),
+        ("Persistence", vec![line("loading", &0)]),
+        (
+            "Stats",
+            vec![
+                line("total_connections_received", &gateway.accepted_connections),
+                line(
+                    "total_commands_processed",
+                    &completed.iter().map(|times| times.count()).sum::<u64>(),
+                ),
+                line("rejected_connections", &gateway.refused_connections),
+                line("evicted_keys", &0),
+                line("total_error_replies", &errors.values().sum::<u64>()),
+            ],
+        ),
+        ("Replication", vec![line("role", &"master"), line("connected_slaves", &0)]),
+        (
+            "Errorstats",
+            errors
+                .iter()
+                .map(|(code, count)| format!("errorstat_{code}:count={count}\r\n"))
+                .collect(),
+        ),
+        ("Cluster", vec![line("cluster_enabled", &0)]),
+        ("Onetrip", own),
+        ("Keyspace", keyspace),
+    ];
+    let shown = sections.into_iter().filter(|(name, _)| shows(wanted, name));
+    Reply::bulk(
+        shown
+            .map(|(name, lines)| format!("# {name}\r\n{}", lines.concat()))
+            .collect::<Vec<_>>()
+            .join("\r\n"),
+    )
+}

@@ -1,0 +1,204 @@
+//! A connection's state between commands, and the ways in which any command can be answered.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use onetrip_client::{StreamId, moment};
+use onetrip_commands::{Command, Once, Op, Reply, limits};
+use onetrip_transport::{Access, BoxFuture, IoThread};
+
+use super::block::{Block, Watches};
+use crate::replies::{Purpose, Replies};
+use crate::resp::Version;
+use crate::shared::Shared;
+
+/// About what the client charges for a command beyond its program.
+const COMMAND_OVERHEAD_BYTES: usize = 448;
+
+const COMMANDS_BEFORE_LOGIN: usize = 16;
+
+const REQUEST_BYTES_BEFORE_LOGIN: usize = 4 << 10;
+
+/// An error ends the command, and is its reply.
+pub(super) type Handled = Result<(), Reply>;
+
+pub(super) type Continuation = Box<dyn FnOnce(&mut Session) -> Handled + Send>;
+
+pub(super) struct Suspended {
+    /// If set, `work` does not start until all earlier commands have been answered.
+    pub(super) behind_earlier: bool,
+    pub(super) work: BoxFuture<Continuation>,
+}
+
+pub struct Session {
+    pub(super) shared: Arc<Shared>,
+    pub(super) stream: StreamId,
+    pub(super) replies: Replies,
+    pub(super) version: Version,
+    /// `None` until it has logged in.
+    pub(super) access: Option<Access>,
+    pub(super) name: Option<Bytes>,
+    /// Set between MULTI and EXEC.
+    pub(super) block: Option<Block>,
+    pub(super) watches: Watches,
+    pub(super) suspended: Option<Suspended>,
+    pub(super) closing: bool,
+    /// While set, commands on data are refused.
+    pub(super) is_shedding: bool,
+}
+
+impl Session {
+    pub fn new(shared: Arc<Shared>, thread: IoThread) -> Session {
+        Session {
+            access: shared.security.users.anonymous(),
+            shared,
+            stream: StreamId::fresh(),
+            replies: Replies::new(thread),
+            version: Version::Resp2,
+            name: None,
+            block: None,
+            watches: Watches::default(),
+            suspended: None,
+            closing: false,
+            is_shedding: false,
+        }
+    }
+
+    pub fn wants_commands(&self) -> bool {
+        // Half of what the client takes for one shard, so that a deep pipeline is slowed down
+        // before it, or anybody else, is refused.
+        let bounds = self.shared.client.settings();
+        let most_commands =
+            if self.is_logged_in() { bounds.max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
+        let has_room = self.replies.len() < most_commands
+            && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
+        has_room && !self.closing && self.suspended.is_none()
+    }
+
+    /// Has the following commands on data refused, or served again. See [`crate::shedding`].
+    pub fn set_shedding(&mut self, is_shedding: bool) {
+        self.is_shedding = is_shedding;
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
+    /// Whether it is waiting for the cluster, rather than for its client.
+    pub fn is_waiting(&self) -> bool {
+        !self.replies.is_empty() || self.suspended.is_some()
+    }
+
+    pub fn is_logged_in(&self) -> bool {
+        self.access.is_some()
+    }
+
+    pub fn request_limit_bytes(&self) -> usize {
+        if self.is_logged_in() { limits::REQUEST_BYTES } else { REQUEST_BYTES_BEFORE_LOGIN }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.replies.held_bytes()
+            + self.watches.held_bytes()
+            + self.block.as_ref().map_or(0, Block::held_bytes)
+    }
+
+    /// Whether a suspended command was only waiting for its turn, which has come.
+    pub fn can_resume(&self) -> bool {
+        self.suspended.as_ref().is_some_and(|suspended| suspended.behind_earlier)
+            && self.replies.is_empty()
+    }
+
+    pub(super) fn run(&mut self, op: Op, once: Option<Once>) -> Handled {
+        if self.block.is_some() {
+            return self.queue(op);
+        }
+        self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
+        Ok(())
+    }
+
+    pub(super) fn submit(&mut self, command: Command, purpose: Purpose) {
+        let (recipient, ticket) = self.replies.expect(
+            purpose,
+            self.version,
+            command.program.len() + COMMAND_OVERHEAD_BYTES,
+        );
+        if self.shared.draining.load(Relaxed) {
+            let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
+            return recipient.complete(ticket, Err(why));
+        }
+        self.shared.client.submit_to(self.stream, command, recipient, ticket);
+    }
+
+    pub(super) fn answer(&mut self, reply: Reply) -> Handled {
+        self.replies.push(reply, self.version);
+        Ok(())
+    }
+
+    pub(super) fn require(&self, needed: Access, what: &str) -> Handled {
+        match self.access {
+            None => Err(login_required()),
+            Some(access) if access >= needed => Ok(()),
+            Some(_) => Err(Reply::error(format!(
+                "NOPERM this user has no permissions to run '{what}' commands"
+            ))),
+        }
+    }
+
+    /// Starts no further command until `work` is done and `then` has run.
+    pub(super) fn after<T: Send + 'static>(
+        &mut self,
+        work: impl Future<Output = T> + Send + 'static,
+        then: impl FnOnce(&mut Session, T) -> Handled + Send + 'static,
+    ) -> Handled {
+        let work = Box::pin(async move {
+            let result = work.await;
+            Box::new(|session: &mut Session| then(session, result)) as Continuation
+        });
+        self.suspended = Some(Suspended { behind_earlier: false, work });
+        Ok(())
+    }
+
+    /// As [`Session::after`], but first lets all earlier commands finish, so that `work` sees their
+    /// effects.
+    pub(super) fn after_earlier<T: Send + 'static>(
+        &mut self,
+        work: impl Future<Output = T> + Send + 'static,
+        then: impl FnOnce(&mut Session, T) -> Handled + Send + 'static,
+    ) -> Handled {
+        self.after(work, then)?;
+        self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = true);
+        Ok(())
+    }
+
+    pub(super) fn answer_in_turn(
+        &mut self,
+        work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
+    ) -> Handled {
+        self.after_earlier(work, |session, reply| session.answer(reply?))
+    }
+
+    pub(super) fn queue(&mut self, op: Op) -> Handled {
+        let block = self.block.as_mut().expect("only called inside a MULTI");
+        if !block.doomed {
+            block.bytes += op.size();
+            if block.bytes > limits::REQUEST_BYTES {
+                return Err(too_large());
+            }
+            block.ops.push(op);
+        }
+        self.answer(Reply::Status(Bytes::from_static(b"QUEUED")))
+    }
+}
+
+pub(super) fn login_required() -> Reply {
+    Reply::error("NOAUTH Authentication required.")
+}
+
+pub(super) fn too_large() -> Reply {
+    let limit = limits::REQUEST_BYTES;
+    Reply::error(format!(
+        "ERR the request's size in bytes is over the limit of {limit}; nothing was changed"
+    ))
+}

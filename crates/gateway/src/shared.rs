@@ -1,0 +1,93 @@
+//! What all connections of a gateway share, and what it needs from its node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use bytes::Bytes;
+use onetrip_client::Client;
+use onetrip_commands::Reply;
+use onetrip_transport::{BoxFuture, BufferBudget, Security};
+
+use crate::cursors::Cursors;
+use crate::directory::Directory;
+use crate::error_counts::ErrorCounts;
+use crate::key_count::KeyCounter;
+use crate::scripts::Scripts;
+
+/// The gateway's settings.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Further connections are refused. The limit on open files may lower this.
+    pub max_connections: usize,
+    /// Bound on the large buffers of all connections together. Beyond it, one that grows past an
+    /// even share is closed.
+    pub buffer_bytes: usize,
+    /// How long the ONCE tokens of this gateway's clients are kept.
+    pub once_ttl_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { max_connections: 18_000, buffer_bytes: 512 << 20, once_ttl_ms: 600_000 }
+    }
+}
+
+/// Answers `ONETRIP <subcommand> ...`. Any user may ask for `STATUS`; the rest is for admins.
+pub trait Admin: Send + Sync + 'static {
+    /// `args` starts with the subcommand. The future runs on an IO thread, so it must not block,
+    /// and it is dropped if the connection breaks.
+    fn call(&self, args: Vec<Bytes>) -> BoxFuture<Reply>;
+
+    /// The same for `FEED <subcommand> ...`, which is for any user. Its replies are large, so they
+    /// come encoded already, in parts, and alike for both versions of the protocol.
+    fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;
+
+    /// For INFO. It runs on an IO thread too.
+    fn memory(&self) -> Memory;
+}
+
+/// The whole node's.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    /// What the process holds now.
+    pub resident_bytes: u64,
+    /// What it is meant to stay within.
+    pub budget_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GatewayStats {
+    pub connections: u64,
+    /// These are totals since the start.
+    pub accepted_connections: u64,
+    pub refused_connections: u64,
+}
+
+pub(crate) struct Shared {
+    pub client: Client,
+    pub limits: Limits,
+    pub security: Security,
+    pub admin: Arc<dyn Admin>,
+    pub directory: Arc<Directory>,
+    pub scripts: Scripts,
+    pub cursors: Cursors,
+    pub key_count: Arc<KeyCounter>,
+    pub errors: ErrorCounts,
+    pub started: Instant,
+    pub draining: AtomicBool,
+    pub buffers: Arc<BufferBudget>,
+    pub connections: AtomicUsize,
+    pub accepted: AtomicU64,
+    pub refused: AtomicU64,
+}
+
+impl Shared {
+    pub fn stats(&self) -> GatewayStats {
+        GatewayStats {
+            connections: self.connections.load(Relaxed) as u64,
+            accepted_connections: self.accepted.load(Relaxed),
+            refused_connections: self.refused.load(Relaxed),
+        }
+    }
+}

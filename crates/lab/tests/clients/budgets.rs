@@ -1,0 +1,105 @@
+//! What one client, or a stranger, can take from a node.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use onetrip_commands::limits;
+use onetrip_lab::UpOptions;
+use onetrip_lab::resp::encode;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+/// A counter of the node's process, from a file of `/proc/PID`.
+fn process_counter(cluster: &Cluster, file: &str, name: &str) -> u64 {
+    let text =
+        std::fs::read_to_string(format!("/proc/{}/{file}", cluster.node(0).pid.unwrap())).unwrap();
+    let line = text.lines().find(|line| line.starts_with(name)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn strangers_keep_nobody_out_of_the_redis_and_http_ports() {
+    let cluster = Cluster::start("single-node", |options| {
+        UpOptions { password: Some("secret".into()), ..options }.set("max_connections", 32)
+    });
+    let node = cluster.node(0);
+    let hold = |address: &str, count| {
+        (0..count).map(|_| TcpStream::connect(address).unwrap()).collect::<Vec<_>>()
+    };
+
+    let _silent = hold(&node.resp, 64);
+    Wire::open(&node.resp).expect(&[("AUTH secret", "+OK"), ("INCR n", ":1")]);
+
+    let (silent, mut answer) = (hold(&node.http, 260), String::new());
+    let mut probe = TcpStream::connect(&node.http).unwrap();
+    probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+    probe.read_to_string(&mut answer).unwrap();
+    assert!(answer.ends_with("ok\n"), "{answer}");
+    // It was not answered by waiting until they had timed out.
+    let mut earlier = &silent[250];
+    earlier.set_read_timeout(Some(std::time::Duration::from_millis(200))).unwrap();
+    assert_eq!(earlier.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
+fn replies_for_a_closed_connection_take_no_memory() {
+    let cluster =
+        Cluster::start("single-node", |options| options.set("memory_mb", 512).set("shards", 1));
+    let (mut wire, mut requests) = (Wire::open(&cluster.node(0).resp), Vec::new());
+    let keys: Vec<_> = (0..1600).map(|key| format!("{{a}}{}", key % 16)).collect();
+    for key in &keys[..16] {
+        assert_eq!(wire.call(&["SET", key, &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
+    }
+    keys.iter().for_each(|key| encode(&mut requests, &["GET", key]));
+    let mut gone = Wire::open(&cluster.node(0).resp);
+    gone.write(&requests).unwrap();
+    gone.read();
+    drop(gone);
+    // It waits behind all those reads of its key.
+    while wire.call(&["DEL", &keys[15]]).text.starts_with('-') {}
+    let peak_mb = process_counter(&cluster, "status", "VmHWM") >> 10;
+    assert!(peak_mb < 512, "the node took {peak_mb} MB");
+}
+
+#[test]
+fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
+    let cluster =
+        Cluster::start("three-regions", |options| options.set("memory_mb", 2048).set("shards", 1));
+    let (mut wire, mut other) =
+        (Wire::open(&cluster.node(1).resp), Wire::open(&cluster.node(0).resp));
+    assert_eq!(wire.call(&["SET", "v", &"x".repeat(16_000)]).text, "+OK");
+    wire.expect(&[("GET v", "$x"); 1000]);
+    drop(wire);
+    // Twelve apply batches' time. The log and the store may each still be writing the 16 MB once.
+    let before = process_counter(&cluster, "io", "wchar");
+    for _ in 0..30 {
+        other.expect(&[("INCR n", ":")]);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    let written_mb = (process_counter(&cluster, "io", "wchar") - before) >> 20;
+    assert!(written_mb < 40, "{written_mb} MB were written");
+}
+
+#[test]
+fn a_pipeline_of_costly_reads_holds_up_nobody_else() {
+    let cluster = Cluster::start("three-regions", |options| options.set("shards", 1));
+    let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
+    let elections =
+        || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
+    let keys: Vec<_> = (0..40).map(|key| key.to_string()).collect();
+    let (value, mut requests) = ("x".repeat(limits::VALUE_BYTES), Vec::new());
+    keys.iter().for_each(|key| encode(&mut requests, &["SET", key, &value]));
+    hog.write(&requests).unwrap();
+    keys.iter().for_each(|_| assert_eq!(hog.read().unwrap().text, "+OK"));
+    // Until then the values are in the leader's log, and reading them costs nothing.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    let (before, mut requests) = (elections(), Vec::new());
+    (0..1000).for_each(|_| encode(&mut requests, &[&["EXISTS".to_owned()], &keys[..]].concat()));
+    hog.write(&requests).unwrap();
+    for number in 1..=20 {
+        good.expect(&[("EVAL \"return redis.call('INCR', KEYS[1])\" 1 n", &format!(":{number}"))]);
+    }
+    assert_eq!(elections(), before);
+}

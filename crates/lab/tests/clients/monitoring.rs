@@ -1,0 +1,107 @@
+//! What monitoring sees: INFO, the status with its window and history, and the metrics that our
+//! dashboard names.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use onetrip_lab::process::wait_for;
+use serde_json::Value;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana/onetrip.json");
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+
+fn get(cluster: &Cluster, path: &str) -> String {
+    let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    std::io::read_to_string(socket).unwrap().split_once("\r\n\r\n").unwrap().1.into()
+}
+
+fn metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("onetrip_")).collect()
+}
+
+#[test]
+fn every_metric_that_the_dashboard_or_an_alert_names_exists() {
+    let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
+    assert!(
+        dashboard["panels"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|panel| panel["targets"][0]["expr"].is_string())
+    );
+    let cluster = Cluster::start("three-regions", |options| options);
+    let page = get(&cluster, "/metrics");
+    let samples: String =
+        page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
+    for named in [DASHBOARD, ALERTS].map(metric_names) {
+        let missing: Vec<_> = named.difference(&metric_names(&samples)).copied().collect();
+        assert!(named.len() > 5 && missing.is_empty(), "no node has {missing:?}");
+    }
+}
+
+#[test]
+fn info_counts_keys_memory_and_errors() {
+    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 512));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    assert_eq!(wire.call(&["INFO", "keyspace"]).text, "$# Keyspace\r\n");
+    // More than a page for each of the four shards.
+    let pairs: Vec<_> = (0..10_000).flat_map(|n| [format!("key{n}"), "v".into()]).collect();
+    wire.call(&["MSET"].into_iter().chain(pairs.iter().map(String::as_str)).collect::<Vec<_>>());
+    wire.expect(&[
+        ("ONCE t SET session 1 EX 9000", "+OK"),
+        ("HSET bag a 1 b 2", ":2"),
+        ("GET bag", "-WRONGTYPE"),
+        ("SUBSCRIBE news", "-ERR unknown command 'SUBSCRIBE': Onetrip does not support pub/sub"),
+        (
+            "CLIENT TRACKING ON",
+            "-ERR unknown subcommand 'CLIENT TRACKING': Onetrip does not support client-side",
+        ),
+    ]);
+    // On a slow machine the count may take longer than INFO waits.
+    let counted = || Ok(Some(wire.call(&["INFO", "all"]).text).filter(|info| info.contains("db0")));
+    let info = wait_for(Duration::from_secs(120), counted).unwrap().unwrap();
+    for line in [
+        "db0:keys=10002,expires=1,avg_ttl=0",
+        "keys_estimated:0",
+        "maxmemory:536870912",
+        "errorstat_ERR:count=2",
+        "errorstat_WRONGTYPE:count=1",
+        "total_error_replies:3",
+    ] {
+        assert!(info.lines().any(|shown| shown == line), "no {line} in {info}");
+    }
+    let used = info.lines().find_map(|line| line.strip_prefix("used_memory:")).unwrap();
+    assert!(used.parse::<u64>().unwrap() > 1 << 20);
+}
+
+#[test]
+fn the_status_has_recent_requests_and_their_history() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    for _ in 0..50 {
+        wire.expect(&[("INCR n", ":")]);
+        wire.expect(&[("GET n", "$")]);
+    }
+    let count = |requests: &Value, kinds: &[&str]| {
+        kinds.iter().map(|kind| requests[kind].as_u64().unwrap()).sum::<u64>()
+    };
+    let has_all = |requests: Vec<&Value>| {
+        let total = |kinds| requests.iter().map(|requests| count(requests, kinds)).sum::<u64>();
+        total(&["fast_writes", "ordered_writes"]) == 50 && total(&["reads"]) >= 50
+    };
+    let has_history = || {
+        let status: Value = serde_json::from_str(&get(&cluster, "/status.json")).unwrap();
+        let steps = status["history"].as_array().unwrap().iter().map(|step| &step["requests"]);
+        Ok((has_all(steps.collect()) && has_all(vec![&status["recent"]])).then_some(()))
+    };
+    wait_for(Duration::from_secs(50), has_history).unwrap().expect("the requests never showed");
+    let shown = cluster.onetrip(&cluster.node(0).name, &["status"]).unwrap().stdout;
+    assert!(String::from_utf8(shown).unwrap().contains("in the last 60 s: "));
+}

@@ -1,0 +1,125 @@
+//! Sets and sorted sets through a failover and through a backup.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use onetrip_lab::Fault;
+use onetrip_lab::check::health::Status;
+use onetrip_lab::resp::Value;
+
+use crate::harness::{TestCluster, eventually};
+
+const MEMBERS: usize = 500;
+
+fn words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+/// Makes a set, and a sorted set in which all have ten points.
+fn fill(cluster: &TestCluster, node: &str, set: &str, board: &str) {
+    for (start, score) in [(format!("SADD {set}"), ""), (format!("ZADD {board}"), " 10")] {
+        let members = String::from_iter((0..MEMBERS).map(|member| format!("{score} m{member}")));
+        let reply =
+            cluster.insist(node, &words(&format!("ONCE fill{} {start}{members}", score.len())));
+        assert_eq!(reply.int(), Some(MEMBERS as i64));
+    }
+}
+
+fn items(reply: Value) -> Vec<Value> {
+    let Value::Array(items) = reply else { panic!("{reply}") };
+    items
+}
+
+#[test]
+fn random_pops_that_no_log_holds_are_replayed_with_the_same_members() {
+    // An election would stop the fast path until the stall ends, so a slow machine must not cause
+    // one.
+    let cluster = TestCluster::with(|options| {
+        options.set("leader_regions", "us-east").set("election_timeout_ms", 2000)
+    });
+    cluster.wait_until("us-east leads", |status| {
+        status.leaders().iter().map(|it| &it.name).eq(["us-east-1"])
+    });
+    fill(&cluster, "eu-1", "{ana}:loot", "{ana}:board");
+    cluster.wait_until("the player has a home", Status::is_idle);
+
+    // With the log stalled, only the fast path answers.
+    cluster.apply(Fault::StallLog);
+    let mut client = cluster.client("eu-1");
+    let mut popped = Vec::new();
+    for round in 1..=5 {
+        popped.push(client.call(&words(&format!("ONCE pop{round} SPOP {{ana}}:loot 3"))).unwrap());
+        assert_eq!(
+            client.call(&words("ZINCRBY {ana}:board 1 m7")).unwrap().int(),
+            Some(10 + round)
+        );
+    }
+    cluster.apply(Fault::kill(["us-east-1"]));
+    cluster.apply(Fault::Heal);
+
+    assert_eq!(cluster.insist("sa-1", &words("ONCE pop1 SPOP {ana}:loot 3")), popped[0]);
+    let left = items(cluster.insist("sa-1", &words("SMEMBERS {ana}:loot")));
+    let all: Vec<_> =
+        popped.into_iter().flat_map(items).chain(left).map(|member| member.to_string()).collect();
+    assert_eq!((all.len(), BTreeSet::from_iter(all).len()), (MEMBERS, MEMBERS));
+    assert_eq!(
+        cluster.insist("sa-1", &words("ZREVRANGE {ana}:board 0 0 WITHSCORES")).to_string(),
+        r#"["m7", "15"]"#
+    );
+    cluster.apply(Fault::start(["us-east-1"]));
+    cluster.assert_settles();
+}
+
+/// Moves a member from the first set to the second, and a point from the first board to the second.
+const TRANSFER: &str = "
+    local member = redis.call('SPOP', KEYS[1])
+    redis.call('SADD', KEYS[2], member .. KEYS[1])
+    redis.call('ZINCRBY', KEYS[3], -1, ARGV[1])
+    return redis.call('ZINCRBY', KEYS[4], 1, ARGV[1])";
+
+#[test]
+fn a_backup_taken_during_transfers_across_shards_has_every_member_and_point() {
+    let cluster = TestCluster::on("three-regions");
+    let nodes = cluster.names();
+    fill(&cluster, &nodes[0], "{a}set", "{a}board");
+    fill(&cluster, &nodes[0], "{b}set", "{b}board");
+    cluster.insist(&nodes[0], &words("EXPIRE {b}board 9000"));
+    let file = cluster.dir().join("backup");
+    let (stop, transfers) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let mut client = cluster.client(&nodes[1]);
+        scope.spawn(move || {
+            for round in (0..MEMBERS).take_while(|_| !stop.load(SeqCst)) {
+                let keys = words("4 {a}set {b}set {a}board {b}board");
+                let reply = client
+                    .call(&[&["EVAL", TRANSFER], &keys[..], &[&format!("m{round}")]].concat());
+                assert_eq!(reply.unwrap().int(), Some(11));
+                transfers.fetch_add(1, SeqCst);
+            }
+        });
+        eventually("transfers have begun", || (transfers.load(SeqCst) >= 3).then_some(()));
+        let taken =
+            cluster.onetrip(&nodes[0], &["backup", "--to", file.to_str().unwrap()]).unwrap();
+        stop.store(true, SeqCst);
+        assert!(taken.status.success());
+    });
+
+    let restored = TestCluster::on("single-node");
+    let node = &restored.names()[0];
+    assert!(
+        restored
+            .onetrip(node, &["restore", "--from", file.to_str().unwrap()])
+            .unwrap()
+            .status
+            .success()
+    );
+    let ask = |line| restored.insist(node, &words(line));
+    let moved = ask("ZCOUNT {b}board 11 11").int().unwrap() as usize;
+    assert!(moved >= 3);
+    assert_eq!(items(ask("SMEMBERS {a}set")).len(), MEMBERS - moved);
+    assert_eq!(items(ask("SMEMBERS {b}set")).len(), MEMBERS + moved);
+    assert_eq!(ask("ZUNIONSTORE sum 2 {a}board {b}board").int(), Some(MEMBERS as i64));
+    assert_eq!(ask("ZCOUNT sum 20 20").int(), Some(MEMBERS as i64));
+    assert!(ask("TTL {b}board").int().unwrap() > 0);
+    assert_eq!(items(items(ask("SCAN 0 TYPE zset")).remove(1)).len(), 3);
+}

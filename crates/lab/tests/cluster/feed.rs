@@ -1,0 +1,318 @@
+//! The change feed, through `onetrip feed` and through the Redis protocol.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use onetrip_lab::feed::{Change, Consumer, Copy, Held, read_store};
+use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, UpOptions};
+use rand::prelude::*;
+
+use crate::harness::{TestCluster, eventually};
+
+fn consumer(cluster: &TestCluster, name: &str) -> Consumer {
+    Consumer { cursor: cluster.dir().join(name), backup: None }
+}
+
+/// One run of `onetrip feed`, without `--follow`.
+fn try_read(cluster: &TestCluster, node: &str, consumer: &Consumer) -> anyhow::Result<Vec<Change>> {
+    let take = |all: &mut Vec<Change>, line: &[u8]| {
+        all.push(serde_json::from_slice(line)?);
+        Ok(())
+    };
+    consumer.start(&cluster.cluster()?, &[cluster.node(node)], false, Vec::new(), take)?.finish()
+}
+
+fn read(cluster: &TestCluster, node: &str, consumer: &Consumer) -> Vec<Change> {
+    try_read(cluster, node, consumer).unwrap()
+}
+
+#[track_caller]
+fn assert_refused(cluster: &TestCluster, node: &str, consumer: &Consumer, why: &str) {
+    let error = try_read(cluster, node, consumer).expect_err("it went on").to_string();
+    assert!(
+        error.contains("status: 3") && error.contains("FEEDGAP") && error.contains(why),
+        "{error}"
+    );
+}
+
+fn run(cluster: &TestCluster, node: &str, args: &[&str]) {
+    let output = cluster.onetrip(node, args).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Each key's changes, in the order in which they came.
+fn by_key(changes: &[Change]) -> BTreeMap<&str, Vec<String>> {
+    let mut keys = BTreeMap::<_, Vec<_>>::new();
+    for change in changes {
+        let words = [Some(&*change.change), change.value.as_deref()];
+        keys.entry(&*change.key)
+            .or_default()
+            .push(words.into_iter().flatten().collect::<Vec<_>>().join(" "));
+    }
+    keys
+}
+
+fn parts(reply: Value) -> Vec<Value> {
+    let Value::Array(parts) = reply else { panic!("{reply}") };
+    parts
+}
+
+fn text(reply: &Value) -> String {
+    String::from_utf8(reply.bytes().unwrap_or_else(|| panic!("{reply}")).into()).unwrap()
+}
+
+#[test]
+fn the_feed_has_each_acknowledged_write_once_and_nothing_else() {
+    let cluster = TestCluster::start();
+    let (far, mut client) = (consumer(&cluster, "cursor"), cluster.client("us-east-1"));
+    let mut call = |command: &str| client.call(&command.split(' ').collect::<Vec<_>>()).unwrap();
+    call("SET earlier 1");
+    assert_eq!(read(&cluster, "asia-1", &far), []);
+
+    for command in
+        ["ONCE t INCR {a}", "ONCE t INCR {a}", "WATCH {a} absent", "MULTI", "INCR {a}", "INCR {b}"]
+    {
+        call(command);
+    }
+    assert_eq!(call("EXEC"), Value::Array(vec![Value::Int(2), Value::Int(1)]));
+    assert!(
+        call("EVAL redis.call('DEL',KEYS[1],KEYS[2])error('undone') 2 {a} {b}").is_error("ERR")
+    );
+    call("SET brief 1 PX 1");
+    eventually("it has expired", || (call("GET brief") == Value::Nil).then_some(()));
+    // The other shards write their part only after this has been answered.
+    call("MSET {a} x {b} y {c} z");
+    let expected = [
+        ("brief", vec!["set 1", "expired"]),
+        ("{a}", vec!["set 1", "set 2", "set x"]),
+        ("{b}", vec!["set 1", "set y"]),
+        ("{c}", vec!["set z"]),
+    ];
+    let changes = read(&cluster, "asia-1", &far);
+    assert_eq!(format!("{:?}", by_key(&changes)), format!("{:?}", BTreeMap::from(expected)));
+    assert_eq!(read(&cluster, "sa-1", &far), []);
+
+    assert!(call("FLUSHDB").is_ok());
+    let changes = read(&cluster, "eu-1", &far);
+    assert_eq!(
+        by_key(&changes),
+        ["earlier", "{a}", "{b}", "{c}"].map(|key| (key, vec!["del".into()])).into()
+    );
+}
+
+#[test]
+fn a_redis_client_reads_the_feed_in_parts_and_waits_for_changes() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let (mut reader, mut writer) = (cluster.client(node), cluster.client(node));
+    let start = text(&reader.call(&["FEED", "NOW"]).unwrap());
+    reader.send(&["FEED", "READ", &start, "BLOCK", "0"]);
+    reader.flush().unwrap();
+    writer.call(&[&b"SET"[..], b"\xff", b"\r\n", b"PXAT", b"99999999999999"]).unwrap();
+    let change = parts(parts(parts(reader.receive().unwrap()).remove(1)).remove(0));
+    let after_position = Value::Array(change[2..].into()).to_string();
+    let expected =
+        r#"["key", "\xff", "change", "set", "value", "\r\n", "expires_ms", 99999999999999]"#;
+    assert_eq!(after_position, expected);
+
+    (0..40).for_each(|number| _ = writer.call(&["SET", &format!("key{number}"), "1"]).unwrap());
+    let end = text(&reader.call(&["FEED", "NOW"]).unwrap());
+    writer.call(&["SET", "later", "1"]).unwrap();
+    let mut counts = Vec::new();
+    for mut cursor in parts(reader.call(&["FEED", "SPLIT", &start, "2"]).unwrap()).iter().map(text)
+    {
+        let mut count = 0;
+        while let page =
+            parts(reader.call(&["FEED", "READ", &cursor, "COUNT", "3", "UNTIL", &end]).unwrap())
+            && std::mem::replace(&mut cursor, text(&page[0])) != cursor
+        {
+            count += parts(page[1].clone()).len();
+        }
+        counts.push(count);
+    }
+    assert!(counts.iter().sum::<usize>() == 41 && !counts.contains(&0), "{counts:?}");
+
+    let damaged = start.replacen("-0-", "-0-9", 1);
+    for bad in
+        [&["READ", &damaged][..], &["READ", &start, "COUNT"], &["SPLIT", &start, "5"], &["WHAT"]]
+    {
+        assert!(reader.call(&[&["FEED"], bad].concat()).unwrap().is_error("ERR"));
+    }
+}
+
+/// Commands on few keys in several shards, so that keys change their types and transactions meet.
+const COMMANDS: &[&str] = &[
+    "EVAL $TRADE 3 gold$A gold$B $A f$N",
+    "EVAL $TRADE 3 gold$B gold$A $B f$N",
+    "EVAL $FILL 1 $A $N",
+    "SET $A $N",
+    "SET $A $LONG$N KEEPTTL",
+    "SET $A $N PX 30$N",
+    "MSET $A $N $B $LONG",
+    "APPEND $A $N",
+    "HSET $A f$N $B",
+    "HDEL $A f$N",
+    "DEL $A $B",
+    "EXPIRE $A 900$N",
+    "PERSIST $A",
+    "SADD $A m$N m$B",
+    "SREM $A m$N",
+    "SMOVE $A $B m$N",
+    "ZINCRBY $A 0.$N m$B",
+    "ZPOPMIN $A",
+    "ZUNIONSTORE $A 2 $A $B",
+    "RENAME $A $B",
+    "COPY $A $B REPLACE",
+];
+
+fn random_command(rng: &mut StdRng) -> Vec<String> {
+    let trade = "redis.call('DECR', KEYS[1]) redis.call('INCR', KEYS[2]) redis.call('HSET', \
+        KEYS[3], ARGV[1], 1)";
+    let fill = "for i = 1, 700 do redis.call('HSET', KEYS[1], i, ARGV[1]) end";
+    let ([a, b, n], long) =
+        ([12, 12, 5].map(|below| rng.random_range(0..below).to_string()), "x".repeat(2000));
+    let blanks =
+        [("$A", &*a), ("$B", &b), ("$N", &n), ("$LONG", &long), ("$TRADE", trade), ("$FILL", fill)];
+    let fill_in = |word: &str| {
+        blanks.iter().fold(word.to_owned(), |word, (blank, text)| word.replace(blank, text))
+    };
+    COMMANDS.choose(rng).unwrap().split(' ').map(fill_in).collect()
+}
+
+fn differences(changes: &[Change], store: &BTreeMap<Vec<u8>, Held>) -> anyhow::Result<usize> {
+    let mut copy = Copy::default();
+    changes.iter().try_for_each(|change| copy.apply(change))?;
+    Ok(copy
+        .differences(store, SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64)
+        .len())
+}
+
+#[test]
+fn a_backup_and_the_feed_make_a_copy_of_the_store_through_a_failover() {
+    let cluster = TestCluster::on("three-regions");
+    let (names, backup) = (cluster.names(), cluster.dir().join("backup"));
+    let consumer = Consumer { backup: Some(backup.clone()), ..consumer(&cluster, "cursor") };
+    let (stop, done) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    let leader = cluster.leaders().remove(0);
+    let others: Vec<_> = names.iter().filter(|&name| *name != leader).collect();
+    let play = |seed: u64| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        for number in (0..).take_while(|_| !stop.load(SeqCst)) {
+            let command =
+                [vec!["ONCE".into(), format!("{seed}-{number}")], random_command(&mut rng)]
+                    .concat();
+            cluster.insist(
+                others[seed as usize % 2],
+                &command.iter().map(String::as_str).collect::<Vec<_>>(),
+            );
+            done.fetch_add(1, SeqCst);
+        }
+    };
+    let let_them_play = || {
+        let until = done.load(SeqCst) + 120;
+        eventually("commands are answered", || (done.load(SeqCst) > until).then_some(()))
+    };
+    let mut changes = std::thread::scope(|scope| {
+        (0..16).for_each(|seed| _ = scope.spawn(move || play(seed)));
+        let story = scope.spawn(|| {
+            let_them_play();
+            run(&cluster, others[0], &["backup", &format!("--to={}", backup.display())]);
+            let_them_play();
+            let mut changes = read(&cluster, &leader, &consumer);
+            cluster.apply(Fault::kill([&leader]));
+            let_them_play();
+            changes.extend(read(&cluster, others[1], &consumer));
+            let_them_play();
+            changes
+        });
+        let changes = story.join();
+        stop.store(true, SeqCst);
+        changes.unwrap()
+    });
+    // The end of this test needs a key that changed twice, which chance does not always provide.
+    // It is a new one, since a last write to a wallet would hide earlier changes that were skipped.
+    for token in ["earlier", "last"] {
+        assert!(cluster.insist(others[0], &["ONCE", token, "INCR", "twice"]).int().is_some());
+    }
+    changes.extend(read(&cluster, others[0], &consumer));
+    let store = read_store(&mut cluster.client(others[0])).unwrap();
+    assert_eq!(differences(&changes, &store).unwrap(), 0);
+
+    // The comparison notices a change that is skipped, out of order or repeated.
+    let last = changes.iter().rposition(|change| change.key == "twice").unwrap();
+    let earlier =
+        changes[..last].iter().rposition(|change| change.key == changes[last].key).unwrap();
+    let is_noticed = |spoil: &dyn Fn(&mut Vec<Change>)| {
+        let mut changes = changes.clone();
+        spoil(&mut changes);
+        !matches!(differences(&changes, &store), Ok(0))
+    };
+    assert!(is_noticed(&|changes| _ = changes.remove(last)));
+    assert!(is_noticed(&|changes| changes.swap(earlier, last)));
+    assert!(is_noticed(&|changes| changes.push(changes[last].clone())));
+}
+
+/// One node, which for its own sake keeps only a few megabytes of log.
+fn forgetful_node(feed_log_mb: u64) -> TestCluster {
+    TestCluster::with(|options| {
+        let options = UpOptions { topology: Some("single-node".into()), ..options };
+        options.set("log_mb", 16).set("memory_mb", 128).set("feed_log_mb", feed_log_mb)
+    })
+}
+
+/// Writes 40 MB, and returns the number of changes.
+fn write_much(cluster: &TestCluster, node: &str) -> usize {
+    const WRITES: usize = 800;
+    for number in 0..WRITES {
+        let value = format!("{number:050000}");
+        assert!(cluster.insist(node, &["SET", &format!("key{}", number % 50), &value]).is_ok());
+    }
+    WRITES
+}
+
+#[test]
+fn an_absent_consumers_changes_outlive_a_restart_and_a_move_of_every_replica() {
+    let cluster = forgetful_node(512);
+    let (old, absent) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    read(&cluster, old, &absent);
+    let mut written = write_much(&cluster, old);
+    cluster.apply(Fault::kill([old]));
+    cluster.apply(Fault::start([old]));
+    written += write_much(&cluster, old);
+
+    cluster.apply(Fault::Add { region: cluster.node(old).region });
+    let new = &cluster.names()[1];
+    run(&cluster, old, &["node", "replace", old, "--with", new, "--peer", &cluster.node(new).peer]);
+    cluster.apply(Fault::kill([old, new]));
+    cluster.apply(Fault::start([new]));
+    written += write_much(&cluster, new);
+    assert_eq!(read(&cluster, new, &absent).len(), written);
+}
+
+#[test]
+fn a_cursor_that_is_too_old_foreign_or_from_before_a_restore_is_refused() {
+    let (cluster, other) = (forgetful_node(4), forgetful_node(512));
+    let (node, slow) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    read(&cluster, node, &slow);
+    write_much(&cluster, node);
+    let cursor = std::fs::read_to_string(&slow.cursor).unwrap();
+    eventually("the log is given up", || {
+        cluster.insist(node, &["FEED", "READ", &cursor]).is_error("FEEDGAP").then_some(())
+    });
+    assert_refused(&cluster, node, &slow, "retention");
+    assert_refused(&other, node, &slow, "another cluster");
+
+    let (early, backup) = (consumer(&other, "cursor"), cluster.dir().join("backup"));
+    read(&other, node, &early);
+    run(&cluster, node, &["backup", &format!("--to={}", backup.display())]);
+    run(&other, node, &["restore", &format!("--from={}", backup.display())]);
+    assert_refused(&other, node, &early, "restored");
+    assert_refused(
+        &other,
+        node,
+        &Consumer { backup: Some(backup), ..consumer(&other, "new") },
+        "another cluster",
+    );
+}

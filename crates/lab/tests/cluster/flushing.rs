@@ -1,0 +1,121 @@
+//! FLUSHDB on a large store, and on a busy cluster that loses its leaders.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::harness::{TestCluster, eventually};
+
+/// Enough that deleting them takes a second or two, in which the test does all else.
+const KEYS: usize = 100_000;
+const KEYS_A_REQUEST: usize = 5_000;
+
+#[test]
+fn a_flush_is_whole_at_once_through_a_backup_and_a_crash_and_spares_tokens_and_scripts() {
+    let one_shard = |options: UpOptions| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 1)
+    };
+    let cluster = TestCluster::with(one_shard);
+    let node = &cluster.names()[0];
+    let call = |line: &str| cluster.insist(node, &line.split(' ').collect::<Vec<_>>());
+    for first in (0..KEYS).step_by(KEYS_A_REQUEST) {
+        let pairs = |prefix| {
+            (first..first + KEYS_A_REQUEST).map(|n| format!(" {prefix}{n} old")).collect::<String>()
+        };
+        assert!(call(&format!("MSET{}", pairs("key"))).is_ok());
+        assert!(
+            first > 0 || call(&format!("HSET the-last-hash{}", pairs("field"))).int().is_some()
+        );
+    }
+    assert_eq!(call("ONCE gift INCRBY key-of-gold 5").int(), Some(5));
+    let sha = cluster.insist(node, &["SCRIPT", "LOAD", "return 7"]);
+    let mut watcher = cluster.client(node);
+    assert!(watcher.call(&["WATCH", "key99998"]).unwrap().is_ok());
+
+    assert!(call("FLUSHDB ASYNC").is_ok());
+    assert_eq!(call("GET key99999"), Value::Nil);
+    assert_eq!(call("HSET the-last-hash field1 new").int(), Some(1));
+    assert_eq!(call("APPEND key99997 new").int(), Some(3));
+    assert!(watcher.call(&["MULTI"]).unwrap().is_ok());
+    assert_eq!(watcher.call(&["EXEC"]).unwrap(), Value::Nil, "a watched key was flushed");
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("backup");
+    let file = file.to_str().unwrap();
+    assert!(cluster.onetrip(node, &["backup", "--to", file]).unwrap().status.success());
+    cluster.apply(Fault::kill([node]));
+    cluster.apply(Fault::start([node]));
+
+    let restored = TestCluster::with(one_shard);
+    assert!(restored.onetrip(node, &["restore", "--from", file]).unwrap().status.success());
+    for cluster in [&cluster, &restored] {
+        let call = |words: &[&str]| cluster.insist(node, words);
+        assert_eq!(call(&["ONCE", "gift", "INCRBY", "key-of-gold", "5"]).int(), Some(5));
+        assert_eq!(
+            call(&["EVALSHA", str::from_utf8(sha.bytes().unwrap()).unwrap(), "0"]).int(),
+            Some(7)
+        );
+        assert_eq!(call(&["DBSIZE"]).int(), Some(2));
+        assert_eq!(call(&["HLEN", "the-last-hash"]).int(), Some(1));
+        assert_eq!(call(&["GET", "key99997"]).bytes(), Some(&b"new"[..]));
+        assert!(call(&["FLUSHALL"]).is_ok());
+        assert_eq!(call(&["DBSIZE"]).int(), Some(0));
+    }
+}
+
+/// Each writer sets pairs of new keys, mostly in two shards, so some key is always locked.
+#[test]
+fn a_flush_removes_just_what_came_before_it_though_trades_go_on_and_the_leaders_die() {
+    let cluster = &TestCluster::start();
+    let dead = cluster.leaders().remove(0);
+    let nodes: Vec<_> = cluster.names().into_iter().filter(|name| *name != dead).collect();
+    let acknowledged: Vec<_> = (0..12).map(|_| AtomicUsize::new(0)).collect();
+    let counts = || acknowledged.iter().map(|count| count.load(SeqCst)).collect::<Vec<_>>();
+    let each_writes_more = |than: &[usize]| {
+        eventually("all write on", || {
+            counts().iter().zip(than).all(|(now, then)| *now > then + 2).then_some(())
+        })
+    };
+    let pair =
+        |writer: usize, number: usize| ["a", "b"].map(|side| format!("{side}{writer}.{number}"));
+    let stop = &AtomicBool::new(false);
+    let (before, after) = std::thread::scope(|scope| {
+        for (writer, count) in acknowledged.iter().enumerate() {
+            let node = &nodes[writer % nodes.len()];
+            scope.spawn(move || {
+                for number in (0..).take_while(|_| !stop.load(SeqCst)) {
+                    let [a, b] = pair(writer, number);
+                    assert!(cluster.insist(node, &["ONCE", &a, "MSET", &a, "1", &b, "1"]).is_ok());
+                    count.store(number + 1, SeqCst);
+                }
+            });
+        }
+        let flusher = scope.spawn(|| {
+            each_writes_more(&counts());
+            let before = counts();
+            let reply = cluster.client(&nodes[0]).call(&["FLUSHDB", "ASYNC"]).unwrap();
+            assert!(reply.is_ok(), "{reply}");
+            let after = counts();
+            cluster.apply(Fault::kill([&dead]));
+            each_writes_more(&after);
+            (before, after)
+        });
+        let counts = flusher.join();
+        stop.store(true, SeqCst);
+        counts.unwrap()
+    });
+    for (writer, total) in counts().into_iter().enumerate() {
+        let existing = |numbers: std::ops::Range<usize>| {
+            let keys: Vec<_> = numbers.flat_map(|number| pair(writer, number)).collect();
+            let words: Vec<_> =
+                ["EXISTS"].into_iter().chain(keys.iter().map(String::as_str)).collect();
+            cluster.insist(&nodes[0], &words).int().unwrap() as usize
+        };
+        assert_eq!(existing(0..before[writer]), 0);
+        // The write that was under way may have come before the flush.
+        assert_eq!(existing(after[writer] + 1..total), 2 * (total - after[writer] - 1));
+    }
+    cluster.apply(Fault::start([&dead]));
+    cluster.assert_settles();
+}

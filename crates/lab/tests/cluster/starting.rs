@@ -1,0 +1,103 @@
+//! The two things that nodes leave to the operator: creating a cluster, and trusting a disk.
+
+use std::fs;
+use std::process::{Command, Output, Stdio};
+
+use onetrip_lab::Fault;
+use onetrip_lab::process::{binary, spawn_tied};
+use onetrip_lab::resp::Client;
+
+use crate::harness::{TestCluster, eventually};
+
+fn text(output: Output) -> String {
+    String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
+}
+
+#[test]
+fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
+    let cluster = TestCluster::start();
+    cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]);
+    cluster.apply(Fault::kill(["eu-1", "asia-1", "sa-1"]));
+    cluster.apply(Fault::start(["eu-1"]));
+    eventually("status says for whom it waits", || {
+        let status = text(cluster.onetrip("us-east-1", &["status"]).ok()?);
+        (status.contains("eu-1 is waiting") && status.contains("from: asia-1, sa-1\n"))
+            .then_some(())
+    });
+    cluster.assert_silent("us-east-1", "gold");
+
+    assert!(text(cluster.onetrip("us-east-1", &["trust-disks"]).unwrap()).ends_with(": eu-1\n"));
+    assert_eq!(cluster.insist("us-east-1", &["INCRBY", "gold", "0"]).int(), Some(7));
+}
+
+#[test]
+fn empty_nodes_create_a_cluster_only_when_asked() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]);
+    assert!(text(cluster.onetrip("eu-1", &["bootstrap"]).unwrap()).contains("nothing was changed"));
+    assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(7));
+
+    // New machines with the first configs. One file keeps the lab from creating the cluster itself.
+    cluster.apply(Fault::wipe(&names));
+    fs::create_dir(cluster.node("eu-1").data.join("lost+found")).unwrap();
+    cluster.apply(Fault::start(&names[..2]));
+    let early = cluster.onetrip(&names[1], &["bootstrap", "--wait", "3"]).unwrap();
+    assert!(!early.status.success() && text(early).ends_with("no answer from: eu-1\n"));
+    // The request would lapse in a moment, and ends with the process that took it.
+    cluster.apply(Fault::term(&names[..2]));
+    cluster.apply(Fault::start(&names));
+    let waited = cluster.onetrip("eu-1", &["status", "--wait", "4"]).unwrap();
+    assert!(!waited.status.success() && text(waited).contains("onetrip bootstrap"));
+
+    assert!(cluster.onetrip("eu-1", &["bootstrap"]).unwrap().status.success());
+    assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
+}
+
+/// The first bootstrap node's map names voters whose disks are gone, as it does if they are lost
+/// during the bootstrap.
+#[test]
+fn a_bootstrap_fails_while_bootstrap_nodes_are_stranded_and_its_advice_works() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    cluster.apply(Fault::wipe(&names[1..]));
+    cluster.apply(Fault::start(&names[1..]));
+    eventually("the emptied bootstrap nodes have the first one's map", || {
+        let status = text(cluster.onetrip(&names[1], &["bootstrap", "--wait", "3"]).ok()?);
+        assert!(!status.contains("serves, with"), "{status}");
+        status.contains("empty their folders, and begin again").then_some(())
+    });
+    assert!(!cluster.onetrip(&names[1], &["bootstrap", "--wait", "1"]).unwrap().status.success());
+
+    // One file keeps the lab from creating the cluster itself.
+    cluster.apply(Fault::wipe(&names));
+    fs::create_dir(cluster.node("eu-1").data.join("lost+found")).unwrap();
+    cluster.apply(Fault::start(&names));
+    assert!(cluster.onetrip("eu-1", &["bootstrap"]).unwrap().status.success());
+    assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
+}
+
+#[test]
+fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
+    let dir = tempfile::tempdir().unwrap();
+    // An address of our own, so that the usual ports are free on it.
+    let host =
+        format!("127.{}.{}.99", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+    let ports = format!(
+        "resp_listen = '{host}:7001'\npeer_listen = '{host}:9001'\nhttp_listen = '{host}:8001'"
+    );
+    let config = dir.path().join("onetrip.toml");
+    fs::write(&config, format!("name = 'laptop'\ndata_dir = 'data'\nworkers = 1\n{ports}"))
+        .unwrap();
+    let mut command = Command::new(binary("onetrip").unwrap());
+    command.arg("serve").arg("--config").arg(config).stderr(Stdio::null());
+    let mut server = spawn_tied(command).unwrap();
+
+    let mut client = eventually("it listens", || Client::connect(&format!("{host}:7001")).ok());
+    let replies =
+        [&["SET", "gold", "7"][..], &["ONETRIP", "NODE", "ADD", "second", "local", "127.0.0.1:1"]]
+            .map(|command| client.call(command).map(|reply| (reply.is_ok(), reply.to_string())));
+    server.kill().and_then(|()| server.wait()).unwrap();
+    let [(is_ok, set), (_, add)] = replies.map(Result::unwrap);
+    assert!(is_ok && add.contains("lists no `nodes`"), "{set}, {add}");
+}

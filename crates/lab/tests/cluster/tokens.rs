@@ -1,0 +1,88 @@
+//! ONCE tokens, wherever a shard's data goes.
+
+use std::path::Path;
+
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::harness::{TestCluster, eventually, is_unsettled};
+
+/// Enough for several packs in each shard.
+const TOKENS: usize = 4_000;
+
+/// Each token adds one to a key of its own, so any answer but 1 is from a second run.
+fn assert_each_applies_once(cluster: &TestCluster, node: &str) {
+    let mut unanswered: Vec<_> = (0..TOKENS).map(|number| number.to_string()).collect();
+    eventually("every token is answered", || {
+        let mut client = cluster.client(node);
+        unanswered.iter().for_each(|name| client.send(&["ONCE", name, "INCR", name]));
+        client.flush().unwrap();
+        unanswered.retain(|name| {
+            let reply = client.receive().unwrap();
+            assert!(
+                is_unsettled(&reply) || reply.int() == Some(1),
+                "token {name} was answered {reply}"
+            );
+            is_unsettled(&reply)
+        });
+        unanswered.is_empty().then_some(())
+    });
+    assert!(
+        cluster.insist(node, &["ONCE", "7", "DECR", "7"]).to_string().contains("different command")
+    );
+}
+
+fn run_tool(cluster: &TestCluster, args: [&str; 2], file: &Path) {
+    let output =
+        cluster.onetrip(&cluster.names()[0], &[args[0], args[1], file.to_str().unwrap()]).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn tokens_outlive_a_restart_a_snapshot_and_a_restore_into_other_shards() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, ..options }.set("leader_regions", "eu"));
+    let (names, leader) = (cluster.names(), "eu-1");
+    let wait_for_leader = || {
+        cluster.wait_until("the cluster is whole", |status| status.is_whole());
+        eventually("eu leads every shard", || (cluster.leaders() == [leader]).then_some(()));
+    };
+    assert_each_applies_once(&cluster, leader);
+
+    // The stores are flushed, so the leader has only its packs to go by.
+    cluster.assert_settles();
+    cluster.apply(Fault::term(&names));
+    cluster.apply(Fault::start(&names));
+    wait_for_leader();
+    assert_each_applies_once(&cluster, leader);
+
+    cluster.apply(Fault::wipe([leader]));
+    cluster.apply(Fault::start([leader]));
+    wait_for_leader();
+    assert_each_applies_once(&cluster, leader);
+    cluster.assert_settles();
+
+    let file = cluster.dir().join("backup");
+    run_tool(&cluster, ["backup", "--to"], &file);
+    let topology = Some("single-node".into());
+    let restored = TestCluster::with(|options| UpOptions { topology, ..options }.set("shards", 7));
+    run_tool(&restored, ["restore", "--from"], &file);
+    assert_each_applies_once(&restored, &restored.names()[0]);
+}
+
+/// The file was written by commit a102b47 under a clock that was 70 years ahead, so its tokens are
+/// still alive.
+#[test]
+fn a_backup_of_format_1_restores_with_its_tokens() {
+    let cluster = TestCluster::on("single-node");
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/format-1.backup");
+    run_tool(&cluster, ["restore", "--from"], &file);
+    let mut client = cluster.client(&cluster.names()[0]);
+    let mut say =
+        |line: &str| client.call(&line.split(' ').collect::<Vec<_>>()).unwrap().to_string();
+    assert_eq!(say("ONCE t1 INCRBY {ana}:gold 5"), "5");
+    assert!(say("ONCE t1 INCRBY {ana}:gold 6").contains("different command"));
+    assert_eq!(say("ONCE t2 MSETNX a 1 b 2"), "1");
+    assert_eq!(["MULTI", "INCR {bo}:gold", "ONCE t3 EXEC"].map(&mut say)[2], "[1]");
+    assert_eq!(say("ONCE t4 INCRBY {ana}:gold 5"), "10");
+}

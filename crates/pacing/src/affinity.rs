@@ -1,0 +1,106 @@
+//! Keeps each busy thread on a core of its own.
+//!
+//! The kernel places a thread anew at each wake-up. In a virtual machine it prefers cores that are
+//! already running, so busy threads take turns on a few cores while others are idle, and each wakes
+//! to cold caches. `journal/pacing.md` has what that costs. Only speed depends on this, so any
+//! failure leaves the thread to the kernel.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::{Duration, Instant};
+
+use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use nix::unistd::{Pid, gettid};
+
+use crate::thread_times::ThreadTimes;
+
+/// Long enough that one slice of another thread's is no reason to move.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// A thread claims a core from this share of one, and gives it back below half of that.
+const BUSY_SHARE: f32 = 0.125;
+
+/// The placement of the thread that made it.
+pub struct Affinity {
+    /// A socket name that only one thread on the machine can hold. So nodes that share a machine
+    /// keep off each other's cores, and one that dies frees its own.
+    claim: Option<UnixDatagram>,
+    reviewed: (Instant, ThreadTimes),
+}
+
+impl Affinity {
+    pub fn new(now: Instant, times: ThreadTimes) -> Affinity {
+        Affinity { claim: None, reviewed: (now, times) }
+    }
+
+    /// Call often, with the share of a core that the thread uses.
+    pub fn review(&mut self, now: Instant, times: ThreadTimes, share: f32) {
+        if now < self.reviewed.0 + REVIEW_EVERY {
+            return;
+        }
+        let recent = times.since(std::mem::replace(&mut self.reviewed, (now, times)).1);
+        // Another program may be bound to the same core, or the host may be withholding it.
+        let is_crowded = recent.waited > recent.ran;
+        if self.claim.is_none() && share >= BUSY_SHARE {
+            self.claim = claim_a_core();
+        } else if self.claim.is_some() && (is_crowded || share < BUSY_SHARE / 2.0) {
+            self.claim = None;
+            run_on_any_core();
+        }
+    }
+}
+
+/// A new thread is confined as the one that started it was. So one that a paced thread starts must
+/// call this.
+pub fn run_on_any_core() {
+    run_on(&allowed_cores());
+}
+
+/// Takes the present core if it is free, and otherwise the next that is.
+fn claim_a_core() -> Option<UnixDatagram> {
+    let mut cores = allowed_cores();
+    // A quarter is left to the kernel's network, the store, and whatever else the machine runs.
+    cores.truncate(cores.len() * 3 / 4);
+    let present = sched_getcpu().unwrap_or(0);
+    cores.sort_by_key(|&core| core < present);
+    let claim = |core| {
+        UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("onetrip-core-{core}"))?)
+    };
+    cores.into_iter().find_map(|core| claim(core).ok().filter(|_| run_on(&[core])))
+}
+
+/// The cores that the process may use. They are its first thread's, which claims none.
+pub fn allowed_cores() -> Vec<usize> {
+    let set = sched_getaffinity(Pid::this()).unwrap_or_default();
+    (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
+}
+
+/// Confines the calling thread, and moves it at once if need be.
+fn run_on(cores: &[usize]) -> bool {
+    let mut set = CpuSet::new();
+    cores.iter().all(|&core| set.set(core).is_ok()) && sched_setaffinity(gettid(), &set).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn own_cores() -> String {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        status.lines().find(|line| line.starts_with("Cpus_allowed_list")).unwrap().to_owned()
+    }
+
+    #[test]
+    fn a_thread_that_goes_idle_gives_its_core_back() {
+        let check = || {
+            let (everywhere, now, times) = (own_cores(), Instant::now(), ThreadTimes::default());
+            let mut affinity = Affinity::new(now, times);
+            affinity.review(now + REVIEW_EVERY, times, 1.0);
+            // On a small or busy machine there may be no core to claim.
+            assert_eq!(affinity.claim.is_some(), own_cores() != everywhere);
+            affinity.review(now + 2 * REVIEW_EVERY, times, 0.0);
+            assert!(affinity.claim.is_none());
+            assert_eq!(own_cores(), everywhere);
+        };
+        std::thread::spawn(check).join().unwrap();
+    }
+}

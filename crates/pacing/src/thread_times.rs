@@ -1,0 +1,66 @@
+//! How long the calling thread has run, and how long it has waited for a core.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use nix::time::ClockId;
+
+#[derive(Clone, Copy, Default)]
+pub struct ThreadTimes {
+    pub ran: Duration,
+    /// Ready to run, but not running. In a virtual machine that includes the time that an idle core
+    /// takes to wake.
+    pub waited: Duration,
+}
+
+impl ThreadTimes {
+    pub fn since(self, earlier: ThreadTimes) -> ThreadTimes {
+        ThreadTimes {
+            ran: self.ran - earlier.ran,
+            waited: self.waited.saturating_sub(earlier.waited),
+        }
+    }
+}
+
+/// It must be made and read on one thread.
+pub struct ThreadClock {
+    schedstat: Option<File>,
+}
+
+impl ThreadClock {
+    pub fn of_this_thread() -> ThreadClock {
+        ThreadClock { schedstat: File::open("/proc/thread-self/schedstat").ok() }
+    }
+
+    /// Where the kernel does not count waits, they are zero.
+    pub fn read(&self) -> ThreadTimes {
+        ThreadTimes { ran: thread_cpu_time(), waited: self.waited().unwrap_or_default() }
+    }
+
+    fn waited(&self) -> Option<Duration> {
+        let mut text = [0; 64];
+        let length = self.schedstat.as_ref()?.read_at(&mut text, 0).ok()?;
+        str::from_utf8(&text[..length])
+            .ok()?
+            .split(' ')
+            .nth(1)?
+            .parse()
+            .ok()
+            .map(Duration::from_nanos)
+    }
+}
+
+/// The processor time that this process has used.
+pub fn cpu_time() -> Duration {
+    read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+/// The processor time that the calling thread has used.
+pub fn thread_cpu_time() -> Duration {
+    read_clock(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    clock.now().map(Duration::from).unwrap_or_default()
+}

@@ -1,0 +1,89 @@
+//! Assigns shards, by their numbers, to a region's nodes, to a node's threads, and to the regions
+//! that are to lead.
+//!
+//! The three must fit each other, or some nodes or threads lead twice their share and others
+//! nothing. So shards go to nodes and threads in pairs, and two leading regions take one of each
+//! pair.
+
+use crate::ids::{Region, Regions, ShardId};
+
+/// Shards `2n` and `2n + 1`.
+const PAIR: usize = 2;
+/// The assignment of leaders repeats after this many shards.
+const ROUND: usize = 16;
+
+/// Which of a region's `nodes` holds the shard in a new cluster.
+///
+/// A node has long links to the nodes that it shares shards with, and each link costs packets. If
+/// all regions assigned alike it would have one to each region, but all that a dead node led would
+/// fall on one other. So every second region shifts half of each node's shards to the next node,
+/// and a node has at most two links to a region however large the cluster is.
+pub fn bootstrap_node(shard: usize, shards: usize, region: usize, nodes: usize) -> usize {
+    let shift = region % 2 * (shards / nodes / 2 / PAIR * PAIR);
+    (shard + shift) % shards * nodes / shards
+}
+
+/// Which of a node's `threads` runs the shard, on a node that has about `held` shards.
+pub fn thread(shard: ShardId, held: usize, threads: usize) -> usize {
+    usize::from(shard) / if held > threads { PAIR } else { 1 } % threads
+}
+
+/// Which of the `pinned` regions should lead the shard, if there are any.
+///
+/// Each run of as many shards as regions has every region once, and the order shifts from run to
+/// run, and again from one run of runs to the next. For two regions it is
+/// `AB BA BA AB BA AB AB BA`. That is the sum of the shard's digits, with the number of regions as
+/// their base.
+pub fn leading_region(shard: ShardId, pinned: Regions) -> Option<Region> {
+    let (base, mut rest, mut digit_sum) = (pinned.len().max(PAIR), usize::from(shard) % ROUND, 0);
+    while rest > 0 {
+        (digit_sum, rest) = (digit_sum + rest % base, rest / base);
+    }
+    pinned.iter().nth(digit_sum % pinned.len().max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_shares_shards_with_at_most_two_of_each_region_in_a_cluster_of_any_size() {
+        for nodes in [1, 2, 3, 4, 8, 13, 100] {
+            let shards = (8 * nodes).max(32);
+            for (node, other_region) in
+                (0..nodes).flat_map(|node| (1..5).map(move |region| (node, region)))
+            {
+                let held =
+                    (0..shards).filter(|&shard| bootstrap_node(shard, shards, 0, nodes) == node);
+                let mut peers: Vec<_> =
+                    held.map(|shard| bootstrap_node(shard, shards, other_region, nodes)).collect();
+                peers.dedup();
+                assert_eq!(peers.len(), if other_region % 2 == 1 && nodes > 1 { 2 } else { 1 });
+            }
+        }
+    }
+
+    #[test]
+    fn each_thread_of_two_leading_regions_leads_half_of_its_shards() {
+        let (threads, pinned) = (4, Regions::NONE.with(0).with(1));
+        for (shards, nodes) in [(32, 1), (32, 2), (64, 8), (128, 8)] {
+            for (region, node) in
+                (0..2).flat_map(|region| (0..nodes).map(move |node| (region, node)))
+            {
+                let held = (0..shards)
+                    .filter(|&shard| bootstrap_node(shard, shards, region, nodes) == node);
+                let is_led =
+                    |&shard: &ShardId| leading_region(shard, pinned) == Some(region as Region);
+                let mut led = vec![0; threads];
+                for shard in held.map(|shard| shard as ShardId).filter(is_led) {
+                    led[thread(shard, shards / nodes, threads)] += 1;
+                }
+                assert_eq!(
+                    led,
+                    vec![shards / nodes / 2 / threads; threads],
+                    "{shards} shards, node {node}"
+                );
+            }
+        }
+    }
+}

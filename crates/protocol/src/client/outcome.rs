@@ -1,0 +1,68 @@
+//! How a request ends, as its caller sees it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::sabotage::{Break, broken};
+
+/// A reply that is final.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Completion {
+    /// An encoded `Reply`.
+    pub reply: Bytes,
+    /// What made it final.
+    pub path: Path,
+}
+
+/// How a request came to be complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Path {
+    /// Witnesses recorded the write, or a majority confirmed the read, in one round trip.
+    Fast,
+    /// Its log entry was committed.
+    Ordered,
+}
+
+/// Why a request has no reply. The text is for the user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Not applied, and it never will be.
+    TryAgain(&'static str),
+    /// Applied or not, now or later.
+    Unknown(&'static str),
+}
+
+impl Failure {
+    pub(crate) const FORGOTTEN: Failure =
+        Failure::Unknown("the shard has forgotten this client's session");
+    pub(crate) const READ_SESSION_ENDED: Failure = Failure::TryAgain("the client's session ended");
+    pub(crate) const READ_TIMED_OUT: Failure = Failure::TryAgain("the shard did not answer");
+
+    /// For a write whose caller has waited too long.
+    pub(crate) fn timed_out() -> Failure {
+        let failure =
+            if broken(Break::TimeoutIsTryAgain) { Failure::TryAgain } else { Failure::Unknown };
+        failure("the shard did not confirm the write in time")
+    }
+}
+
+/// Why a request was turned away before it was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The leader has lately said that it has no room.
+    LogFull,
+    /// The leader's answers have been getting later for a while.
+    Overloaded,
+    /// The client has reached its own bound on incomplete requests.
+    TooManyWaiting,
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Failure {
+        Failure::TryAgain(match refusal {
+            Refusal::LogFull => "the shard's log is full",
+            Refusal::Overloaded => "the shard is overloaded",
+            Refusal::TooManyWaiting => "too many requests are waiting for this shard",
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! Runs the requests that the region's gateways forward, as [`crate::forwarding`] describes.
+//!
+//! They are ordinary requests of this session. The owner keeps nothing that must survive it, and no
+//! promise rests on there being only one.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use super::pending::Waiter;
+use super::{Outbox, ShardClient};
+use crate::forwarding::{Ending, Forward, ForwardId, ToGateway, ToOwner};
+use crate::ids::{ClientId, Now};
+
+impl<T> ShardClient<T> {
+    /// Says how many gateways share this session. Each may have as much pending as one alone could.
+    pub fn set_gateways(&mut self, count: usize) {
+        self.gateways = count.max(1);
+    }
+
+    /// Takes a message from another gateway of this region.
+    pub fn handle_gateway(&mut self, now: Now, message: ToOwner, out: &mut Outbox<T>) {
+        match message {
+            ToOwner::Forward(gateway, mut forward) => {
+                // Each gateway numbers its own streams.
+                forward.stream = FixedState::default().hash_one((gateway, forward.stream));
+                self.run_forwarded(now, gateway, forward, true, out);
+            }
+            // Our silence makes the gateway try by itself, and it may have a way to the leader that
+            // we lack.
+            ToOwner::Check(..) if !self.hears_leader(now) => {}
+            ToOwner::Check(gateway, mut missing) => {
+                missing.retain(|&id| !self.forwarded.contains(&(gateway, id)));
+                out.to_gateways.push((gateway, ToGateway::Working { missing }));
+            }
+        }
+    }
+
+    /// Runs a forwarded request in this session. Its ending goes to `gateway`, which may be this
+    /// client's own.
+    pub fn run_forwarded(
+        &mut self,
+        now: Now,
+        gateway: ClientId,
+        Forward { id, stream, origin, command }: Forward,
+        may_refuse: bool,
+        out: &mut Outbox<T>,
+    ) {
+        if may_refuse && let Some(why) = self.refusal(now, stream) {
+            return out.to_gateways.push((gateway, ToGateway::Ended(id, Ending::Refused(why))));
+        }
+        self.forwarded.insert((gateway, id));
+        self.log_open_reads(now, stream, &command, out);
+        let waiter = Waiter::Gateway(gateway, id);
+        if id.is_logged {
+            self.begin_write(now, (stream, command), origin, waiter, out);
+        } else {
+            self.begin_read(now, (stream, command), origin, waiter, out);
+        }
+    }
+
+    pub(super) fn end_forwarded(
+        &mut self,
+        gateway: ClientId,
+        id: ForwardId,
+        ending: Ending,
+        out: &mut Outbox<T>,
+    ) {
+        self.forwarded.remove(&(gateway, id));
+        out.to_gateways.push((gateway, ToGateway::Ended(id, ending)));
+    }
+
+    /// A client asks for the view once a request is overdue, and a leader's answer takes less than
+    /// half as long again.
+    ///
+    /// A node that has just started has nothing pending, but its links to other regions may not be
+    /// up yet. A leader sends the view as soon as one is, and nothing can be sent without it.
+    fn hears_leader(&self, now: Now) -> bool {
+        let is_recent = now.mono_us < self.leader_heard_us + self.settings.retry_after_us * 3 / 2;
+        self.view.is_some() && (self.pending.is_empty() || is_recent)
+    }
+}

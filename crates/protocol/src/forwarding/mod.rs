@@ -1,0 +1,371 @@
+//! A gateway's requests to a shard that another node of its region owns.
+//!
+//! Writes of different sessions to one key conflict, and a load balancer sends a player's writes to
+//! any gateway. So each shard has one *owner* in each region, the node that holds its replica. The
+//! other gateways forward their requests to it, and it runs them all in its session.
+//!
+//! An owner may die, or be paused and wake much later. So a forwarded write also has an [`Origin`]:
+//! a number in a session of the gateway's, and the numbers of the writes that its connection
+//! pipelined before it. The leader logs the origin with the write, runs no origin twice, and runs
+//! none ahead of those that it names. Any number of copies of a write are therefore safe, and the
+//! gateway may at any time *take it back*, which is to send it again in its own session. It waits
+//! for nobody to do so, and its caller sees no error.
+//!
+//! Invariant: a write is sent to an owner at most once, as its first copy. So if the owner refuses
+//! it before it has been taken back, it will never run.
+
+mod message;
+mod table;
+mod watch;
+
+use std::collections::BTreeSet;
+
+use onetrip_commands::{Command, Key};
+use smallvec::SmallVec;
+
+pub use self::message::{Ending, Forward, ForwardId, Forwarding, ToGateway, ToOwner};
+use self::table::{Entry, Table};
+use self::watch::OwnerWatch;
+use crate::client::{Completion, Failure, Outbox, Refusal, Role, Session};
+use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
+use crate::message::Origin;
+use crate::sabotage::{Break, broken};
+use crate::settings::ClientSettings;
+
+/// The most requests that one check asks about.
+const CHECKED_PER_TICK: usize = 256;
+
+/// One gateway's forwarded requests to one shard. `T` is a token that the caller gets back with
+/// each result.
+pub struct Forwarder<T> {
+    client: ClientId,
+    settings: ClientSettings,
+    owner: OwnerWatch,
+    session: Session,
+    next_number: Seq,
+    table: Table<T>,
+    /// How many entries are with the owner. Invariant: none while no owner is trusted.
+    with_owner: usize,
+    /// The entries that have been taken back, and are yet to be sent again. Invariant: they count
+    /// as local.
+    unsent: BTreeSet<Seq>,
+    copies_sent: u64,
+    /// Nothing is sent again while this many local copies are under way. Those copies cannot be
+    /// refused, so this is what slows them down: it halves when one does not run, and grows by one
+    /// when one does.
+    resend_window: usize,
+    /// How many entries have a session.
+    logged: usize,
+    /// Copies for the gateway's own session, in order.
+    local: Vec<LocalCopy>,
+}
+
+/// A request that the gateway's own session is to run.
+pub struct LocalCopy {
+    /// The request, as an owner would be sent it.
+    pub forward: Forward,
+    /// False if an earlier copy may yet run.
+    pub may_refuse: bool,
+}
+
+impl<T> Forwarder<T> {
+    /// One that has no owner yet.
+    pub fn new(client: ClientId, shard: ShardId, settings: ClientSettings) -> Self {
+        Forwarder {
+            client,
+            settings,
+            owner: OwnerWatch::new(shard),
+            // Origins share the shard's table of sessions with the gateway's own, so they need
+            // another name.
+            session: Session::new(!client, Role::Plain),
+            next_number: 1,
+            table: Table::default(),
+            with_owner: 0,
+            unsent: BTreeSet::new(),
+            copies_sent: 0,
+            resend_window: usize::MAX,
+            logged: 0,
+            local: Vec::new(),
+        }
+    }
+
+    /// Names the node to forward to, or none to have the gateway's own session run everything.
+    pub fn set_owner(&mut self, now: Now, node: Option<NodeId>, out: &mut Outbox<T>) {
+        if node != self.owner.node() {
+            self.owner.set_node(node);
+            self.take_all_back();
+            self.send_again(now, out);
+        }
+    }
+
+    /// Whether there is an owner, and it has been answering.
+    pub fn has_owner(&self) -> bool {
+        self.owner.trusted().is_some()
+    }
+
+    /// How many requests are incomplete.
+    pub fn pending(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Whether a command that `stream` sent on `key` may yet run.
+    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
+        self.table.len() > 0 && self.table.last_on(stream, key, Seq::MAX).is_some()
+    }
+
+    /// The caller must give these to its own session, and their endings to
+    /// [`Forwarder::handle_local`].
+    pub fn take_local(&mut self) -> Vec<LocalCopy> {
+        std::mem::take(&mut self.local)
+    }
+
+    /// Forwards a command. `stays_local` keeps it from the owner, because it must run behind one
+    /// that is in the gateway's own session.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        (stream, command): (u64, Command),
+        token: T,
+        stays_local: bool,
+        out: &mut Outbox<T>,
+    ) {
+        if self.table.len() >= self.settings.max_pending
+            || self.table.bytes() >= self.settings.max_pending_bytes
+        {
+            return out.done.push((token, Err(Refusal::TooManyWaiting.into())));
+        }
+        let number = self.next_number;
+        self.next_number += 1;
+        let mut is_local = stays_local || !self.has_owner();
+        for earlier in self.table.predecessors(stream, &command, number) {
+            let entry = self.table.get(earlier).expect("a predecessor is pending");
+            // By another route it could reach the leader first, and be turned away.
+            is_local |= entry.is_local;
+            // A read leaves no trace, so if it had to be sent again it could see this command's
+            // effects.
+            if entry.session.is_none() && !broken(Break::ForwardedReadNotLogged) {
+                self.log(now, earlier);
+                if !self.unsent.contains(&earlier) {
+                    self.send(now, earlier, true, out);
+                }
+            }
+        }
+        let is_write = !command.read_only;
+        let entry = Entry {
+            token: Some(token),
+            stream,
+            command,
+            session: None,
+            is_local,
+            sent_as: 0,
+            began_us: now.mono_us,
+            checked_us: 0,
+        };
+        self.table.insert(number, entry);
+        self.with_owner += usize::from(!is_local);
+        if is_write {
+            self.log(now, number);
+        }
+        self.send(now, number, true, out);
+    }
+
+    /// Gives the entry an origin session, so that its next copy is logged.
+    fn log(&mut self, now: Now, number: Seq) {
+        let session = self.session.for_write(now, &self.settings, self.logged == 0);
+        let entry = self.table.get_mut(number).expect("it is pending");
+        assert!(entry.session.replace(session).is_none(), "a request has one origin for good");
+        self.logged += 1;
+    }
+
+    /// Sends one copy of the request, to the owner or to the gateway's own session.
+    fn send(&mut self, now: Now, number: Seq, may_refuse: bool, out: &mut Outbox<T>) {
+        let entry = self.table.get(number).expect("only pending requests are sent");
+        let session = entry.session.unwrap_or(self.session.id());
+        // The writes of a session that has expired are committed or never will be, so they need no
+        // following.
+        let mut follows = self.predecessors(number);
+        follows.retain(|earlier| {
+            self.table.get(*earlier).is_some_and(|it| it.session == Some(session))
+        });
+        let (completed_below, _) = self.table.iter().next().expect("this one is pending");
+        let id = ForwardId { number, is_logged: entry.session.is_some() };
+        let origin = (id.is_logged || !follows.is_empty()).then_some(Origin {
+            session,
+            seq: number,
+            completed_below,
+            follows,
+        });
+        let forward = Forward { id, stream: entry.stream, origin, command: entry.command.clone() };
+        if entry.is_local {
+            self.local.push(LocalCopy { forward, may_refuse });
+        } else {
+            assert!(may_refuse, "only a first copy goes to the owner");
+            let owner =
+                self.owner.trusted().expect("all is taken back from an owner that is not trusted");
+            out.to_owners.push((owner, ToOwner::Forward(self.client, forward)));
+        }
+        self.copies_sent += 1;
+        let entry = self.table.get_mut(number).expect("it is pending");
+        (entry.sent_as, entry.checked_us) = (self.copies_sent, now.mono_us);
+    }
+
+    fn predecessors(&self, number: Seq) -> SmallVec<[Seq; 2]> {
+        let entry = self.table.get(number).expect("it is pending");
+        self.table.predecessors(entry.stream, &entry.command, number)
+    }
+
+    /// Gives up on the request's newest copy, and on those with the owner that it must follow.
+    fn take_back(&mut self, number: Seq) {
+        let mut unvisited = vec![number];
+        while let Some(number) = unvisited.pop() {
+            let entry = self.table.get_mut(number).expect("it is pending");
+            self.with_owner -= usize::from(!std::mem::replace(&mut entry.is_local, true));
+            self.unsent.insert(number);
+            let is_with_owner =
+                |earlier: &Seq| self.table.get(*earlier).is_some_and(|it| !it.is_local);
+            unvisited.extend(self.predecessors(number).into_iter().filter(is_with_owner));
+        }
+    }
+
+    fn take_all_back(&mut self) {
+        let with_owner =
+            self.table.iter().filter(|(_, entry)| !entry.is_local).map(|(number, _)| number);
+        for number in with_owner.take(self.with_owner).collect::<Vec<_>>() {
+            self.take_back(number);
+        }
+        assert_eq!(self.with_owner, 0);
+    }
+
+    /// Sends what has been taken back in the gateway's own session.
+    ///
+    /// Whatever stopped a request's last copy may have stopped the earlier copies of those that it
+    /// follows. So it waits until each of those has ended or been sent since, or a long pipeline
+    /// would be turned away for ever.
+    fn send_again(&mut self, now: Now, out: &mut Outbox<T>) {
+        for number in self.unsent.clone() {
+            if self.local_under_way() >= self.resend_window {
+                return;
+            }
+            let sent_as = |number| self.table.get(number).expect("it is pending").sent_as;
+            let is_on_its_way =
+                |earlier| !self.unsent.contains(&earlier) && sent_as(earlier) > sent_as(number);
+            if self.predecessors(number).into_iter().all(is_on_its_way) {
+                self.unsent.remove(&number);
+                self.send(now, number, false, out);
+            }
+        }
+    }
+
+    fn local_under_way(&self) -> usize {
+        self.table.len() - self.with_owner - self.unsent.len()
+    }
+
+    /// Takes a message from the node `from`, which is or was the owner.
+    pub fn handle(&mut self, from: NodeId, message: ToGateway, out: &mut Outbox<T>) {
+        // An owner that is cut off from the shard refuses everything, so a refusal is no sign of
+        // health.
+        let is_progress =
+            !matches!(message, ToGateway::Ended(_, Ending::Refused(_) | Ending::NotRun));
+        if is_progress && self.owner.node() == Some(from) {
+            self.owner.note_working();
+        }
+        match message {
+            ToGateway::Ended(id, ending) => self.end_copy(id, false, ending, out),
+            ToGateway::Working { missing } => {
+                missing.into_iter().for_each(|id| self.end_copy(id, false, Ending::NotRun, out));
+            }
+        }
+    }
+
+    /// Takes the ending of a [`LocalCopy`].
+    pub fn handle_local(&mut self, id: ForwardId, ending: Ending, out: &mut Outbox<T>) {
+        self.resend_window = match ending {
+            Ending::NotRun => (self.resend_window.min(self.local_under_way()) / 2).max(1),
+            _ if self.unsent.is_empty() && self.local_under_way() <= 1 => usize::MAX,
+            _ => self.resend_window.saturating_add(1),
+        };
+        self.end_copy(id, true, ending, out);
+    }
+
+    fn end_copy(&mut self, id: ForwardId, is_local: bool, ending: Ending, out: &mut Outbox<T>) {
+        // Once a read is logged, its first copy may have seen what was pipelined behind it.
+        let Some(entry) =
+            self.table.get(id.number).filter(|entry| entry.session.is_some() == id.is_logged)
+        else {
+            return;
+        };
+        let is_newest_copy = entry.is_local == is_local;
+        let result = match ending {
+            Ending::Done { reply, path } => Ok(Completion { reply, path }),
+            Ending::Refused(why) if is_newest_copy || broken(Break::LateRefusalIsFinal) => {
+                Err(why.into())
+            }
+            Ending::NotRun if is_newest_copy => return self.take_back(id.number),
+            Ending::Refused(_) | Ending::NotRun => return,
+            Ending::OriginExpired { horizon_ms } => {
+                entry.session.inspect(|&session| _ = self.session.end(session, Some(horizon_ms)));
+                Err(if entry.command.read_only {
+                    Failure::READ_SESSION_ENDED
+                } else {
+                    Failure::FORGOTTEN
+                })
+            }
+        };
+        self.finish(id.number, result, out);
+    }
+
+    fn finish(&mut self, number: Seq, result: Result<Completion, Failure>, out: &mut Outbox<T>) {
+        let entry = self.table.remove(number).expect("it is pending");
+        self.with_owner -= usize::from(!entry.is_local);
+        self.unsent.remove(&number);
+        self.logged -= usize::from(entry.session.is_some());
+        if self.table.len() == 0 {
+            assert_eq!(
+                (self.with_owner, self.unsent.len(), self.logged, self.table.bytes()),
+                (0, 0, 0, 0)
+            );
+        }
+        out.done.extend(entry.token.map(|token| (token, result)));
+    }
+
+    /// Checks on the owner, takes requests back from a silent one, and tells the callers of very
+    /// late requests that they failed. Call it every [`TICK_US`](crate::settings::TICK_US).
+    pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
+        self.session.tick();
+        let is_silent = self.owner.tick(self.with_owner > 0);
+        if !self.has_owner() {
+            self.take_all_back();
+        }
+        self.send_again(now, out);
+        let timeout_us = self.settings.retry_after_us.min(self.settings.give_up_after_us);
+        let old =
+            self.table.iter().take_while(|(_, entry)| now.mono_us >= entry.began_us + timeout_us);
+        let mut overdue = Vec::new();
+        for number in old.map(|(number, _)| number).collect::<Vec<_>>() {
+            let entry = self.table.get_mut(number).expect("just listed");
+            if now.mono_us >= entry.began_us + self.settings.give_up_after_us {
+                if entry.session.is_none() {
+                    self.finish(number, Err(Failure::READ_TIMED_OUT), out);
+                    continue;
+                }
+                // It stays until its end is known, so that nothing behind it can overtake it.
+                let failure = if entry.command.read_only {
+                    Failure::READ_TIMED_OUT
+                } else {
+                    Failure::timed_out()
+                };
+                out.done.extend(entry.token.take().map(|token| (token, Err(failure))));
+            }
+            // It may have been lost on the way, or its ending may. Asking costs less than sending
+            // it again.
+            let is_due = now.mono_us >= entry.checked_us + self.settings.retry_after_us;
+            if is_due && !entry.is_local && overdue.len() < CHECKED_PER_TICK {
+                entry.checked_us = now.mono_us;
+                overdue.push(ForwardId { number, is_logged: entry.session.is_some() });
+            }
+        }
+        if let Some(owner) = self.owner.node().filter(|_| is_silent || !overdue.is_empty()) {
+            out.to_owners.push((owner, ToOwner::Check(self.client, overdue)));
+        }
+    }
+}

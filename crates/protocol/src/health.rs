@@ -1,0 +1,115 @@
+//! Which nodes can do their work, and who can reach whom.
+//!
+//! Each node judges only itself and its own links, and says so in its heartbeats. Everyone who
+//! hears it then holds the same opinion of it, so two leaders never each think the other better
+//! placed. None of this bears on safety: it decides where leaders and witnesses go, and what
+//! `/readyz` says.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+
+/// A node is [`Condition::Stalled`] once a write, a sync or a worker's round has taken this long.
+/// That is far beyond any healthy one, and leaves time to move its work within a few seconds.
+pub const STALLED_AFTER_US: u64 = 1_000_000;
+
+/// How able a node is to lead and to witness, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    /// Nothing is wrong with it.
+    #[default]
+    Fit,
+    /// It was lately worse, or has just started. Under load it takes shards back a few at a time.
+    Recovering,
+    /// It was down or stalled, and some of its replicas have yet to catch up. It takes no shard
+    /// back.
+    CatchingUp,
+    /// It answers far later than its peers, for want of cores, disk or network, or lately did. It
+    /// hands its shards to nodes that have room.
+    Slow,
+    /// Its disk or one of its workers is stuck, or was a moment ago. The process runs on.
+    Stalled,
+    /// It is shutting down.
+    Leaving,
+}
+
+/// How much of its capacity a node is using.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Load {
+    /// It could lead all its shards.
+    #[default]
+    Light,
+    /// Enough that leaders should spread over several regions, unless it [wants them
+    /// together](NodeHealth).
+    Busy,
+    /// It has no room for shards beyond its share.
+    Full,
+}
+
+/// What one node says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeHealth {
+    /// How able it is to lead and to witness.
+    pub condition: Condition,
+    /// How busy it is.
+    pub load: Load,
+    /// Many of its commands span shards, and it has room to lead all its shards. So leaders need
+    /// not spread for its sake.
+    pub wants_leaders_together: bool,
+    /// While it is slow: how much later it answers than its distance explains.
+    pub slow_by_us: u64,
+    /// The peers with which it should exchange heartbeats and does not, in one direction or both.
+    pub unreachable: Vec<NodeId>,
+}
+
+impl NodeHealth {
+    /// A fit and idle node that reaches everyone.
+    pub const WELL: &NodeHealth = &NodeHealth {
+        condition: Condition::Fit,
+        load: Load::Light,
+        wants_leaders_together: false,
+        slow_by_us: 0,
+        unreachable: Vec::new(),
+    };
+}
+
+/// What every node last said of itself. One that has said nothing is taken to be well.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Health(BTreeMap<NodeId, NodeHealth>);
+
+impl Health {
+    /// What the node last said of itself.
+    pub fn of(&self, node: NodeId) -> &NodeHealth {
+        self.0.get(&node).unwrap_or(NodeHealth::WELL)
+    }
+
+    /// The node's condition.
+    pub fn condition(&self, node: NodeId) -> Condition {
+        self.of(node).condition
+    }
+
+    /// Overrides what the node has said of its condition.
+    pub fn set_condition(&mut self, node: NodeId, condition: Condition) {
+        self.0.entry(node).or_default().condition = condition;
+    }
+
+    /// Whether its replicas can be expected to answer. If not, it should neither lead nor witness.
+    pub fn can_work(&self, node: NodeId) -> bool {
+        self.condition(node) < Condition::Stalled
+    }
+
+    /// Whether messages pass both ways, for all that either has said.
+    pub fn reaches(&self, a: NodeId, b: NodeId) -> bool {
+        !self.of(a).unreachable.contains(&b) && !self.of(b).unreachable.contains(&a)
+    }
+}
+
+impl FromIterator<(NodeId, NodeHealth)> for Health {
+    fn from_iter<I: IntoIterator<Item = (NodeId, NodeHealth)>>(nodes: I) -> Health {
+        Health(nodes.into_iter().collect())
+    }
+}

@@ -1,0 +1,147 @@
+//! How a node comes to its opinion of itself and of its links, which is its [`NodeHealth`].
+//!
+//! Bad news counts at once and good news only after a while, so that a fault which comes and goes
+//! does not take leaders back and forth with it.
+
+use std::collections::BTreeMap;
+
+use super::disks::BootId;
+use super::io::{Sample, Vitals};
+use super::load::{FORGIVEN_AFTER_US, LoadTracker, Peers};
+use crate::health::{Condition, NodeHealth, STALLED_AFTER_US};
+use crate::ids::NodeId;
+
+/// A disk or a link that has failed must work for this long before it is trusted again.
+const HOLD_DOWN_US: u64 = 2_000_000;
+/// For how long a node is [`Condition::Recovering`].
+const RECOVERY_US: u64 = 12_000_000;
+
+pub(super) struct Monitor {
+    /// A link is down once it has been silent for this long.
+    link_timeout_us: u64,
+    links: BTreeMap<NodeId, Link>,
+    /// `None` if it has never stalled.
+    stalled_until_us: Option<u64>,
+    /// Until then, a replica that is behind is put down to the node's absence. None until the node
+    /// runs.
+    returning_until_us: Option<u64>,
+    is_catching_up: bool,
+    recovering_until_us: u64,
+    pub load_tracker: LoadTracker,
+    pub is_leaving: bool,
+}
+
+struct Link {
+    /// The peer's process. A new one starts with a clean record.
+    boot: BootId,
+    /// When a heartbeat last showed that each side hears the other.
+    confirmed_us: u64,
+    trusted_from_us: u64,
+    /// How much longer than the distance the last round trip took. None within a region.
+    delay_us: Option<u64>,
+}
+
+impl Monitor {
+    pub fn new(heartbeat_us: u64) -> Monitor {
+        // One heartbeat may be lost, and the next late.
+        let link_timeout_us = heartbeat_us * 5 / 2;
+        Monitor {
+            link_timeout_us,
+            links: BTreeMap::new(),
+            stalled_until_us: None,
+            returning_until_us: None,
+            is_catching_up: false,
+            recovering_until_us: RECOVERY_US,
+            load_tracker: LoadTracker::default(),
+            is_leaving: false,
+        }
+    }
+
+    /// `peer` has been heard, and had last heard this process `held_us` before it spoke.
+    pub fn note_echo(&mut self, now_us: u64, peer: NodeId, boot: BootId, held_us: u64) {
+        if held_us >= self.link_timeout_us {
+            return;
+        }
+        let trusted_from_us = match self.links.get(&peer).filter(|link| link.boot == boot) {
+            Some(link) if now_us >= link.confirmed_us + self.link_timeout_us => {
+                now_us + HOLD_DOWN_US
+            }
+            Some(link) => link.trusted_from_us,
+            None => 0,
+        };
+        self.links
+            .insert(peer, Link { boot, confirmed_us: now_us, trusted_from_us, delay_us: None });
+    }
+
+    /// The round trip that the last echo from `peer` closed took this much longer than the
+    /// distance.
+    pub fn note_delay(&mut self, peer: NodeId, delay_us: u64) {
+        self.links.entry(peer).and_modify(|link| link.delay_us = Some(delay_us));
+    }
+
+    pub fn note_sample(&mut self, now_us: u64, sample: Sample, peers: &Peers) {
+        // A slow peer delays one of our links, and a slow network of our own all of them.
+        let links = self.links.values().filter(|link| self.is_recent(now_us, link.confirmed_us));
+        let mut delays_us: Vec<u64> = links.filter_map(|link| link.delay_us).collect();
+        delays_us.sort_unstable();
+        let links_us = delays_us.get(delays_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.load_tracker.note(now_us, sample, links_us, peers);
+
+        // It hears no other region, so it will have as much to catch up on as if it had been down.
+        if delays_us.is_empty() && self.links.values().any(|link| link.delay_us.is_some()) {
+            self.returning_until_us = Some(now_us + 2 * HOLD_DOWN_US);
+        }
+        // Leaders need a moment to find a node that has come back, and until then it can't know
+        // what it lacks.
+        let is_returning = now_us < *self.returning_until_us.get_or_insert(now_us + HOLD_DOWN_US);
+        self.is_catching_up = sample.is_behind && (is_returning || self.is_catching_up);
+        if is_returning || self.is_catching_up || self.load_tracker.is_slow(now_us) {
+            self.recovering_until_us = now_us + RECOVERY_US;
+        }
+    }
+
+    pub fn note_vitals(&mut self, now_us: u64, vitals: Vitals) {
+        if vitals.stuck_us >= STALLED_AFTER_US {
+            // A disk that stalls again and again would otherwise get its shards back each time.
+            let is_relapse = |last_us| (last_us..last_us + FORGIVEN_AFTER_US).contains(&now_us);
+            if self.stalled_until_us.is_some_and(is_relapse) {
+                self.load_tracker.count_as_slow(now_us);
+            }
+            self.stalled_until_us = Some(now_us + HOLD_DOWN_US);
+            self.returning_until_us = Some(now_us + 2 * HOLD_DOWN_US);
+        }
+    }
+
+    /// Whether something heard at `heard_us` is still worth believing.
+    pub fn is_recent(&self, now_us: u64, heard_us: u64) -> bool {
+        now_us < heard_us + self.link_timeout_us
+    }
+
+    /// `peers` are those with which this node should exchange heartbeats.
+    pub fn judge(&self, now_us: u64, mut peers: Vec<NodeId>) -> NodeHealth {
+        let works = |link: &Link| {
+            now_us >= link.trusted_from_us && self.is_recent(now_us, link.confirmed_us)
+        };
+        peers.retain(|peer| !self.links.get(peer).is_some_and(works));
+        let condition = if self.is_leaving {
+            Condition::Leaving
+        } else if self.stalled_until_us.is_some_and(|until_us| now_us < until_us) {
+            Condition::Stalled
+        } else if self.load_tracker.is_slow(now_us) {
+            Condition::Slow
+        } else if self.is_catching_up {
+            Condition::CatchingUp
+        } else if now_us < self.recovering_until_us {
+            Condition::Recovering
+        } else {
+            Condition::Fit
+        };
+        NodeHealth {
+            condition,
+            load: self.load_tracker.load,
+            wants_leaders_together: self.load_tracker.wants_leaders_together(now_us),
+            slow_by_us: self.load_tracker.slow_by_us,
+            unreachable: peers,
+        }
+    }
+}

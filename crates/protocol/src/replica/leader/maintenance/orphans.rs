@@ -1,0 +1,47 @@
+//! Runs the writes that reached a witness but not the leader, because their client died.
+//!
+//! A witness drops a record only when the write is committed, and until then it refuses other
+//! sessions' writes to the same keys. So it reports old records to the leader, which fetches them
+//! and runs them as if their clients had sent them.
+
+use bytes::Bytes;
+
+use crate::codec;
+use crate::ids::{Regions, ReplicaId, RequestId};
+use crate::message::{PeerBody, Request};
+use crate::replica::leader::parked::{Work, Write};
+use crate::replica::leader::phase::Phase;
+use crate::replica::leader::pipeline::Pipeline;
+use crate::replica::leader::tail::Tail;
+use crate::replica::{Context, Core};
+
+/// Asks the witness `from` for those of its orphans that are not logged. If it is our own witness,
+/// they are returned at once.
+pub fn fetch(
+    core: &Core,
+    cx: &mut Context,
+    phase: &Phase,
+    tail: &Tail,
+    from: ReplicaId,
+    mut ids: Vec<RequestId>,
+) -> Vec<Bytes> {
+    ids.retain(|&id| tail.state().is_new(id));
+    if !ids.is_empty() && super::may_run(core, cx.now, phase, tail) {
+        if from == core.id {
+            return core.witness.bodies(&ids, core.settings.page_bytes());
+        }
+        core.tell_peer(cx, from, PeerBody::FetchRecords { term: core.term(), ids });
+    }
+    Vec::new()
+}
+
+/// Runs the orphans with these bodies.
+pub fn adopt(pipeline: &mut Pipeline, bodies: &[Bytes]) {
+    for request in bodies.iter().filter_map(|body| codec::decode::<Request>(body).ok()) {
+        // A full log would refuse it, and that would slow down a client which has sent nothing.
+        let tail = &pipeline.shard.tail;
+        if tail.state().is_new(request.id) && !tail.is_full(pipeline.core) {
+            pipeline.admit(Work::Write(Write::new(request, Regions::NONE)));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Removes what is past its deadline, though no request has met it.
+//!
+//! Deadlines are filed in the store in order of time. A sweeper walks one such index from its
+//! start, a few entries at each step, and remembers how far it has got.
+
+use onetrip_commands::transaction::HORIZON_CELL;
+use onetrip_commands::{Cell, Deadlines};
+
+use crate::ids::Now;
+use crate::replica::leader::shard::{Cold, Shard};
+use crate::replica::{Context, Core, Task, Warm, WarmId, WarmWork};
+use crate::sabotage::{Break, broken};
+
+/// The time between steps, unless the last one left overdue entries behind, and if it did.
+const IDLE_GAP_US: u64 = 250_000;
+const BUSY_GAP_US: u64 = 2_000;
+/// A client with a slow clock can file an expiry behind the cursor, so it starts over this often.
+const RESTART_US: u64 = 60_000_000;
+
+/// The walk over one index of deadlines.
+pub struct Sweeper {
+    deadlines: Deadlines,
+    cursor: Cell,
+    step_at_us: u64,
+    restart_at_us: u64,
+    /// It is behind, and should not wait for ticks.
+    is_busy: bool,
+    /// The dry run that the next step waits for.
+    warming: Option<WarmId>,
+}
+
+impl Sweeper {
+    /// A walk whose first step is due now.
+    pub fn new(deadlines: Deadlines, now: Now) -> Sweeper {
+        Sweeper {
+            deadlines,
+            cursor: Cell::new(),
+            step_at_us: now.mono_us,
+            restart_at_us: now.mono_us,
+            is_busy: false,
+            warming: None,
+        }
+    }
+
+    /// The time of the next step, if it should not wait for a tick.
+    pub fn due_us(&self) -> Option<u64> {
+        self.is_busy.then_some(self.step_at_us)
+    }
+
+    /// Whether it is time for the next step.
+    pub fn is_due(&self, now: Now) -> bool {
+        now.mono_us >= self.step_at_us
+    }
+
+    /// Whether it was waiting for this dry run. If so, it waits no longer.
+    pub fn take_warming(&mut self, id: WarmId) -> bool {
+        self.warming.take_if(|awaited| *awaited == id).is_some()
+    }
+
+    /// Takes one step if it `may_run`, and sets the time of the next. A step that `is_warmed` is
+    /// the repeat of one that missed the cache, and may wait for the disk.
+    pub fn step(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        shard: &mut Shard,
+        may_run: bool,
+        is_warmed: bool,
+    ) {
+        let now = cx.now;
+        (self.step_at_us, self.is_busy) = (now.mono_us + IDLE_GAP_US, false);
+        if !may_run {
+            return;
+        }
+        if now.mono_us >= self.restart_at_us && !is_warmed {
+            (self.cursor, self.restart_at_us) = (Cell::new(), now.mono_us + RESTART_US);
+        }
+        let (deadlines, limit) = (self.deadlines, core.settings.bounds.swept_per_step);
+        let now_ms = match deadlines {
+            Deadlines::Expiries => now.wall_ms,
+            Deadlines::Timers => shard.tail.age_ms(now),
+        };
+        cx.store.allow_disk_reads(is_warmed);
+        let mut sweep =
+            cx.executor.sweep(deadlines, now_ms, &self.cursor, limit, &shard.tail.over(cx.store));
+        if let Err(Cold(id)) = shard.warming.check(cx) {
+            let work = WarmWork::Sweep { deadlines, now_ms, from: self.cursor.clone(), limit };
+            cx.out.tasks.push(Task::Warm(Warm { id, work }));
+            (self.warming, self.step_at_us) =
+                (Some(id), now.mono_us + core.settings.hold_timeout_us);
+            return;
+        }
+        if broken(Break::NoAbortHorizon) {
+            sweep.effects.retain(|(cell, _)| cell != HORIZON_CELL);
+        }
+        self.cursor = sweep.resume_from;
+        if sweep.more {
+            (self.step_at_us, self.is_busy) = (now.mono_us + BUSY_GAP_US, true);
+        }
+        if !sweep.effects.is_empty() {
+            shard.log_removal(core, cx, &sweep.expired, sweep.effects);
+        }
+    }
+}

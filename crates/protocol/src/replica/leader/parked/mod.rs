@@ -1,0 +1,218 @@
+//! The requests that the leader cannot run yet.
+//!
+//! Each is filed under the one [`Blocker`] that it met. Whoever removes a blocker *wakes* it, and
+//! the requests then run again from the start, in the order in which they were parked. Waking too
+//! often is harmless, since a request that is still blocked is parked again.
+//!
+//! The room here is bounded. Dropping a request costs only time, since its client retries.
+
+mod lock_queue;
+#[cfg(test)]
+mod tests;
+mod work;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+use onetrip_commands::Key;
+
+pub use self::lock_queue::{LockQueue, Rank};
+use self::work::WorkId;
+pub use self::work::{Address, Blocker, RemoteStep, Work, Write};
+use crate::ids::{Now, RequestId, Seq, SessionId};
+use crate::settings::ReplicaSettings;
+
+/// Invariant: each id in `work` is in exactly one of the queues in `waiting`, or else in `woken`.
+#[derive(Default)]
+pub struct Parked {
+    work: BTreeMap<WorkId, Work>,
+    /// No queue here is empty.
+    waiting: BTreeMap<Blocker, Queue>,
+    woken: VecDeque<WorkId>,
+    lock_queue: LockQueue,
+    bytes: usize,
+    /// When each session's client last sent a write for which there was no room here.
+    refused_us: BTreeMap<SessionId, u64>,
+}
+
+struct Queue {
+    since_us: u64,
+    /// In order of arrival.
+    ids: VecDeque<WorkId>,
+}
+
+/// That write, and all later ones of its session.
+fn writes_from(id: RequestId) -> RangeInclusive<WorkId> {
+    WorkId::Write(id)..=WorkId::Write(RequestId { seq: Seq::MAX, ..id })
+}
+
+impl Parked {
+    /// Whether this work, or an earlier try of it, is parked.
+    pub fn holds(&self, work: &Work) -> bool {
+        self.work.contains_key(&work.id())
+    }
+
+    /// Files the work under its blocker, whether or not there is room.
+    pub fn park(&mut self, work: Work, blocker: Blocker, now: Now) {
+        let (id, empty) = (work.id(), Queue { since_us: now.mono_us, ids: VecDeque::new() });
+        self.bytes += work.bytes();
+        self.waiting.entry(blocker).or_insert(empty).ids.push_back(id);
+        assert!(
+            self.work.insert(id, work).is_none(),
+            "retries of parked work are dropped on arrival"
+        );
+    }
+
+    /// Whether the room is used up.
+    pub fn is_full(&self, settings: &ReplicaSettings) -> bool {
+        self.bytes > settings.tail_bytes / 2
+    }
+
+    /// Whether there is room for a transaction's step that could also be sent back to its client.
+    pub fn has_room_to_spare(&self, settings: &ReplicaSettings) -> bool {
+        self.bytes <= settings.tail_bytes / 4
+    }
+
+    /// Whether there is room for work that has met `blocker`. The room may be full of writes that
+    /// follow that very work, so a wait that ends by itself always has one place.
+    pub fn has_room_for(&self, settings: &ReplicaSettings, blocker: &Blocker) -> bool {
+        !self.is_full(settings) || blocker.ends_by_itself() && !self.waits_for(blocker)
+    }
+
+    /// Drops later writes of `work`'s session, last first, until there is room. Returns false if
+    /// there are too few.
+    ///
+    /// A pipeline runs from its start. If its end could keep the room, the writes that are next to
+    /// run would be turned away, and only a few would get through each time that the client tries
+    /// again.
+    pub fn make_room_for(&mut self, settings: &ReplicaSettings, work: &Work) -> bool {
+        while self.is_full(settings) && self.drop_a_later_write(work).is_some() {}
+        !self.is_full(settings)
+    }
+
+    /// Drops the last parked write of `work`'s session, if it is later than `work` and waits for an
+    /// earlier one.
+    fn drop_a_later_write(&mut self, work: &Work) -> Option<Work> {
+        let WorkId::Write(id) = work.id() else { return None };
+        let (&last, Work::Write(write)) = self.work.range(writes_from(id)).next_back()? else {
+            unreachable!("only writes have such ids")
+        };
+        let mut blockers =
+            write.request.follows.iter().map(|&seq| Blocker::Write(RequestId { seq, ..id }));
+        let blocker = blockers.find(|blocker| {
+            self.waiting.get(blocker).is_some_and(|queue| queue.ids.contains(&last))
+        })?;
+        let ids = &mut self.waiting.get_mut(&blocker)?.ids;
+        ids.retain(|&waiting| waiting != last);
+        if ids.is_empty() {
+            self.waiting.remove(&blocker);
+        }
+        Some(self.take(last))
+    }
+
+    /// Notes that a client has sent this write while there was no room. Others of its session may
+    /// be parked, and wait for it.
+    pub fn note_no_room(&mut self, id: RequestId, now: Now) {
+        if self.work.range(writes_from(RequestId { seq: 0, ..id })).next().is_some() {
+            self.refused_us.insert(id.session, now.mono_us);
+        }
+    }
+
+    /// The sessions that have found no room since `since_us`. Older ones are forgotten.
+    pub fn refused_since(&mut self, since_us: u64) -> BTreeSet<SessionId> {
+        self.refused_us.retain(|_, refused_us| *refused_us >= since_us);
+        self.refused_us.keys().copied().collect()
+    }
+
+    /// Lets all that waits for `blocker` run again.
+    pub fn wake(&mut self, blocker: &Blocker) {
+        if let Some(queue) = self.waiting.remove(blocker) {
+            self.woken.extend(queue.ids);
+        }
+    }
+
+    /// Lets the plain commands that have met a lock on `key` run again.
+    pub fn wake_key(&mut self, key: &Key) {
+        if !self.waiting.is_empty() {
+            self.wake(&Blocker::Lock(key.clone()));
+        }
+    }
+
+    /// The order in which parked steps of transactions get their locks.
+    pub fn lock_queue(&mut self) -> &mut LockQueue {
+        &mut self.lock_queue
+    }
+
+    /// Whether [`Parked::take_woken`] may have something.
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty() || self.lock_queue.has_woken()
+    }
+
+    /// Takes out the next work to run again. Steps from the lock queue come last, because one that
+    /// takes a lock would shut everything else out again.
+    pub fn take_woken(&mut self) -> Option<Work> {
+        if let Some(id) = self.woken.pop_front() {
+            return Some(self.take(id));
+        }
+        loop {
+            let step = Blocker::Shards(self.lock_queue.take_woken()?);
+            if let Some(work) = self.take_oldest(&step) {
+                return Some(work);
+            }
+        }
+    }
+
+    /// Whether any work waits for `blocker`.
+    pub fn waits_for(&self, blocker: &Blocker) -> bool {
+        self.waiting.contains_key(blocker)
+    }
+
+    /// Whether any work waits for the rate limiter.
+    pub fn has_rate_limited(&self) -> bool {
+        Blocker::RATE_LIMITS.iter().any(|blocker| self.waits_for(blocker))
+    }
+
+    /// The work that has waited longest for `blocker`.
+    pub fn oldest(&self, blocker: &Blocker) -> Option<&Work> {
+        Some(&self.work[self.waiting.get(blocker)?.ids.front()?])
+    }
+
+    /// Takes out the work that has waited longest for `blocker`.
+    pub fn take_oldest(&mut self, blocker: &Blocker) -> Option<Work> {
+        let ids = &mut self.waiting.get_mut(blocker)?.ids;
+        let id = ids.pop_front().expect("no queue is empty");
+        if ids.is_empty() {
+            self.waiting.remove(blocker);
+        }
+        Some(self.take(id))
+    }
+
+    fn take(&mut self, id: WorkId) -> Work {
+        let work = self.work.remove(&id).expect("queued work is parked");
+        self.bytes -= work.bytes();
+        assert_eq!(
+            self.bytes == 0,
+            self.work.is_empty(),
+            "work does not change while it is parked"
+        );
+        work
+    }
+
+    /// What has blocked work since before `before_us`, and is not itself a write that is parked
+    /// here.
+    pub fn stuck(&self, before_us: u64) -> Vec<Blocker> {
+        let is_parked = |blocker: &Blocker| match blocker {
+            Blocker::Write(id) => self.work.contains_key(&WorkId::Write(*id)),
+            _ => false,
+        };
+        let stuck = self.waiting.iter().filter(|(blocker, queue)| {
+            queue.since_us < before_us && blocker.may_be_stuck() && !is_parked(blocker)
+        });
+        stuck.map(|(blocker, _)| blocker.clone()).collect()
+    }
+
+    /// All the work, with each session's writes in their order.
+    pub fn into_work(self) -> impl Iterator<Item = Work> {
+        self.work.into_values()
+    }
+}

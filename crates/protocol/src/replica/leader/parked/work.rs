@@ -1,0 +1,175 @@
+//! What the leader is asked to run, and what can be in its way.
+
+use onetrip_commands::transaction::AttemptId;
+use onetrip_commands::{Command, Key};
+
+use crate::codec;
+use crate::ids::{ClientId, Index, NodeId, Regions, RequestId, SessionId, ShardId};
+use crate::message::{Execute, Read, Request, ToReplica, ViewVersion};
+use crate::replica::WarmId;
+use crate::shard_message::Serial;
+
+/// What parked work is charged beyond its command's bytes.
+const OVERHEAD: usize = 384;
+
+/// One command to run, and whom to tell of its result.
+pub enum Work {
+    Write(Write),
+    Read(Read),
+    /// A step of a transaction that is run for a shard's leader, and so belongs to no session.
+    /// `number` is unique among those of this leader.
+    Remote {
+        number: u64,
+        command: Command,
+        step: RemoteStep,
+    },
+}
+
+/// A client's write.
+pub struct Write {
+    pub request: Request,
+    /// The witnesses that its client has sent it to.
+    pub witnesses: Regions,
+    /// If it is an early decision: the same with the values that the other shards have sent, once
+    /// they all have. This runs in its place.
+    pub completed: Option<Command>,
+}
+
+/// Why a command is run for a shard's leader.
+pub enum RemoteStep {
+    /// It writes a transaction's changes back, and unlocks the keys.
+    Release,
+    /// It shows keys to one round of a read of several shards.
+    Peek { from: Address, round: Serial, is_last: bool },
+    /// It reads again the keys of this attempt's lock, which were written beneath the lock, last in
+    /// that entry.
+    Grant { id: AttemptId, written_at: Index },
+}
+
+/// Where a message to another shard's leader goes.
+#[derive(Clone, Copy)]
+pub struct Address {
+    pub shard: ShardId,
+    /// The node that leads the shard, which we know only when we are answering it.
+    pub node: Option<NodeId>,
+}
+
+/// What a retry of the same work has in common with it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WorkId {
+    Write(RequestId),
+    Read(SessionId, u64),
+    Remote(u64),
+}
+
+impl Write {
+    /// A write as it arrives.
+    pub fn new(request: Request, witnesses: Regions) -> Write {
+        Write { request, witnesses, completed: None }
+    }
+
+    /// The command to run.
+    pub fn command(&self) -> &Command {
+        self.completed.as_ref().unwrap_or(&self.request.command)
+    }
+}
+
+impl Work {
+    /// The session that it belongs to, if a client sent it.
+    pub fn session(&self) -> Option<SessionId> {
+        match self {
+            Work::Write(write) => Some(write.request.id.session),
+            Work::Read(read) => Some(read.session),
+            Work::Remote { .. } => None,
+        }
+    }
+
+    /// The command to run.
+    pub fn command(&self) -> &Command {
+        match self {
+            Work::Write(write) => write.command(),
+            Work::Read(Read { command, .. }) | Work::Remote { command, .. } => command,
+        }
+    }
+
+    /// The client that sent it, and the message that it would send to a leader with this `view`.
+    pub fn into_message(self, view: ViewVersion) -> Option<(ClientId, ToReplica)> {
+        match self {
+            Work::Write(Write { request, witnesses, .. }) => {
+                let (client, execute) =
+                    (request.id.session.client, Some(Execute { view, witnesses }));
+                Some((
+                    client,
+                    ToReplica::Write { request: codec::encode(&request), record: false, execute },
+                ))
+            }
+            Work::Read(read) => Some((read.session.client, ToReplica::Read { read, view })),
+            Work::Remote { .. } => None,
+        }
+    }
+
+    /// What it is filed under while it is parked.
+    pub(super) fn id(&self) -> WorkId {
+        match self {
+            Work::Write(write) => WorkId::Write(write.request.id),
+            Work::Read(read) => WorkId::Read(read.session, read.ticket),
+            Work::Remote { number, .. } => WorkId::Remote(*number),
+        }
+    }
+
+    /// About how much memory it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let Command { program, keys, .. } = self.command();
+        OVERHEAD + program.len() + keys.iter().map(|key| key.as_bytes().len()).sum::<usize>()
+    }
+}
+
+/// Why work cannot run now.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Blocker {
+    /// The leader is recovering or has handed off, or earlier requests that waited for that have
+    /// yet to run.
+    Leader,
+    /// A write on one of its keys is yet to be replayed, and waits for a lock.
+    StalledReplay,
+    /// It follows this write of its session, which is not logged.
+    Write(RequestId),
+    /// A transaction has locked this key.
+    Lock(Key),
+    /// It is this step of a transaction, and waits for other shards or in the lock queue.
+    Shards(RequestId),
+    /// It is part of a bulk load, and a follower must catch up.
+    Follower,
+    /// It is a flush that waits for locks, or has many flushed keys. Each tick tries it again.
+    FlushTick,
+    /// Its cells are not in memory, and this dry run is fetching them.
+    Disk(WarmId),
+    /// It is a read, and long replies are ahead of their rate.
+    Reads,
+    /// It is a long read that must be logged, and the log is half full. Each tick tries it again.
+    Room,
+    /// Scripts have had their share of the thread for the moment.
+    BriefScript,
+    /// It reads much, but not so much as to count as a long script.
+    Heavy,
+    /// It is a script that takes more than a few steps, and only one such runs at a time.
+    LongScript,
+}
+
+impl Blocker {
+    /// The waits that the rate limiter ends, in order of arrival.
+    pub(super) const RATE_LIMITS: [Blocker; 4] =
+        [Blocker::Reads, Blocker::Heavy, Blocker::BriefScript, Blocker::LongScript];
+
+    /// Whether the wait ends without any further request.
+    pub(super) fn ends_by_itself(&self) -> bool {
+        matches!(self, Blocker::Follower | Blocker::FlushTick | Blocker::Room)
+            || Blocker::RATE_LIMITS.contains(self)
+    }
+
+    /// Whether the wait needs a wake-up, which might never come. The others are queues that are
+    /// worked off in order.
+    pub(super) fn may_be_stuck(&self) -> bool {
+        *self != Blocker::Leader && !Blocker::RATE_LIMITS.contains(self)
+    }
+}

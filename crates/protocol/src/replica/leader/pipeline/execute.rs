@@ -1,0 +1,108 @@
+//! Runs a command against the shard as of the end of the log.
+//!
+//! Commands are pure functions, so running one changes nothing and can be repeated. What this stage
+//! may log is the removal of keys that should be gone before the command sees them: those that are
+//! past their time to live, and those that a FLUSHDB has not reached yet.
+
+use onetrip_commands::transaction::{AttemptId, Beneath, StepReply};
+use onetrip_commands::{Cells, Command, Key, Outcome, Postponed};
+
+use super::Pipeline;
+use crate::ids::RequestId;
+use crate::replica::leader::parked::Blocker;
+use crate::replica::leader::shard::{FEW_KEYS, Output};
+use crate::replica::leader::tail::tokens;
+
+/// How far one run of a command may hold up the thread.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ExecutionMode {
+    /// It may wait for the disk. Otherwise a cell that is not in memory fails the run.
+    pub may_read_disk: bool,
+    /// It may take more than a brief script's steps, and is limited by time instead. Its reply can
+    /// then depend on the machine's speed, so it must never need a replay.
+    pub is_long: bool,
+}
+
+impl ExecutionMode {
+    /// How every request is tried first.
+    pub const PLAIN: ExecutionMode = ExecutionMode { may_read_disk: false, is_long: false };
+}
+
+impl Pipeline<'_, '_> {
+    /// Runs the command to its output. `writer` is the write that it belongs to, if any.
+    pub(super) fn execute(
+        &mut self,
+        command: &Command,
+        writer: Option<RequestId>,
+        mode: ExecutionMode,
+    ) -> Result<Output, Blocker> {
+        self.cx.store.allow_disk_reads(mode.may_read_disk);
+        if self.phase.replay().is_some_and(|replay| replay.turns_away(command))
+            || self.flusher.turns_away(self.core, self.cx, self.shard, command)?
+        {
+            return Ok(Output::reply_only(StepReply::GaveWay.encode()));
+        }
+        self.flusher.check_may_run(self.core, self.cx, self.shard, command)?;
+        let now = self.cx.now;
+        let mut now_ms = now.wall_ms.max(command.clock_ms());
+        let mut passable = self.transactions.passable_locks(command);
+        loop {
+            let overdue = match self.execute_once(command, writer, now_ms, &passable, mode)? {
+                Outcome::Done { reply, effects } => {
+                    self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
+                    return Ok(Output { reply, effects });
+                }
+                Outcome::Locked(key) => return Err(Blocker::Lock(key)),
+                Outcome::Overdue(key) => key,
+            };
+            if passable.iter().any(|(locked, _)| *locked == overdue) {
+                // A locked key does not expire, so the request must wait for the lock after all.
+                passable.clear();
+            } else if now_ms > now.wall_ms {
+                // The client's clock is ahead of ours, and only ours expires keys. But a replay may
+                // go by the client's, so this request must not complete by the fast path.
+                self.shard.note_unwitnessed(self.core, &overdue);
+                now_ms = now.wall_ms;
+            } else if let Err(error) =
+                self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)
+            {
+                // A replay might not find the key overdue, and so not come to this error.
+                self.shard.note_unwitnessed(self.core, &overdue);
+                return Ok(Output::reply_only(error.encode()));
+            } else if command.keys.len() > FEW_KEYS {
+                return Err(Blocker::Heavy);
+            }
+        }
+    }
+
+    /// One call of the executor, in which the `passable` locks are not seen.
+    fn execute_once(
+        &mut self,
+        command: &Command,
+        writer: Option<RequestId>,
+        now_ms: u64,
+        passable: &[(Key, AttemptId)],
+        mode: ExecutionMode,
+    ) -> Result<Outcome, Blocker> {
+        let outcome = {
+            let version = writer.map(RequestId::version).unwrap_or_default();
+            let shard = tokens::unpacked(self.core, &self.shard.tail, self.cx.store);
+            let beneath = Beneath::new(&shard, passable);
+            let cells: &dyn Cells = if passable.is_empty() { &shard } else { &beneath };
+            let mut outcome = match mode.is_long {
+                true => Ok(self.cx.executor.execute(command, version, now_ms, cells)),
+                false => self.cx.executor.execute_briefly(command, version, now_ms, cells),
+            };
+            if let Ok(Outcome::Done { effects, .. }) = &mut outcome {
+                beneath.restore_locks(effects);
+            }
+            outcome
+        };
+        self.shard.warming.check(self.cx)?;
+        outcome.map_err(|why| match why {
+            Postponed::Busy => Blocker::BriefScript,
+            Postponed::Heavy => Blocker::Heavy,
+            Postponed::Long => Blocker::LongScript,
+        })
+    }
+}

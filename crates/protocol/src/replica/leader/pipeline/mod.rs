@@ -1,0 +1,161 @@
+//! A request's way from its arrival to its reply.
+//!
+//! ```text
+//! admit ──► attempt ──► write, read or remote step ──► reply
+//!              ▲                 │ Err(Blocker)
+//!              └─── woken ◄── park
+//! ```
+//!
+//! A request runs as soon as it arrives, on the replica's own thread, and nothing here ever waits.
+//! A stage that cannot go on returns the [`Blocker`] that is in its way. The request is then
+//! [parked](super::parked), and starts again from the beginning when it is woken.
+//!
+//! [`mod@write`] and [`read`] are the two main ways. This file has what comes before them, and
+//! [`resume`] takes parked requests up again.
+
+mod commit_rule;
+mod deduplicate;
+mod execute;
+mod read;
+mod resume;
+#[cfg(test)]
+mod tests;
+mod throttles;
+pub mod write;
+
+use onetrip_commands::Command;
+use onetrip_commands::transaction::Step;
+
+use self::execute::ExecutionMode;
+pub use self::throttles::Throttles;
+use super::parked::{Blocker, RemoteStep, Work};
+use super::phase::Phase;
+use super::shard::{Flusher, Shard};
+use super::tail::tokens;
+use super::transactions::{Prepared, Transactions};
+use crate::ids::ClientId;
+use crate::message::ClientBody;
+use crate::replica::{Context, Core, Task, Warm, WarmWork};
+
+/// The parts of a leader that a request passes through, borrowed for the handling of one event. It
+/// has no state of its own.
+pub struct Pipeline<'a, 'c> {
+    pub core: &'a mut Core,
+    pub cx: &'a mut Context<'c>,
+    pub phase: &'a mut Phase,
+    pub shard: &'a mut Shard,
+    pub flusher: &'a mut Flusher,
+    pub throttles: &'a mut Throttles,
+    pub transactions: &'a mut Transactions,
+}
+
+impl Pipeline<'_, '_> {
+    /// Runs work that has just arrived, or parks it.
+    pub fn admit(&mut self, work: Work) {
+        // It is a retry, and the copy that is parked will be answered.
+        if self.shard.parked.holds(&work) {
+            return;
+        }
+        if !self.phase.may_run_requests() || self.shard.parked.waits_for(&Blocker::Leader) {
+            return self.park(work, Blocker::Leader);
+        }
+        self.attempt(work, ExecutionMode::PLAIN);
+        // This request may have released a lock. What waited for the lock goes before the next
+        // request, which might take it again.
+        self.run_woken(ExecutionMode::PLAIN);
+    }
+
+    /// Runs the work to its reply, or as far as its first blocker.
+    fn attempt(&mut self, mut work: Work, mode: ExecutionMode) {
+        if let Work::Write(write) = &mut work {
+            // While a staged decision waited, its locks may have been confirmed.
+            write.completed.take_if(|decision| Step::is_stage(decision));
+        }
+        if !self.phase.may_run_requests() {
+            return self.park(work, Blocker::Leader);
+        }
+        match self.transactions.prepare(self.core, self.cx, self.shard, self.flusher, &mut work) {
+            Prepared::Ready => {}
+            Prepared::TakenOver => return,
+            // The transactions have checked for room, by a stricter bound than `park` has.
+            Prepared::Waits(blocker) => return self.shard.parked.park(work, blocker, self.cx.now),
+        }
+        if let Err(blocker) = self.run(&work, mode) {
+            if let (Blocker::Disk(id), true) = (&blocker, mode.is_long) {
+                self.throttles.costly.note_warming_long(*id);
+            }
+            self.park(work, blocker);
+        }
+    }
+
+    fn run(&mut self, work: &Work, mode: ExecutionMode) -> Result<(), Blocker> {
+        let command = work.command();
+        if let Some(replay) = self.phase.replay() {
+            replay.check_may_run(command)?;
+        }
+        if command.read_only && !mode.is_long {
+            self.throttles.costly.check_may_read(self.cx.now)?;
+        }
+        match work {
+            Work::Write(write) => self.write(write, mode)?,
+            Work::Read(read) => self.read(read, mode)?,
+            Work::Remote { step, .. } => self.run_remote_step(command, step, mode)?,
+        }
+        if let Phase::Replaying(replay) = self.phase {
+            replay.note_ran(command, &mut self.shard.parked);
+        }
+        Ok(())
+    }
+
+    fn run_remote_step(
+        &mut self,
+        command: &Command,
+        step: &RemoteStep,
+        mode: ExecutionMode,
+    ) -> Result<(), Blocker> {
+        // A step that we drop costs only time. The leader that asked gives up after a while, and
+        // the transaction's client then sends the same step.
+        if !self.shard.tail.is_full(self.core) {
+            let output = self.execute(command, None, mode)?;
+            let keys = &command.keys;
+            self.transactions
+                .finish_remote_step(self.core, self.cx, self.shard, step, keys, output);
+        }
+        Ok(())
+    }
+
+    /// Parks the work if there is room for it, and has its cells warmed if it waits for the disk.
+    fn park(&mut self, work: Work, blocker: Blocker) {
+        let is_long =
+            self.throttles.costly.warming_long().is_some_and(|id| blocker == Blocker::Disk(id));
+        if !self.shard.parked.has_room_for(&self.core.settings, &blocker) {
+            // Everything that is parked may be waiting for this request, so it must not be dropped
+            // merely because its cells are cold. It waits for the disk on this thread instead.
+            if let Blocker::Disk(_) = blocker {
+                return self.attempt(work, ExecutionMode { may_read_disk: true, is_long });
+            }
+            // Either this request or a later one of its session is dropped.
+            if let Some(session) = work.session() {
+                self.refuse(session.client);
+            }
+            if !self.shard.parked.make_room_for(&self.core.settings, &work) {
+                return;
+            }
+        }
+        if let Blocker::Disk(id) = blocker {
+            self.core.counters.cold_requests += 1;
+            let command = work.command().clone();
+            let token_cells = tokens::cells_to_warm(self.core, &self.shard.tail, &command.keys);
+            let now_ms = self.cx.now.wall_ms;
+            let work = WarmWork::Command { command, now_ms, is_long, token_cells };
+            self.cx.out.tasks.push(Task::Warm(Warm { id, work }));
+        }
+        self.shard.parked.park(work, blocker, self.cx.now);
+    }
+
+    /// Tells a client that a request of its was dropped for lack of room, so that it slows down.
+    fn refuse(&mut self, client: ClientId) {
+        self.core.counters.refused_full += 1;
+        self.core.tell_client(self.cx, client, ClientBody::Full);
+    }
+}

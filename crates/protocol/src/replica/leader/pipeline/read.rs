@@ -1,0 +1,38 @@
+//! A read's way through the leader: execute, choose the commit rule, reply.
+//!
+//! A read runs against the end of the log like a write, but is not logged. If it may have seen an
+//! uncommitted write of another session, its reply is final only once the log so far is committed.
+
+use super::{ExecutionMode, Pipeline, commit_rule};
+use crate::message::{ClientBody, Position, Read, WriteResult};
+use crate::replica::leader::parked::Blocker;
+
+impl Pipeline<'_, '_> {
+    /// Runs a read and answers it, unless something is in its way.
+    pub(super) fn read(&mut self, read: &Read, mode: ExecutionMode) -> Result<(), Blocker> {
+        self.check_follows(read.session, &read.follows)?;
+        let result = if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
+            WriteResult::Reply(self.execute(&read.command, None, mode)?.reply)
+        } else {
+            WriteResult::NotRun
+        };
+
+        let (client, is_open) = (read.session.client, self.phase.is_fast_path_open(self.core));
+        let position = match commit_rule::for_read(self.core, self.shard, is_open, read) {
+            Some(commit_rule) => {
+                Position { view: self.shard.views.version(), index: None, commit_rule }
+            }
+            None if self.shard.tail.is_full(self.core) => {
+                self.refuse(client);
+                return Ok(());
+            }
+            None => self.after_all_logged(client),
+        };
+
+        self.core.counters.reads += 1;
+        let logged_up_to = self.shard.tail.state().logged_up_to(read.session);
+        let body = ClientBody::ReadValue { ticket: read.ticket, result, position, logged_up_to };
+        self.core.tell_client(self.cx, client, body);
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+use onetrip_commands::Reply;
+
+use crate::ids::Regions;
+use crate::message::CommitRule::{Fast, FastAfter, Ordered};
+use crate::message::{Origin, Quorum, Request};
+use crate::replica::Task;
+use crate::replica::leader::testing::{Host, Leading, at, id, request};
+
+/// The quorum of a tag without a home, that of a tag at home in region 0, and that of a read.
+const ANY_FOUR: Quorum = Quorum { named: Regions::NONE, at_least: 4 };
+const HOME: Quorum = Quorum { named: Regions(0b111), at_least: 0 };
+const ANY_THREE: Quorum = Quorum { named: Regions::NONE, at_least: 3 };
+
+#[test]
+fn a_tag_needs_four_witnesses_until_its_home_is_committed() {
+    let mut shard = Leading::serving();
+    assert_eq!(shard.write(request(id(1, 1), "INCR gold")), [(Reply::Int(1), Fast(ANY_FOUR))]);
+    let both = Quorum { at_least: 4, ..HOME };
+    assert_eq!(shard.write(request(id(1, 2), "INCR gold")), [(Reply::Int(2), Fast(both))]);
+    shard.commit();
+    assert_eq!(shard.write(request(id(1, 3), "INCR gold")), [(Reply::Int(3), Fast(HOME))]);
+}
+
+#[test]
+fn nothing_is_fast_before_the_barrier_is_committed() {
+    let mut shard = Leading::elected(Host::new());
+    assert_eq!(shard.read("GET gold"), [(Reply::Nil, Ordered)]);
+    assert_eq!(shard.write(request(id(1, 1), "INCR gold")), [(Reply::Int(1), Ordered)]);
+}
+
+#[test]
+fn a_reply_that_shows_another_sessions_write_waits_for_its_commit() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), "INCR gold"));
+    let next = shard.commit() + 1;
+    assert_eq!(shard.read("GET gold"), [(Reply::bulk("1"), Fast(ANY_THREE))]);
+
+    shard.write(request(id(1, 2), "INCR gold"));
+    assert_eq!(shard.read("GET gold"), [(Reply::bulk("2"), Ordered)]);
+    assert_eq!(
+        shard.write(request(id(2, 1), "INCR gold")),
+        [(Reply::Int(3), FastAfter(HOME, next))]
+    );
+}
+
+#[test]
+fn a_repeat_gets_the_first_reply_by_the_ordered_path() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), "INCR gold"));
+    assert_eq!(shard.write(request(id(1, 1), "INCR gold")), [(Reply::Int(1), Ordered)]);
+}
+
+#[test]
+fn of_two_copies_of_a_forwarded_write_only_one_runs() {
+    let mut shard = Leading::serving();
+    let origin = Origin {
+        session: id(7, 0).session,
+        seq: 1,
+        completed_below: 0,
+        follows: [].into_iter().collect(),
+    };
+    let copy =
+        |client| Request { origin: Some(origin.clone()), ..request(id(client, 1), "INCR gold") };
+    assert_eq!(shard.write(copy(1)), [(Reply::Int(1), Fast(ANY_FOUR))]);
+    assert_eq!(shard.write(copy(2)), [(Reply::Int(1), Ordered)]);
+}
+
+#[test]
+fn a_write_that_arrives_early_runs_after_the_one_that_it_follows() {
+    let mut shard = Leading::serving();
+    let second = Request { follows: [1].into_iter().collect(), ..request(id(1, 2), "INCR gold") };
+    assert_eq!(shard.write(second), []);
+    let answers = shard.write(request(id(1, 1), "SET gold 10"));
+    assert_eq!(Vec::from_iter(answers.into_iter().map(|it| it.0)), [Reply::OK, Reply::Int(11)]);
+}
+
+#[test]
+fn a_write_on_cold_cells_runs_when_they_have_been_warmed() {
+    let mut shard = Leading::serving();
+    shard.host.disk.is_cold = true;
+    assert_eq!(shard.write(request(id(1, 1), "INCR gold")), []);
+    let Some(Task::Warm(warm)) = shard.host.out.tasks.pop() else { panic!("no dry run") };
+    let answers = shard.step(|leader, core, cx| leader.handle_warmed(core, cx, warm.id));
+    assert_eq!(answers, [(Reply::Int(1), Fast(ANY_FOUR))]);
+}
+
+#[test]
+fn an_expiry_conflicts_even_with_the_session_that_set_it() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), "SET gold 10 PX 5"));
+    let next = shard.commit() + 1;
+    shard.host.now = at(10_000);
+    assert_eq!(
+        shard.write(request(id(1, 2), "INCR gold")),
+        [(Reply::Int(1), FastAfter(HOME, next))]
+    );
+}
+
+#[test]
+fn a_full_log_refuses_writes_and_still_serves_settled_reads() {
+    let mut shard = Leading::serving();
+    shard.host.core.settings.tail_bytes = 1;
+    assert_eq!(shard.write(request(id(1, 1), "INCR gold")), []);
+    assert_eq!(shard.host.core.counters.refused_full, 1);
+    assert_eq!(shard.read("GET gold"), [(Reply::Nil, Fast(ANY_THREE))]);
+}

@@ -1,0 +1,64 @@
+//! What holds some requests back for the sake of the others.
+//!
+//! - [`rate_limiter`] spaces out the requests that cost the thread much.
+//! - [`bulk`] slows a bulk load to the pace of the slowest follower.
+//! - [`Throttles::would_bloat`] refuses writes that would grow the replicated state without bound.
+
+mod bulk;
+mod rate_limiter;
+
+use self::bulk::BulkThrottle;
+use self::rate_limiter::RateLimiter;
+use crate::ids::{Index, Now, RequestId};
+use crate::message::Request;
+use crate::replica::Core;
+use crate::replica::leader::parked::{Blocker, Parked};
+use crate::state::State;
+
+/// The state notes which replies are in cells as runs of consecutive writes. Beyond this many runs
+/// in all, a session that has more than [`FREE_RUNS`] may leave no further gaps.
+const MAX_RUNS: usize = 32_768;
+const FREE_RUNS: usize = 4;
+
+/// One shard's throttles.
+#[derive(Default)]
+pub struct Throttles {
+    pub(super) costly: RateLimiter,
+    pub(super) bulk: BulkThrottle,
+    refuses_unborn_sessions: bool,
+}
+
+impl Throttles {
+    /// Wakes the requests that are tried again at each tick. `slowest` is how much of the log the
+    /// slowest working follower has.
+    pub fn tick(&mut self, core: &Core, now: Now, slowest: Option<Index>, parked: &mut Parked) {
+        let lag_bytes = slowest.map_or(0, |index| core.raft.log().stored_bytes_after(index));
+        self.bulk.tick(&core.settings, now, lag_bytes);
+        if !self.bulk.is_holding() {
+            parked.wake(&Blocker::Follower);
+        }
+        parked.wake(&Blocker::Room);
+    }
+
+    /// When the rate limiter should be asked again.
+    pub fn due_us(&self) -> Option<u64> {
+        self.costly.due_us()
+    }
+
+    /// Sets whether to refuse new sessions that claim to be born in the future.
+    pub fn refuse_unborn_sessions(&mut self, refuses: bool) {
+        self.refuses_unborn_sessions = refuses;
+    }
+
+    /// Whether a new write would grow a part of the state that is full. Honest clients alone never
+    /// bring that about.
+    pub fn would_bloat(&self, state: &State, now: Now, request: &Request) -> bool {
+        let id = request.id;
+        let leaves_gap = || {
+            id.seq > request.completed_below && state.is_new(RequestId { seq: id.seq - 1, ..id })
+        };
+        let is_unborn = || id.session.born_ms > now.wall_ms && !state.knows(id.session);
+        state.runs() > MAX_RUNS && state.runs_of(id.session) > FREE_RUNS && leaves_gap()
+            || self.refuses_unborn_sessions && is_unborn()
+    }
+}

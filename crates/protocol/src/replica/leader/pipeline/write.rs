@@ -1,0 +1,251 @@
+//! A write's way through the leader: deduplicate, execute, choose the commit rule, append, reply.
+//!
+//! The first two stages may find that the write has to wait and start again, so none of its effects
+//! is logged there. The last three cannot fail.
+
+use bytes::Bytes;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::transaction::{AttemptId, Step};
+use onetrip_commands::{Key, Reply, changes, token};
+
+use super::deduplicate::Deduplicated;
+use super::{ExecutionMode, Pipeline, commit_rule};
+use crate::ids::{Index, RequestId};
+use crate::message::{Advice, ClientBody, CommitRule, Position, Request, WriteResult};
+use crate::replica::leader::parked::{Blocker, Write};
+use crate::replica::leader::shard::{HomeSet, Output, Tags, Written};
+use crate::replica::leader::transactions::FollowUp;
+use crate::sabotage::{Break, broken};
+use crate::settings::WritePath;
+
+/// A write that has run and is yet to be logged.
+struct Executed<'w> {
+    output: Output,
+    /// The keys that it ran on. An early decision has more than its client named.
+    keys: &'w [Key],
+    tags: Tags<'w>,
+    /// Every home that a successor might find for its tags.
+    homes: HomeSet,
+    /// It changed something other than a ONCE token. Only such a write gives a tag a home, since
+    /// nothing would ever take the home away from a tag that has had only tokens.
+    changes_keys: bool,
+    /// The provisional locks that it ran beneath.
+    passed_locks: Vec<(Key, AttemptId)>,
+    /// What other shards must be told once it is logged, if it is a step of a transaction.
+    follow_up: Option<FollowUp>,
+    /// It is a step of a transaction that no witness can replay.
+    is_unwitnessed: bool,
+    /// A successor that replayed it from a witness's record would come to the same reply.
+    is_replayable: bool,
+}
+
+impl Pipeline<'_, '_> {
+    /// Runs a write and answers it, unless something is in its way.
+    pub(super) fn write(&mut self, write: &Write, mode: ExecutionMode) -> Result<(), Blocker> {
+        let request = &write.request;
+        if self.deduplicate(request)? == Deduplicated::Handled {
+            return Ok(());
+        }
+        let executed = self.execute_write(write, mode)?;
+        let commit_rule = self.choose_commit_rule(request, &executed);
+        let (reply, position, advice) = self.append(write, executed, commit_rule);
+        self.reply(request.id, WriteResult::Reply(reply), position, advice);
+        Ok(())
+    }
+
+    /// Runs the write's command, and finds out all that the later stages need to know of it.
+    fn execute_write<'w>(
+        &mut self,
+        write: &'w Write,
+        mode: ExecutionMode,
+    ) -> Result<Executed<'w>, Blocker> {
+        let (request, command) = (&write.request, write.command());
+        let mut output = self.execute(command, Some(request.id), mode)?;
+        let is_cut_short =
+            request.command.read_only && self.limit_logged_read(&mut output.reply)?;
+        let follow_up =
+            self.transactions.review(self.core, self.cx, self.shard, write, &mut output)?;
+        let is_early_decision = follow_up.as_ref().is_some_and(FollowUp::is_decision);
+        assert!(
+            write.completed.is_none() || is_early_decision || output.effects.is_empty(),
+            "no witness has other shards' values, so only a decision may change keys with them"
+        );
+
+        let tags = Tags::read(&command.keys, &self.shard.tail.over(self.cx.store));
+        self.shard.warming.check(self.cx)?;
+        let changes_keys = output.effects.iter().any(|(cell, _)| !token::is_about_a_token(cell));
+        let makes_tag = self.has_homes() && changes_keys && tags.homes().all(|home| home.is_none());
+        let admitted = self.throttles.bulk.admit(makes_tag);
+        admitted.inspect_err(|_| self.core.counters.held_for_followers += 1)?;
+
+        let passed_locks = self.transactions.passable_locks(command);
+        let is_unwitnessed = Step::is_unwitnessed(&request.command)
+            && !(is_early_decision && broken(Break::EarlyDecisionIsFast));
+        // A plain write that meets a lock in a replay waits for the release. A step does not wait,
+        // so there it would answer that it is blocked.
+        let is_step_beneath_lock = !passed_locks.is_empty()
+            && Step::is_step(&request.command)
+            && !broken(Break::DecisionBeneathLockIsFast);
+        // A long script is limited by time, which would run out at another point in a replay.
+        let is_long = mode.is_long && !broken(Break::LongScriptIsFast);
+        Ok(Executed {
+            output,
+            keys: &command.keys,
+            homes: self.shard.homes.possible(&tags),
+            tags,
+            changes_keys,
+            passed_locks,
+            follow_up,
+            is_unwitnessed,
+            is_replayable: !(is_cut_short || is_unwitnessed || is_step_beneath_lock || is_long),
+        })
+    }
+
+    /// Keeps logged reads from crowding writes out of the log. Returns whether it has replaced the
+    /// reply by an error, which a replay would not do.
+    ///
+    /// A read that is pipelined between writes is logged with its reply, and long replies may fill
+    /// half of the log's tail. Beyond that they wait for room. But the client retries a logged read
+    /// until it commits, so a long pipeline of them could last for minutes, and is cut short.
+    fn limit_logged_read(&mut self, reply: &mut Bytes) -> Result<bool, Blocker> {
+        let settings = &self.core.settings;
+        let room_bytes = settings.tail_bytes / 2;
+        let is_long = reply.len() > settings.bounds.long_read_bytes.min(settings.tail_bytes / 4);
+        if !is_long || self.shard.tail.bytes(self.core) + reply.len() <= room_bytes {
+            return Ok(false);
+        }
+        if reply.len() <= room_bytes
+            && self.throttles.costly.may_wait_for_room(settings, self.cx.now)
+        {
+            return Err(Blocker::Room);
+        }
+        *reply = Reply::error("TRYAGAIN too many long reads of one key are pipelined").encode();
+        Ok(true)
+    }
+
+    fn choose_commit_rule(&mut self, request: &Request, executed: &Executed) -> CommitRule {
+        if !executed.is_replayable {
+            return commit_rule::ordered(&self.core.settings);
+        }
+        let is_open = self.phase.is_fast_path_open(self.core);
+        commit_rule::for_write(self.core, self.shard, is_open, request, executed.homes)
+    }
+
+    /// Puts the write in the open log entry, and notes it wherever later requests will look.
+    fn append(
+        &mut self,
+        write: &Write,
+        mut executed: Executed,
+        commit_rule: CommitRule,
+    ) -> (Bytes, Position, Advice) {
+        let (request, index) = (&write.request, self.shard.tail.open_index(self.core));
+        self.shard.show_run(self.cx, request, Some(commit_rule), &executed.output);
+        let hot = self.note_keys(request.id, &executed, index);
+        let was_at_home = executed.homes == HomeSet::default().with(Some(request.region));
+        // A hot key has writers in several regions, and its home would only go back and forth.
+        let came_home = !hot && self.move_homes(request, &mut executed, index);
+        let counters = &mut self.core.counters;
+        counters.executed_writes += 1;
+        counters.writes_beneath_locks += u64::from(!executed.passed_locks.is_empty());
+        counters.hot_writes += u64::from(hot);
+
+        // A write that changed nothing is logged too. Otherwise a successor would find it in the
+        // witnesses and replay it, perhaps with another result.
+        let (reply, output) = (executed.output.reply.clone(), executed.output);
+        if !(output.effects.is_empty() && broken(Break::SkipLoggingNoOps)) {
+            let watermarks = self.phase.watermarks(request);
+            self.shard.log_write(self.core, self.cx, request, watermarks, output);
+        }
+        if Flush::is_command(&request.command) {
+            self.flusher.begin(self.cx, self.shard);
+        }
+
+        // The entry may stay open for more writes only if nobody is waiting for it to commit, which
+        // is so when the witnesses that the client asked, its nearest, will complete the write.
+        let completes_without_log = was_at_home
+            && executed.follow_up.is_none()
+            && matches!(commit_rule, CommitRule::Fast(quorum) if quorum.is_met_by(write.witnesses));
+        let delay_us = if completes_without_log { self.core.settings.batch_delay_us } else { 0 };
+        self.shard.tail.notify(request.id.session.client);
+        self.shard.tail.close_by(self.core, self.cx.now, delay_us);
+        if let Some(follow_up) = executed.follow_up {
+            let (parked, step) = (&mut self.shard.parked, &request.command);
+            self.transactions.follow_up(self.core, self.cx, parked, step, index, follow_up);
+        }
+        let position =
+            Position { view: self.shard.views.version(), index: Some(index), commit_rule };
+        (reply, position, Advice { at_home: was_at_home || came_home, hot })
+    }
+
+    /// Notes that entry `index` has a write on these keys, and wakes what waits for them. Returns
+    /// whether one of them is hot.
+    fn note_keys(&mut self, id: RequestId, executed: &Executed, index: Index) -> bool {
+        let Executed { keys, is_unwitnessed, output: Output { effects, .. }, .. } = executed;
+        let changes_nothing = effects.is_empty();
+        if !(changes_nothing && broken(Break::GrantPassesNoOp)) {
+            self.transactions.note_write_beneath(&executed.passed_locks, index);
+        }
+        // An unwitnessed step is never replayed, so one that changed nothing may as well not exist.
+        if *is_unwitnessed && changes_nothing {
+            return false;
+        }
+        let is_lock_or_release =
+            *is_unwitnessed && !executed.follow_up.as_ref().is_some_and(FollowUp::is_decision);
+        let writer = (!is_unwitnessed || broken(Break::EarlyDecisionIsFollowed)).then_some(id);
+        let mut is_hot = false;
+        for key in *keys {
+            if is_lock_or_release {
+                self.shard.conflicts.note_lock(key, index);
+            } else if self.shard.conflicts.note(key, writer, index, self.core.committed.index) {
+                self.shard.conflicts.show_as_hot(key, self.cx.now);
+                is_hot = true;
+            }
+            if !changes_nothing {
+                self.shard.note_change(key);
+            }
+            self.shard.parked.wake_key(key);
+        }
+        if effects.iter().any(|(cell, value)| value.is_none() && !changes::is_note(cell)) {
+            self.shard.note_deletion(self.core, self.cx.now, keys);
+        }
+        is_hot
+    }
+
+    /// Adds to the write's effects whatever it changes in its tags' homes. Returns whether that has
+    /// brought them all to the writer's region.
+    fn move_homes(&mut self, request: &Request, executed: &mut Executed, index: Index) -> bool {
+        // A successor judges the last term's records by the homes at the end of its log, so those
+        // must stand still until the barrier says that the records have been dealt with.
+        let may_move = self.phase.has_logged_barrier() || broken(Break::MoveHomeBeforeBarrier);
+        if !(may_move && executed.changes_keys && self.has_homes()) {
+            return false;
+        }
+        let effects = &mut executed.output.effects;
+        let is_away = executed.tags.homes().any(|home| home != Some(request.region));
+        let written = Written {
+            from: request.region,
+            shows_presence: is_away && request.command.changed_users_key(effects),
+            is_log_lagging: self.shard.tail.is_lagging(self.core, self.cx.now),
+            wall_ms: self.cx.now.wall_ms,
+            index,
+        };
+        self.shard.homes.follow(&executed.tags, &written, effects) && is_away
+    }
+
+    /// Whether tags get homes at all. The write paths that exist for comparison do without them.
+    fn has_homes(&self) -> bool {
+        self.core.settings.write_path == WritePath::Best
+    }
+
+    /// Sends the client a write's result, with the position at which that becomes final.
+    pub(super) fn reply(
+        &mut self,
+        id: RequestId,
+        result: WriteResult,
+        position: Position,
+        advice: Advice,
+    ) {
+        let body = ClientBody::Executed { id: id.into(), result, position, advice };
+        self.core.tell_client(self.cx, id.session.client, body);
+    }
+}

@@ -1,0 +1,184 @@
+//! Ranks the regions as places for the leader, and for each home's witnesses.
+//!
+//! A region's cost is the delay that leading from there would give the clients, in microseconds.
+//! What must outweigh any distance, such as a slow node or a link that is down, is added as a
+//! penalty.
+
+use super::spreading::{self, Assignment};
+use crate::geography::Geography;
+use crate::health::{Condition, Load, NodeHealth};
+use crate::ids::{Region, Regions, majority};
+use crate::replica::{Context, Core};
+
+/// Gains smaller than these may be noise in the measurements.
+const LEADER_GAIN_US: f64 = 1_000.0;
+const LEADER_GAIN_SHARE: f64 = 0.005;
+const SLIGHT_GAIN_US: f64 = 20_000.0;
+const NO_FURTHER_US: u64 = 5_000;
+const WITNESS_GAIN_US: u64 = 2_000;
+
+/// These are added to a region's cost as the leader's place, and are no measurements. Each
+/// outweighs any distance and all those before it. The first is for leading out of
+/// [assignment](spreading), and again outside `leader_regions`.
+const UNASSIGNED: f64 = 1e9;
+/// Its node is slow, or has yet to catch up.
+const UNWELL: f64 = 4.0 * UNASSIGNED;
+/// Leaving a slow node for it would not help: its own node has no room, or it is further than the
+/// other is slow.
+const NO_GAIN: f64 = 2.0 * UNWELL;
+/// For each region that reaches a majority, and yet could not write at all. One that reaches fewer
+/// only counts as far away, since the one node that it does reach may be too slow to lead.
+const UNREACHED: f64 = 4.0 * NO_GAIN;
+
+/// What the node of a region's voter says of itself.
+pub fn health_of<'a>(core: &Core, cx: &'a Context, region: Region) -> &'a NodeHealth {
+    let voter = core.committed.members.voters.get(usize::from(region));
+    voter.map_or(NodeHealth::WELL, |voter| cx.surroundings.health.of(voter.node()))
+}
+
+/// The regions whose voter the voter of `from` can reach, its own among them.
+pub fn reached_from(core: &Core, cx: &Context, from: Region) -> Regions {
+    let (voters, health) = (&core.committed.members.voters, &cx.surroundings.health);
+    let Some(own) = voters.get(usize::from(from)) else {
+        return Regions::all(core.settings.regions);
+    };
+    let reached = voters.iter().filter(|voter| health.reaches(own.node(), voter.node()));
+    reached.map(|voter| voter.region()).collect()
+}
+
+/// The distances between regions, with the links between those of `up` that are down cut. Links to
+/// other regions are left alone: a dead voter says nothing of the gateways beside it.
+pub fn geography(core: &Core, cx: &Context, up: Regions) -> Geography {
+    let mut geography = cx.surroundings.geography.clone();
+    for a in up.iter() {
+        up.without(reached_from(core, cx, a))
+            .iter()
+            .filter(|&b| a < b)
+            .for_each(|b| geography.cut(a, b));
+    }
+    geography
+}
+
+/// The regions of `up` with their costs as the leader's place, best first.
+pub fn rank(
+    core: &Core,
+    cx: &Context,
+    up: Regions,
+    share: impl Fn(Region) -> f64,
+) -> Vec<(Region, f64)> {
+    rank_given(core, cx, up, spreading::assignment(core, cx, up), share)
+}
+
+/// The order in which the regions of `up` should campaign for a dead leader's place.
+///
+/// Every client waits for the winner's recovery. The most central region is elected soonest, and is
+/// a witness for most homes, so it has few records to fetch. It therefore goes first, even if the
+/// shard is assigned elsewhere and must later be handed off.
+pub fn rank_candidates(core: &Core, cx: &Context, up: Regions) -> Vec<(Region, f64)> {
+    rank_given(core, cx, up, None, |_| 1.0 / up.len() as f64)
+}
+
+fn rank_given(
+    core: &Core,
+    cx: &Context,
+    up: Regions,
+    assignment: Option<Assignment>,
+    share: impl Fn(Region) -> f64,
+) -> Vec<(Region, f64)> {
+    let (pinned, quorum) = (core.settings.leader_regions, majority(core.settings.regions));
+    let geography = geography(core, cx, up);
+    let is_leader = core.known_leader() == Some(core.id);
+    let is_slow_leader =
+        is_leader && health_of(core, cx, core.id.region()).condition == Condition::Slow;
+    let too_far =
+        if is_slow_leader { too_far_to_help(core, cx, &geography, up) } else { Regions::NONE };
+    let owed: Regions =
+        up.iter().filter(|&region| reached_from(core, cx, region).len() >= quorum).collect();
+    let cost = |region| {
+        let is_incumbent = is_leader && region == core.id.region();
+        let health = health_of(core, cx, region);
+        let is_unwell = health.condition == Condition::Slow
+            || health.condition == Condition::CatchingUp && !is_incumbent;
+        // A dead node's shards must go somewhere, room or not. A slow node's need not, even if they
+        // were a dead one's.
+        let is_extra = !is_incumbent
+            && assignment.is_some_and(|assignment| {
+                assignment.usual != region && (is_slow_leader || up.contains(assignment.usual))
+            });
+        let faults = [
+            (assignment.is_some_and(|assignment| assignment.now != region), UNASSIGNED),
+            (!pinned.is_empty() && !pinned.contains(region), UNASSIGNED),
+            (is_unwell, UNWELL),
+            (is_extra && health.load == Load::Full, NO_GAIN),
+            (too_far.contains(region), NO_GAIN),
+        ];
+        faults.iter().filter(|(applies, _)| *applies).map(|(_, cost)| cost).sum::<f64>()
+            + owed.without(reached_from(core, cx, region)).len() as f64 * UNREACHED
+            + geography.leader_cost(region, is_incumbent, up, quorum, &share)
+    };
+    let mut ranking: Vec<_> = up.iter().map(|region| (region, cost(region))).collect();
+    ranking.sort_by(|a, b| a.1.total_cmp(&b.1));
+    ranking
+}
+
+/// The regions that a slow leader should not hand off to. Its shards go no further than they would
+/// if it died, and only where the distance costs clients less than its slowness does.
+fn too_far_to_help(core: &Core, cx: &Context, geography: &Geography, up: Regions) -> Regions {
+    let (here, quorum) = (core.id.region(), majority(core.settings.regions));
+    let others = up.without(Regions::NONE.with(here));
+    let beyond_us = |region, up| geography.beyond_floors_us(region, up, quorum);
+    let least_us = others.iter().map(|region| beyond_us(region, others)).min().unwrap_or(0);
+    let slowness_us = beyond_us(here, up) + health_of(core, cx, here).slow_by_us;
+    let is_too_far = |&region: &Region| {
+        beyond_us(region, others) > least_us + NO_FURTHER_US || beyond_us(region, up) > slowness_us
+    };
+    others.iter().filter(is_too_far).collect()
+}
+
+/// The best region of `ranking`, if it beats `current` by enough to be worth a handoff, and
+/// whether the gain is slight: no more than the ordered path alone would explain.
+pub fn better_leader(ranking: &[(Region, f64)], current: Region) -> Option<(Region, bool)> {
+    let &(best, best_cost) = ranking.first()?;
+    let Some(&(_, cost)) = ranking.iter().find(|&&(region, _)| region == current) else {
+        return Some((best, false));
+    };
+    (cost - best_cost > LEADER_GAIN_US.max(best_cost % UNASSIGNED * LEADER_GAIN_SHARE))
+        .then_some((best, cost - best_cost < SLIGHT_GAIN_US))
+}
+
+/// New witnesses for `home`, if one of the `current` is not `up`, or others would clearly answer
+/// sooner.
+pub fn better_witnesses(
+    core: &Core,
+    cx: &Context,
+    geography: &Geography,
+    home: Region,
+    current: Regions,
+    (up, ready): (Regions, Regions),
+) -> Option<Regions> {
+    let quorum = majority(core.settings.regions);
+    let answer_us =
+        |region| geography.distance_us(home, region) + health_of(core, cx, region).slow_by_us;
+    let last_answer_us = |regions: Regions| regions.iter().map(answer_us).max().unwrap_or(0);
+    let mut candidates: Vec<Region> = up.iter().collect();
+    // A voter that is behind may have no room for records, but it is better than one that `home`
+    // cannot reach.
+    let is_behind = |region| !ready.union(current).contains(region);
+    candidates.sort_by_key(|&region| {
+        (!geography.reaches(home, region), is_behind(region), answer_us(region))
+    });
+    let best: Regions = candidates.into_iter().take(quorum).collect();
+    let is_quicker = last_answer_us(best) + WITNESS_GAIN_US < last_answer_us(current);
+    (best.len() == quorum && (!up.covers(current) || is_quicker)).then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distance_still_counts_while_the_pinned_region_is_down() {
+        let ranking = [(1, 2.0 * UNASSIGNED + 200_000.0), (4, 2.0 * UNASSIGNED + 400_000.0)];
+        assert_eq!(better_leader(&ranking, 4), Some((1, false)));
+    }
+}

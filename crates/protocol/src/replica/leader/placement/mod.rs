@@ -1,0 +1,211 @@
+//! Moves the lead, and changes each home's witnesses, towards where they serve clients best.
+//!
+//! - [`costs`] ranks the regions, by distance, health and where the writes come from ([`traffic`]).
+//! - [`spreading`] shares the leading among regions when nodes are busy.
+//! - [`ability`] notices that this leader can no longer commit.
+//! - [`Rebalancer`] decides when a better place is worth the pause that a move costs.
+//!
+//! A wrong choice costs time, never safety. Nothing is relayed round a link that is down. Instead
+//! the lead goes to a region that everyone reaches, and each home gets witnesses that it reaches.
+
+mod ability;
+mod costs;
+mod spreading;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use self::ability::Ability;
+use self::costs::rank;
+pub use self::costs::rank_candidates;
+use self::traffic::Traffic;
+use super::replication::{Balance, Followers, Group};
+use crate::entry::Op;
+use crate::health::{Condition, Load};
+use crate::ids::{Region, Regions, ReplicaId};
+use crate::replica::{Context, Core};
+
+// These three are in multiples of the setting `placement_delay_us`.
+/// How long a slight gain must last while a region is down.
+const OUTAGE_DELAY: f64 = 60.0;
+/// The time over which a busy cluster gives shards to a recovering node or a stand-in. TCP needs
+/// seconds to bring an idle link up to the rate of several shards' logs.
+const COLD_NODE_SPAN: f64 = 8.0;
+/// The time over which a slow node's shards leave it. It is long enough for a node that fills up
+/// with them to say so, which takes 0.4 s.
+const SHEDDING_SPAN: f64 = 2.0;
+
+/// Watches where the lead and the witnesses are, and moves them.
+#[derive(Default)]
+pub struct Rebalancer {
+    traffic: Traffic,
+    ability: Ability,
+    /// Since when another region has been a better place for the lead.
+    misplaced_since_us: Option<u64>,
+}
+
+impl Rebalancer {
+    /// Counts a write from a client in `region`.
+    pub fn note_write(&mut self, region: Region) {
+        self.traffic.note(region);
+    }
+
+    /// Brings what it watches up to date.
+    pub fn tick(&mut self, core: &Core, cx: &Context) {
+        self.traffic.tick();
+        self.ability.tick(core, cx);
+    }
+
+    /// Gives other witnesses to each home that needs them. Returns whether none did, and every
+    /// earlier change is committed.
+    pub fn rebalance_witnesses(&self, core: &mut Core, cx: &Context, group: &mut Group) -> bool {
+        // A change closes the fast path until it commits, which a lagging log would not do soon.
+        if group.tail.is_lagging(core, cx.now) || self.ability.awaits_news(core, cx.now) {
+            return false;
+        }
+        let (up, ready) = self.working_regions(core, cx, group.followers);
+        let geography = costs::geography(core, cx, up);
+        // Until we have heard for ourselves who is up, one that is not ready may well be dead.
+        let doubtful =
+            if group.followers.are_all_tested(core) { Regions::NONE } else { up.without(ready) };
+        let homes = Regions::all(core.settings.regions);
+        for home in homes.iter() {
+            let current = group.tail.state().witnesses[usize::from(home)];
+            let up = up.without(doubtful.without(current));
+            if let Some(witnesses) =
+                costs::better_witnesses(core, cx, &geography, home, current, (up, ready))
+            {
+                group.change_view(core, cx.now, Op::NameWitnesses { home, witnesses });
+            }
+        }
+        !group.views.are_witnesses_changing(homes, core.committed.index)
+    }
+
+    /// Says whether the lead should move now, and where to.
+    pub fn rebalance_leader(&mut self, core: &Core, cx: &Context, group: &Group) -> Balance {
+        let (followers, here) = (group.followers, core.id.region());
+        let (up, ready) = self.working_regions(core, cx, followers);
+        let alive = up.union(cut_off(core, cx, followers, up));
+        let must_leave = !up.contains(here);
+        let is_informed = costs::geography(core, cx, alive).knows_all(alive);
+        let mut ranking = rank(core, cx, alive, |region| self.traffic.share(region, alive));
+        // While a region cannot write, the best that is ready beats waiting for the best of all.
+        let candidates = if must_leave || alive != up { ready } else { up };
+        ranking.retain(|&(region, _)| candidates.contains(region));
+        let Some((better, is_slight)) = costs::better_leader(&ranking, here) else {
+            self.misplaced_since_us = None;
+            return if is_informed && up == ready { Balance::Steady } else { Balance::Changing };
+        };
+
+        // The backlog of a stall drains by itself, so the wait begins only once the stall is over.
+        // But if links are down, the quorum that is left may be a slow one, and its stalls never
+        // end.
+        let is_lagging = group.tail.is_lagging(core, cx.now);
+        let reaches_all = costs::reached_from(core, cx, here).covers(alive);
+        let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
+        self.misplaced_since_us.take_if(|_| is_stall);
+        let since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
+        // A region that is restarting will soon be back, and a slight gain is not worth two
+        // handoffs.
+        let is_idle_gain = is_slight && up.len() < core.settings.regions;
+        let delay = if is_idle_gain { OUTAGE_DELAY } else { delay(core, cx, better, (up, alive)) };
+        // A new leader takes a dead follower for up at first. Two that judged by that could trade
+        // the shard for ever.
+        let has_waited = |delays: f64| {
+            (is_informed || !core.settings.leader_regions.is_empty())
+                && followers.are_all_tested(core)
+                && cx.now.mono_us
+                    >= since_us + (delays * core.settings.placement_delay_us as f64) as u64
+        };
+
+        // Requests wait while the transferee takes whatever it lacks of the log, unless it is we
+        // who hold that up.
+        let transferee = core.committed.members.voters[usize::from(better)];
+        let is_quick =
+            group.may_take_over(core, transferee) && (!is_lagging || !self.ability.can_commit());
+        // But under an overload the log never stops lagging, and moving is the cure. So is it for a
+        // region that cannot write at all.
+        let is_worth_a_pause = (alive != up || has_waited(delay + 1.0) && needs_relief(core, cx))
+            && followers.is_log_moving(core)
+            && group.may_take_over_soon(core, transferee);
+        let is_due = (must_leave || has_waited(delay)) && !self.ability.awaits_news(core, cx.now);
+        if is_due && (is_quick || is_worth_a_pause) {
+            Balance::HandOffTo(transferee)
+        } else {
+            Balance::Changing
+        }
+    }
+
+    /// Whether to step down and leave the others to hold an election. A leader that cannot commit
+    /// hands off if it can, but that takes a committed barrier and settled members, which it may
+    /// never see. Its heartbeats would then keep the others from campaigning. It stays only if none
+    /// of them could do better.
+    pub fn must_resign(&self, core: &Core, cx: &Context, followers: &Followers) -> bool {
+        let could_lead = |region| ability::has_quorum(core, cx, region);
+        self.ability.has_long_been_unable(core, cx.now)
+            && self.working_regions(core, cx, followers).0.iter().any(could_lead)
+    }
+
+    /// The regions whose voter answers and can work, and those of them that are also caught up.
+    fn working_regions(
+        &self,
+        core: &Core,
+        cx: &Context,
+        followers: &Followers,
+    ) -> (Regions, Regions) {
+        let works = |&id: &ReplicaId| {
+            followers.is_up(core, id)
+                && cx.surroundings.health.can_work(id.node())
+                && (id != core.id || self.ability.can_commit())
+        };
+        let up = core.committed.members.voters.iter().copied().filter(works);
+        let ready = up.clone().filter(|&id| followers.is_caught_up(core, id));
+        (up.map(ReplicaId::region).collect(), ready.map(ReplicaId::region).collect())
+    }
+}
+
+/// The regions that are silent to us only because our link to them is down: one of `up` reaches
+/// them.
+fn cut_off(core: &Core, cx: &Context, followers: &Followers, up: Regions) -> Regions {
+    let reached = up.iter().map(|region| costs::reached_from(core, cx, region));
+    let reached = reached.fold(Regions::NONE, Regions::union);
+    let silent = core.committed.members.voters.iter().filter(|&&id| !followers.is_up(core, id));
+    let alive: Regions = silent.map(|id| id.region()).filter(|&it| reached.contains(it)).collect();
+    alive.without(costs::reached_from(core, cx, core.id.region()))
+}
+
+/// Whether this node is slow or busy, so that the lead weighs on it.
+fn needs_relief(core: &Core, cx: &Context) -> bool {
+    let own = costs::health_of(core, cx, core.id.region());
+    own.condition == Condition::Slow || own.load > Load::Light
+}
+
+/// For how many placement delays the lead must have been better off in `to` before it moves there.
+///
+/// Under load a node's shards move one after another. Each new leader starts with a cold cache, and
+/// a node that fills up has the time to say so before the rest arrive.
+fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions)) -> f64 {
+    let condition = |region| costs::health_of(core, cx, region).condition;
+    let (own, is_busy) = (
+        condition(core.id.region()),
+        spreading::is_busy(core, cx, Regions::all(core.settings.regions)),
+    );
+    let is_usual =
+        spreading::assignment(core, cx, alive).is_some_and(|assignment| assignment.usual == to);
+    let (first, span) = match own {
+        // A node is slow only after more than a second of evidence, so there is nothing to wait
+        // for.
+        Condition::Slow => (0.0, if is_busy { SHEDDING_SPAN } else { 0.0 }),
+        // Nodes hear of a death at different times, and for a moment it looks like a link that is
+        // down.
+        _ if alive != up || !is_busy => (1.0, 0.0),
+        // When a whole cluster has just started, all are recovering, and leaders must still spread
+        // promptly.
+        Condition::Fit if condition(to) == Condition::Recovering => (1.0, COLD_NODE_SPAN),
+        _ if is_usual => (0.25, 1.0),
+        // A stand-in has led nothing, so its links for the log are as idle as a returning node's.
+        _ => (1.0, COLD_NODE_SPAN),
+    };
+    // Multiples of the golden ratio leave evenly spaced fractions, whichever shards a node has.
+    first + span * (f64::from(core.shard) * 0.618_034).fract()
+}

@@ -1,0 +1,178 @@
+//! The requests that a new leader has found in the witnesses and has yet to replay.
+//!
+//! They must run in the order of their ids only where they share a key. So a new request need not
+//! wait for the whole backlog, just for what lies on its own keys, and for whatever lies before
+//! that on theirs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use foldhash::quality::FixedState;
+use onetrip_commands::Key;
+use smallvec::SmallVec;
+
+use crate::bounds::{Bounds, hash_key};
+use crate::codec;
+use crate::ids::{Regions, RequestId, Seq, SessionId, Term};
+use crate::message::Request;
+use crate::replica::Core;
+use crate::sabotage::{Break, broken};
+
+const FIRST_ID: RequestId = RequestId { session: SessionId { client: 0, born_ms: 0 }, seq: 0 };
+
+/// Where the bodies of the records of `of_term` are to be had.
+#[derive(Default)]
+pub struct Bodies {
+    pub of_term: Term,
+    /// Those that our own witness lacks.
+    pub fetched: BTreeMap<RequestId, Bytes>,
+}
+
+impl Bodies {
+    /// What was sent as we were elected is in our own term's records, and in the others' older
+    /// ones. Our record of a term before `of_term` will not do: it goes once the inherited barrier
+    /// commits.
+    pub fn get<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
+        let own = [self.of_term, core.term()]
+            .into_iter()
+            .find_map(|term| core.witness.body_of_term(term, id));
+        own.or_else(|| self.fetched.get(&id).map(|body| &body[..]))
+    }
+
+    fn request(&self, core: &Core, id: RequestId) -> Option<Request> {
+        self.get(core, id).map(|body| codec::decode(body).expect("its witness decoded it"))
+    }
+}
+
+/// The requests that are yet to be replayed. Each is in one of `unindexed`, `waiting` and
+/// `stalled`.
+pub struct Backlog {
+    bounds: Bounds,
+    bodies: Bodies,
+    /// Each with every region that holds it or was silent. Nothing runs until all have moved to
+    /// `waiting`.
+    unindexed: BTreeMap<RequestId, Regions>,
+    waiting: BTreeMap<RequestId, Waiting>,
+    /// Each waiting request, under a hash of each of its keys. A collision only replays something
+    /// sooner.
+    by_key: BTreeSet<(u32, RequestId)>,
+    /// Those that have met a lock, or share a key with an earlier one that is here. They are in no
+    /// other map.
+    stalled: BTreeMap<RequestId, Regions>,
+    stalled_keys: HashSet<Key>,
+}
+
+struct Waiting {
+    may_hold: Regions,
+    keys: SmallVec<[u32; 4]>,
+}
+
+impl Backlog {
+    /// A backlog of these requests, each with the regions that may hold it.
+    pub fn new(may_hold: BTreeMap<RequestId, Regions>, bodies: Bodies, bounds: Bounds) -> Backlog {
+        Backlog {
+            bounds,
+            bodies,
+            unindexed: may_hold,
+            waiting: BTreeMap::new(),
+            by_key: BTreeSet::new(),
+            stalled: BTreeMap::new(),
+            stalled_keys: HashSet::default(),
+        }
+    }
+
+    fn hash(&self, key: &Key) -> u32 {
+        hash_key(&FixedState::default(), self.bounds.key_hashes, key)
+    }
+
+    /// Whether the keys of every request are known.
+    pub fn is_indexed(&self) -> bool {
+        self.unindexed.is_empty()
+    }
+
+    /// Decodes a slice of the requests, and files them under their keys.
+    pub fn index_some(&mut self, core: &Core) {
+        for _ in 0..self.bounds.indexed_per_flush {
+            let Some((id, may_hold)) = self.unindexed.pop_first() else { break };
+            let keys = self.bodies.request(core, id).map(|request| request.command.keys);
+            assert!(
+                keys.is_some() || broken(Break::SkipMissingBody) || broken(Break::DropOnAppend)
+            );
+            let keys: SmallVec<_> = keys.iter().flatten().map(|key| self.hash(key)).collect();
+            self.by_key.extend(keys.iter().map(|&key| (key, id)));
+            self.waiting.insert(id, Waiting { may_hold, keys });
+        }
+    }
+
+    /// The first request that is waiting, in the order of ids.
+    pub fn first(&self) -> Option<RequestId> {
+        let mut ids = self.waiting.keys().copied();
+        if broken(Break::ReplayOutOfOrder) { ids.next_back() } else { ids.next() }
+    }
+
+    fn first_on(&self, key: u32) -> Option<RequestId> {
+        self.by_key
+            .range((key, FIRST_ID)..)
+            .next()
+            .filter(|first| first.0 == key)
+            .map(|first| first.1)
+    }
+
+    /// A request that is ready to be replayed, and must be before anything else runs on `keys`. A
+    /// command with no keys scans the shard.
+    pub fn next_before(&self, keys: &[Key]) -> Option<RequestId> {
+        if keys.is_empty() {
+            return self.first();
+        }
+        let mut id = keys.iter().find_map(|key| self.first_on(self.hash(key)))?;
+        for _ in 0..self.bounds.max_descent {
+            match self.waiting[&id].keys.iter().filter_map(|&key| self.first_on(key)).min() {
+                Some(earlier) if earlier < id && !broken(Break::ReplayOneKeyAlone) => id = earlier,
+                _ => return Some(id),
+            }
+        }
+        self.first()
+    }
+
+    /// Takes out a waiting request. Returns it, unless it was committed meanwhile, and the regions
+    /// that may hold it.
+    pub fn take(&mut self, core: &Core, id: RequestId) -> (Option<Request>, Regions) {
+        let Waiting { may_hold, keys } = self.waiting.remove(&id).expect("it was just named");
+        keys.into_iter().for_each(|key| _ = self.by_key.remove(&(key, id)));
+        let request = self.bodies.request(core, id);
+        self.bodies.fetched.remove(&id);
+        (request, may_hold)
+    }
+
+    /// Sets aside a request that was just taken, until a lock is released.
+    pub fn stall(&mut self, request: &Request, may_hold: Regions) {
+        self.stalled.insert(request.id, may_hold);
+        self.stalled_keys.extend(request.command.keys.iter().cloned());
+        self.bodies.fetched.insert(request.id, codec::encode(request));
+    }
+
+    /// Whether any request waits for a lock.
+    pub fn has_stalled(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
+    /// Whether one that does has any of these keys.
+    pub fn is_stalled_on(&self, keys: &[Key]) -> bool {
+        self.has_stalled() && keys.iter().any(|key| self.stalled_keys.contains(key))
+    }
+
+    /// Takes up all the stalled requests again.
+    pub fn resume(&mut self) {
+        self.unindexed.append(&mut self.stalled);
+        self.stalled_keys.clear();
+    }
+
+    /// The session's first write that is yet to be replayed.
+    pub fn first_seq_of(&self, session: SessionId) -> Option<Seq> {
+        assert!(self.is_indexed(), "nothing is logged until it is");
+        let of_session = RequestId { session, seq: 0 }..=RequestId { session, seq: Seq::MAX };
+        let waiting = self.waiting.range(of_session.clone()).next().map(|(id, _)| id.seq);
+        waiting.into_iter().chain(self.stalled.range(of_session).next().map(|(id, _)| id.seq)).min()
+    }
+}

@@ -1,0 +1,297 @@
+//! Replays the [`Backlog`], and says which new requests may run in between.
+//!
+//! Invariant: before the barrier, a new request runs only once the backlog has nothing left on its
+//! keys. So every prefix of the log has each key's completed writes before anything newer, and a
+//! successor can take up the same recovery from wherever this one got to. For the same reason,
+//! nothing logged before the barrier moves a home or declares complete a write that is yet to be
+//! replayed. The fast path is closed until then.
+//!
+//! A write that meets a transaction's lock may have completed all the same: beneath the lock, or
+//! after a release that was lost with the old leader. So it *stalls* until the lock is released
+//! again, and with it the barrier and whatever else is on its keys. The transaction's client or a
+//! lock resolver sends that release, and needs only steps on the transaction's record to be served.
+//! Those never stall, so two recovering shards cannot wait for each other.
+
+use onetrip_commands::flush::Flush;
+use onetrip_commands::transaction::Step;
+use onetrip_commands::{Command, Outcome};
+
+use super::backlog::Backlog;
+use crate::ids::{Index, Now, Regions, RequestId, Seq};
+use crate::message::Request;
+use crate::replica::leader::parked::{Blocker, Parked};
+use crate::replica::leader::shard::{Flusher, Output, Shard, Tags, Views, Watermarks};
+use crate::replica::leader::tail::{Tail, tokens};
+use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
+use crate::settings::FULL_MESSAGE_BYTES;
+use crate::state::State;
+
+/// A new leader's progress through its backlog.
+///
+/// Replays that no request is waiting for go in *rounds*. A round takes at most half of the
+/// followers' window, and leaves the rest to the replays and requests that somebody does wait for.
+pub struct Replay {
+    backlog: Backlog,
+    /// How many have been logged.
+    writes: usize,
+    round_bytes: usize,
+    /// The last round's last entry, which must commit before the next round begins.
+    last_round_at: Option<Index>,
+    /// The bytes of all earlier rounds. The sender's messages grow while they drain a backlog, so
+    /// rounds do too, or a narrow window would put the barrier off by a round trip for each write.
+    earlier_bytes: usize,
+    announce_at_us: u64,
+    is_finished: bool,
+}
+
+enum Replayed {
+    Logged,
+    /// It cannot have completed.
+    Dropped,
+    Stalled,
+}
+
+impl Replay {
+    /// Begins a replay. Nothing can run until [`Replay::index_some`] has been through the backlog.
+    pub fn new(backlog: Backlog) -> Replay {
+        Replay {
+            backlog,
+            writes: 0,
+            round_bytes: 0,
+            last_round_at: None,
+            earlier_bytes: 0,
+            announce_at_us: 0,
+            is_finished: false,
+        }
+    }
+
+    /// Indexes a slice of the backlog by key.
+    pub fn index_some(&mut self, core: &Core) {
+        self.backlog.index_some(core);
+    }
+
+    /// Whether the keys of the whole backlog are known.
+    pub fn is_indexed(&self) -> bool {
+        self.backlog.is_indexed()
+    }
+
+    /// Whether the replay can go on without waiting for a commit or a release.
+    pub fn has_work(&self, core: &Core) -> bool {
+        match self.backlog.first() {
+            _ if !self.is_indexed() => true,
+            Some(_) => self.last_round_at.is_none_or(|index| index <= core.committed.index),
+            None => !self.backlog.has_stalled(),
+        }
+    }
+
+    /// Whether [`Replay::replay_in_order`] has found nothing left, so that the barrier is due.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    /// How many writes have been replayed.
+    pub fn writes(&self) -> usize {
+        self.writes
+    }
+
+    /// A write that can be replayed now, and has to be before `command` runs.
+    pub fn needed_before(&self, command: &Command) -> Option<RequestId> {
+        if Flush::is_command(command) && !broken(Break::FlushBeforeReplay) {
+            return self.backlog.first();
+        }
+        self.backlog.next_before(&command.keys).filter(|_| !broken(Break::ServeBeforeReplay))
+    }
+
+    /// Fails if a new command must wait, because the backlog has something on its keys.
+    pub fn check_may_run(&self, command: &Command) -> Result<(), Blocker> {
+        if self.needed_before(command).is_some() {
+            return Err(Blocker::Leader);
+        }
+        let is_stalled = match command.keys.is_empty() || Flush::is_command(command) {
+            true => self.backlog.has_stalled(),
+            false => self.backlog.is_stalled_on(&command.keys),
+        };
+        let may_wait = !Step::is_release(command) && Step::heading(command).is_none();
+        if is_stalled && may_wait && !broken(Break::ReplayPassesStalledWrite) {
+            return Err(Blocker::StalledReplay);
+        }
+        Ok(())
+    }
+
+    /// Whether the command is a lock or a decision that must give way to a stalled write. It cannot
+    /// wait for that write, since the release may be behind it in its session.
+    pub fn turns_away(&self, command: &Command) -> bool {
+        self.backlog.is_stalled_on(&command.keys)
+            && Step::heading(command).is_some()
+            && !broken(Break::ReplayPassesStalledWrite)
+    }
+
+    /// Takes the stalled writes up again, if the command that has just run was a release for them.
+    pub fn note_ran(&mut self, command: &Command, parked: &mut Parked) {
+        if Step::is_release(command) && self.backlog.is_stalled_on(&command.keys) {
+            self.backlog.resume();
+            parked.wake(&Blocker::StalledReplay);
+        }
+    }
+
+    /// What the log may declare complete along with `request`. A write that the log calls complete
+    /// is never replayed, so the watermark stops short of the backlog.
+    pub fn watermarks(&self, request: &Request) -> Watermarks {
+        let unreplayed = self.backlog.first_seq_of(request.id.session);
+        let unreplayed = unreplayed.filter(|_| !broken(Break::CompletedPassesBacklog));
+        Watermarks {
+            session: request.completed_below.min(unreplayed.unwrap_or(Seq::MAX)),
+            includes_origin: broken(Break::WatermarkBeforeBarrier),
+        }
+    }
+
+    /// Announces the view again and again while a write is stalled.
+    ///
+    /// No member is replaced before the barrier, so the cluster map may no longer name this node
+    /// for the shard. A lock resolver that missed our first announcement could then not find us, to
+    /// send the release that the barrier waits for.
+    pub fn tick(&mut self, core: &Core, now: Now, views: &mut Views) {
+        if self.backlog.has_stalled() && now.mono_us >= self.announce_at_us {
+            self.announce_at_us = now.mono_us + core.settings.election_timeout_us;
+            views.announce_again();
+        }
+    }
+
+    /// Replays up to `count` writes from the start of the backlog.
+    pub fn replay_in_order(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        shard: &mut Shard,
+        flusher: &Flusher,
+        count: usize,
+    ) {
+        for _ in 0..count {
+            if !self.is_indexed() || !self.has_work(core) {
+                return;
+            }
+            let Some(id) = self.backlog.first() else {
+                self.is_finished = true;
+                return;
+            };
+            if !cx.executor.has_time_for_brief() {
+                return;
+            }
+            let (index, bytes) = (shard.tail.open_index(core), shard.tail.bytes(core));
+            self.replay(core, cx, shard, flusher, id);
+            self.round_bytes += shard.tail.bytes(core).saturating_sub(bytes);
+            let grown_bytes = self.earlier_bytes.min(FULL_MESSAGE_BYTES);
+            if self.round_bytes > core.settings.in_flight_bytes.max(grown_bytes) / 2 {
+                self.earlier_bytes += self.round_bytes;
+                (self.round_bytes, self.last_round_at) = (0, Some(index));
+            }
+        }
+    }
+
+    /// Takes one write out of the backlog, and runs it again if it may have completed.
+    pub fn replay(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        shard: &mut Shard,
+        flusher: &Flusher,
+        id: RequestId,
+    ) {
+        let (Some(request), may_hold) = self.backlog.take(core, id) else { return };
+        let is_behind_stalled = self.backlog.is_stalled_on(&request.command.keys)
+            && !broken(Break::ReplayPassesStalledWrite);
+        cx.store.allow_disk_reads(true);
+        let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold) {
+            true if is_behind_stalled => Replayed::Stalled,
+            true if !follows_a_gap(shard.tail.state(), &request) => {
+                run_again(core, cx, shard, flusher, &request, self.watermarks(&request))
+            }
+            _ => Replayed::Dropped,
+        };
+        match replayed {
+            Replayed::Logged => {
+                shard.tail.close_by(core, cx.now, 0);
+                self.writes += 1;
+                core.counters.recovered_writes += 1;
+            }
+            Replayed::Stalled => {
+                self.backlog.stall(&request, may_hold);
+                core.counters.stalled_replays += 1;
+            }
+            Replayed::Dropped => {}
+        }
+    }
+}
+
+/// Whether the request is not logged yet, and the witnesses that it needed may all hold it.
+fn may_have_had_quorum(cx: &Context, tail: &Tail, request: &Request, may_hold: Regions) -> bool {
+    // No home has moved in this term, so this is the quorum at the end of the inherited log.
+    let quorum = Tags::read(&request.command.keys, &tail.over(cx.store)).quorum(tail.state());
+    tail.state().is_new(request.id)
+        && (quorum.is_met_by(may_hold) || broken(Break::ReplayAnyRecord))
+}
+
+/// Whether a write that it follows was not replayed, in which case neither had completed.
+fn follows_a_gap(state: &State, request: &Request) -> bool {
+    request.follows.iter().any(|&seq| state.is_new(RequestId { seq, ..request.id }))
+        && !broken(Break::ReplayIgnoresFollows)
+        && !broken(Break::ReplayAnyRecord)
+}
+
+fn run_again(
+    core: &mut Core,
+    cx: &mut Context,
+    shard: &mut Shard,
+    flusher: &Flusher,
+    request: &Request,
+    watermarks: Watermarks,
+) -> Replayed {
+    // Such a copy was skipped the first time too, if it came that far.
+    if request.origin.as_ref().is_some_and(|origin| !shard.may_run_copy(origin)) {
+        shard.log_skipped_copy(core, request, watermarks);
+        return Replayed::Logged;
+    }
+    // A request that completed met no key that was overdue by its own clock, so by that clock it
+    // meets none now. One that was sent while there was no leader must not see what had expired by
+    // then.
+    let command = &request.command;
+    let now_ms = match broken(Break::ReplayByOwnClock) {
+        true => cx.now.wall_ms,
+        false => command.clock_ms().min(cx.now.wall_ms),
+    };
+    // A key is still flushed here only if this request did not complete, or found it absent as it
+    // will now.
+    while matches!(flusher.delete_flushed(core, cx, shard, &command.keys), Ok(false)) {}
+    loop {
+        let version = request.id.version();
+        let outcome = cx.executor.replay(
+            command,
+            version,
+            now_ms,
+            &tokens::unpacked(core, &shard.tail, cx.store),
+        );
+        match outcome {
+            Some(Outcome::Done { reply, effects }) => {
+                let output = Output { reply, effects };
+                shard.show_run(cx, request, None, &output);
+                shard.log_write(core, cx, request, watermarks, output);
+                return Replayed::Logged;
+            }
+            Some(Outcome::Overdue(key)) => {
+                if shard.expire(core, cx, &key, &command.keys, now_ms).is_err() {
+                    return Replayed::Dropped;
+                }
+            }
+            // A scan can meet a lock on a key that it does not name, whose release would not resume
+            // it.
+            Some(Outcome::Locked(key))
+                if command.keys.contains(&key) && !broken(Break::ReplaySkipsLockedKey) =>
+            {
+                return Replayed::Stalled;
+            }
+            // A long script never takes the fast path, and no client sends a scan as a write.
+            Some(Outcome::Locked(_)) | None => return Replayed::Dropped,
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Sets how fast a follower that has fallen behind is sent entries that were committed without it.
+//!
+//! Nobody waits for those, but they share links, disks and cores with requests that players do wait
+//! for. The follower always gets twice what the log grows by, so it catches up in about as long as
+//! it was away, whatever the load. It gets more only while its confirmations come as quickly as
+//! they ever did. That extra rate rises by steps and is halved when they are late, as a background
+//! transfer's is (LEDBAT, RFC 6817).
+
+use crate::ids::Now;
+use crate::settings::{ReplicaSettings, TICK_US};
+
+/// A confirmation that takes this much longer than the quickest one has waited in somebody's way.
+const LATE_US: u64 = 5_000;
+/// The extra rate is counted in steps of a thirty-second of its most.
+const MOST_STEPS: u64 = 32;
+/// However small the batches and however late the confirmations, a follower gets this much in each
+/// tick.
+const LEAST_BYTES_A_TICK: u64 = 8 << 10;
+
+/// A token bucket for one follower, with the extra rate that it has earned.
+pub struct CatchUpRate {
+    /// What may be sent now. A message may overdraw it.
+    credit_bytes: i64,
+    /// The time, and the log's total of appended bytes, when the credit was last raised.
+    credited: (u64, u64),
+    extra_steps: u64,
+    adjust_at_us: u64,
+    quickest_us: u64,
+    /// Since the last adjustment: the quickest confirmation, and whether the rate held anything
+    /// back.
+    recent_us: Option<u64>,
+    was_limiting: bool,
+}
+
+fn most_bytes_a_tick(settings: &ReplicaSettings) -> u64 {
+    (4 * settings.batch_bytes as u64).max(LEAST_BYTES_A_TICK)
+}
+
+impl CatchUpRate {
+    /// Starts at the lowest extra rate. `appended_bytes` is all that the log has ever grown by.
+    pub fn new(now: Now, appended_bytes: u64) -> CatchUpRate {
+        CatchUpRate {
+            credit_bytes: 1,
+            credited: (now.mono_us, appended_bytes),
+            extra_steps: 1,
+            adjust_at_us: now.mono_us,
+            quickest_us: u64::MAX,
+            recent_us: None,
+            was_limiting: false,
+        }
+    }
+
+    /// Notes that a message was confirmed this long after it was sent.
+    pub fn note_confirmed(&mut self, delay_us: u64) {
+        self.quickest_us = self.quickest_us.min(delay_us);
+        self.recent_us = Some(self.recent_us.map_or(delay_us, |recent_us| recent_us.min(delay_us)));
+    }
+
+    /// Adds what time and the log's growth have earned.
+    pub fn earn(&mut self, settings: &ReplicaSettings, now: Now, appended_bytes: u64) {
+        if now.mono_us >= self.adjust_at_us {
+            self.adjust_at_us = now.mono_us + TICK_US;
+            self.extra_steps = match (self.recent_us.take(), std::mem::take(&mut self.was_limiting))
+            {
+                (Some(delay_us), _) if delay_us > self.quickest_us + LATE_US => {
+                    self.extra_steps.div_ceil(2)
+                }
+                (Some(_), true) => (self.extra_steps + 1).min(MOST_STEPS),
+                _ => self.extra_steps,
+            };
+        }
+        let most_bytes = most_bytes_a_tick(settings);
+        let extra_a_tick = (most_bytes * self.extra_steps / MOST_STEPS).max(LEAST_BYTES_A_TICK);
+        let (then_us, appended_then) =
+            std::mem::replace(&mut self.credited, (now.mono_us, appended_bytes));
+        let extra_bytes = extra_a_tick * (now.mono_us - then_us).min(TICK_US) / TICK_US;
+        let earned_bytes = 2 * (appended_bytes - appended_then) + extra_bytes;
+        // Little is saved up, so that no burst follows a pause.
+        let cap_bytes = most_bytes.max(earned_bytes) as i64;
+        self.credit_bytes = (self.credit_bytes + earned_bytes as i64).min(cap_bytes);
+    }
+
+    /// Whether another message may go now.
+    pub fn allows_more(&mut self) -> bool {
+        self.was_limiting |= self.credit_bytes <= 0;
+        self.credit_bytes > 0
+    }
+
+    /// Charges for a message that was sent.
+    pub fn spend(&mut self, bytes: usize) {
+        self.credit_bytes -= bytes as i64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MESSAGE_BYTES: usize = 256 << 10;
+
+    /// The bytes sent in the last of ten seconds, while the log grows by `growth` a millisecond.
+    fn last_second(growth: u64, delay_us: impl Fn(u64) -> u64) -> u64 {
+        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
+        for ms in 0..10_000 {
+            rate.note_confirmed(delay_us(ms));
+            rate.earn(&settings, at(ms), ms * growth);
+            while rate.allows_more() {
+                rate.spend(MESSAGE_BYTES);
+                sent += if ms >= 9_000 { MESSAGE_BYTES as u64 } else { 0 };
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn it_gives_way_to_queues_but_always_gains_on_the_log() {
+        let late = |ms| if ms < 3_000 { 70_000 } else { 80_000 };
+        assert!((14_000_000..15_500_000).contains(&last_second(7_000, late)));
+        assert!((100_000_000..102_000_000).contains(&last_second(50_000, late)));
+        assert!((1..1_000_000).contains(&last_second(0, late)));
+        assert!(last_second(0, |_| 70_000) > 20_000_000);
+    }
+}

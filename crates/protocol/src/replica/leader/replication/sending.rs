@@ -1,0 +1,164 @@
+//! Sends entries to the followers that are keeping up, within a bound on the bytes in flight.
+//!
+//! Raft can only count messages. That bounds nothing, since a message is anything from one write to
+//! a full page: a burst overflowed the link, each loss made the leader send everything again, and
+//! the repeats kept the link full. So Raft's own window is held shut, and the steady stream of
+//! entries is sent from here. Raft still probes for where a follower's log ends, and decides on
+//! snapshots.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::catching_up::CatchUpRate;
+use crate::ids::{Index, Now, ReplicaId};
+use crate::replica::Core;
+use crate::replica::raft::{Entry, Flow, Progress, Raft, Unread};
+use crate::settings::FULL_MESSAGE_BYTES;
+
+const MESSAGE_OVERHEAD: usize = 64;
+
+/// The window of each follower that is being streamed to.
+#[derive(Default)]
+pub struct Sender {
+    windows: BTreeMap<ReplicaId, Window>,
+}
+
+/// What the leader's log needs of the followers.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    /// No entry is coming that would carry the commit index, which witnesses are waiting for.
+    pub is_idle: bool,
+    /// Commits are overdue or a handoff is under way, and may be waiting for a follower that is
+    /// behind.
+    pub is_urgent: bool,
+}
+
+struct Window {
+    /// Each unconfirmed message's last index and size, and when it was sent.
+    in_flight: VecDeque<(Index, usize, u64)>,
+    bytes: usize,
+    /// A stall shuts the window on what is in flight, and it reopens by degrees. If the whole
+    /// backlog arrived at once, witnesses' records would wait behind it for processors and the
+    /// disk.
+    narrowed_to_bytes: Option<usize>,
+    /// What the follower has confirmed since the window last had room for the whole log. A message
+    /// may be as large, so messages double with each round trip until they are full. With small
+    /// batches and a narrow window, a backlog would otherwise take a round trip for every few
+    /// writes.
+    drained_bytes: usize,
+    sent_at_us: u64,
+    sent_commit: Index,
+    confirmed_at_us: Option<u64>,
+    catch_up: CatchUpRate,
+}
+
+impl Sender {
+    /// Sends each follower as much as its window allows.
+    pub fn flush(&mut self, core: &mut Core, now: Now, demand: Demand) {
+        let streaming = core
+            .raft
+            .all_progress()
+            .filter(|&(id, it)| id != core.id && it.flow == Flow::Streaming);
+        let streaming: smallvec::SmallVec<[ReplicaId; 8]> = streaming.map(|(id, _)| id).collect();
+        self.windows.retain(|id, _| streaming.contains(id));
+        for id in streaming {
+            self.windows
+                .entry(id)
+                .or_insert_with(|| Window::new(core, now))
+                .send(core, id, now, demand);
+        }
+    }
+
+    /// How much of the log the slowest follower has, of those that have confirmed some of it
+    /// lately.
+    pub fn slowest_working_follower(&self, core: &Core, now: Now) -> Option<Index> {
+        let is_recent = |at_us| now.mono_us < at_us + 2 * core.settings.election_timeout_us;
+        let working =
+            self.windows.iter().filter(|(_, window)| window.confirmed_at_us.is_some_and(is_recent));
+        working.filter_map(|(&id, _)| Some(core.raft.progress(id)?.matched)).min()
+    }
+}
+
+impl Window {
+    fn new(core: &Core, now: Now) -> Window {
+        Window {
+            in_flight: VecDeque::new(),
+            bytes: 0,
+            narrowed_to_bytes: None,
+            drained_bytes: 0,
+            sent_at_us: 0,
+            sent_commit: 0,
+            confirmed_at_us: None,
+            catch_up: CatchUpRate::new(now, core.raft.log().appended_bytes()),
+        }
+    }
+
+    fn send(&mut self, core: &mut Core, to: ReplicaId, now: Now, demand: Demand) {
+        let (settings, raft) = (&core.settings, &mut core.raft);
+        let Progress { matched, mut next, .. } = raft.take_over_stream(to);
+        // A rejection has moved `next` back, and what lies beyond it will be sent again.
+        while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(last, ..)| *last >= next) {
+            self.bytes -= bytes;
+        }
+        while let Some((_, bytes, sent_us)) =
+            self.in_flight.pop_front_if(|(last, ..)| *last <= matched)
+        {
+            self.catch_up.note_confirmed(now.mono_us - sent_us);
+            self.confirmed_at_us = Some(now.mono_us);
+            self.bytes -= bytes;
+            self.drained_bytes = (self.drained_bytes + bytes).min(FULL_MESSAGE_BYTES);
+            self.narrowed_to_bytes.iter_mut().for_each(|room| *room += bytes / 8);
+        }
+        self.narrowed_to_bytes.take_if(|room| *room >= settings.in_flight_bytes);
+        let is_silent = |since_us| now.mono_us > since_us + settings.election_timeout_us;
+        if self.in_flight.front().is_some_and(|&(.., sent_us)| is_silent(sent_us))
+            && self.confirmed_at_us.is_none_or(is_silent)
+        {
+            let room = self.narrowed_to_bytes.map_or(self.bytes, |room| room.min(self.bytes));
+            self.narrowed_to_bytes = Some(room.max(settings.in_flight_bytes / 8));
+        }
+        let room = self.narrowed_to_bytes.unwrap_or(usize::MAX).clamp(1, settings.in_flight_bytes);
+
+        let message_bytes = settings.page_bytes().max(self.drained_bytes) as u64;
+        let mut is_compacted = false;
+        self.catch_up.earn(settings, now, raft.log().appended_bytes());
+        while next <= raft.last_index() && self.bytes < room {
+            let is_paced = next <= raft.commit_index() && !demand.is_urgent;
+            if is_paced && !self.catch_up.allows_more() {
+                break;
+            }
+            let page = raft.entries(next, message_bytes);
+            is_compacted = matches!(page, Err(Unread::Compacted));
+            let Ok(entries) = page else { break };
+            let last = next + entries.len() as Index - 1;
+            let bytes = entries.iter().map(|entry| entry.data.len() + MESSAGE_OVERHEAD).sum();
+            if !self.append(raft, to, entries, now) {
+                is_compacted = true;
+                break;
+            }
+            self.catch_up.spend(if is_paced { bytes } else { 0 });
+            self.in_flight.push_back((last, bytes, now.mono_us));
+            (self.bytes, next) = (self.bytes + bytes, last + 1);
+        }
+        if next > raft.last_index() {
+            self.drained_bytes = 0;
+        }
+        // If the last messages were lost, only another can draw the rejection that tells us so.
+        let may_be_lost =
+            matched + 1 < next && now.mono_us > self.sent_at_us + settings.election_timeout_us / 2;
+        if may_be_lost || demand.is_idle && self.sent_commit < raft.commit_index() {
+            is_compacted |= !self.append(raft, to, Vec::new(), now);
+        }
+        if is_compacted {
+            raft.probe(to);
+        }
+    }
+
+    /// False if the entry before `entries` is no longer in the log.
+    fn append(&mut self, raft: &mut Raft, to: ReplicaId, entries: Vec<Entry>, now: Now) -> bool {
+        let is_sent = raft.send_append(to, entries);
+        if is_sent {
+            (self.sent_at_us, self.sent_commit) = (now.mono_us, raft.commit_index());
+        }
+        is_sent
+    }
+}

@@ -1,0 +1,259 @@
+//! The shard as its leader sees it: its contents at the end of the log, and what is known of keys.
+//!
+//! Several parts must hear when a key changes. [`conflicts`] decides whether the next request on
+//! the key may take the fast path, [parked](super::parked) requests may be waiting for it, a read
+//! of several shards may have [`peeked`] at it, and its tag may now be empty ([`tag_collection`]).
+//! So changes are logged through [`Shard`], which tells them all.
+
+mod conflicts;
+mod flush;
+mod homes;
+mod peeked;
+mod tag_collection;
+mod views;
+mod warming;
+
+use bytes::Bytes;
+use onetrip_commands::{Effects, Key, Reply};
+
+use self::conflicts::Conflicts;
+pub use self::flush::Flusher;
+use self::homes::Homes;
+pub use self::homes::{HomeSet, Tags, Written};
+use self::peeked::Peeked;
+use self::tag_collection::TagCollector;
+pub use self::tag_collection::home_of_empty_tag;
+pub use self::views::Views;
+pub use self::warming::Cold;
+use self::warming::Warming;
+use super::parked::{Blocker, Parked};
+use super::tail::{Tail, replies, tokens};
+use crate::entry::Op;
+use crate::ids::{Index, Now, RequestId, Seq};
+use crate::message::{CommitRule, Origin, Request, WriteResult};
+use crate::replica::{Context, Core, Run};
+use crate::sabotage::{Break, broken};
+use crate::state::DedupStatus;
+
+/// A request with no more keys than this has them expired one by one, and is run again after each.
+pub const FEW_KEYS: usize = 8;
+
+/// The log's tail, and the indexes that are kept in step with it.
+pub struct Shard {
+    pub tail: Tail,
+    pub views: Views,
+    pub conflicts: Conflicts,
+    pub homes: Homes,
+    pub peeked: Peeked,
+    pub parked: Parked,
+    pub warming: Warming,
+    tags: TagCollector,
+}
+
+/// What a command came to.
+pub struct Output {
+    /// An encoded [`Reply`].
+    pub reply: Bytes,
+    pub effects: Effects,
+}
+
+impl Output {
+    /// The output of a command that changes nothing.
+    pub fn reply_only(reply: Bytes) -> Output {
+        Output { reply, effects: Effects::new() }
+    }
+}
+
+/// What is logged with a write to say that earlier ones are complete, so that their replies can go.
+#[derive(Clone, Copy)]
+pub struct Watermarks {
+    /// Every write of its session below this is complete.
+    pub session: Seq,
+    /// If it was forwarded, its origin's watermark may be logged too.
+    pub includes_origin: bool,
+}
+
+impl Watermarks {
+    /// All that the request itself claims.
+    pub fn claimed_by(request: &Request) -> Watermarks {
+        Watermarks { session: request.completed_below, includes_origin: true }
+    }
+}
+
+impl Shard {
+    /// The shard at the end of the log that a new leader finds.
+    pub fn inherit(core: &mut Core, now: Now) -> Shard {
+        let tail = Tail::inherit(core, now);
+        Shard {
+            views: Views::new(core, tail.state()),
+            tail,
+            conflicts: Conflicts::default(),
+            homes: Homes::default(),
+            peeked: Peeked::default(),
+            parked: Parked::default(),
+            tags: TagCollector::default(),
+            warming: Warming::new(core.term()),
+        }
+    }
+
+    /// The log is committed through `index`.
+    pub fn handle_committed(&mut self, index: Index) {
+        self.tail.handle_committed(index);
+        self.homes.handle_committed(index);
+    }
+
+    /// Drops from the indexes what no longer matters.
+    pub fn tick(&mut self, core: &Core, now: Now) {
+        self.conflicts.prune(core.committed.index, now);
+        self.homes.prune(now);
+        self.peeked.tick(&core.settings, now);
+    }
+
+    /// Whether the log shows that all the writes which `origin` follows have run.
+    pub fn is_in_order(&self, origin: &Origin) -> bool {
+        let status =
+            |seq| self.tail.state().dedup_status(RequestId { session: origin.session, seq });
+        let has_run = |&seq| match status(seq) {
+            DedupStatus::Decided(WriteResult::Reply(_)) | DedupStatus::Stored => true,
+            // The gateway is finished with it, but perhaps because it was refused.
+            DedupStatus::Completed => broken(Break::WatermarkSatisfiesFollows),
+            DedupStatus::New | DedupStatus::Decided(_) => false,
+        };
+        origin.follows.iter().all(has_run) || broken(Break::OriginOrderIgnored)
+    }
+
+    /// Whether a copy of a forwarded write may run: no other copy has, and it is in order.
+    pub fn may_run_copy(&self, origin: &Origin) -> bool {
+        (self.tail.state().is_new(origin.id()) || broken(Break::OriginNotRemembered))
+            && self.is_in_order(origin)
+    }
+
+    /// Logs a client's write that has run. The caller sees to it that the entry is closed.
+    pub fn log_write(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        request: &Request,
+        watermarks: Watermarks,
+        Output { reply, mut effects }: Output,
+    ) {
+        self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
+        self.tail.count_write();
+        let (id, completed_below) = match &request.origin {
+            None => (request.id, watermarks.session),
+            Some(origin) => {
+                self.log_copy(core, request, watermarks);
+                (origin.id(), if watermarks.includes_origin { origin.completed_below } else { 0 })
+            }
+        };
+        replies::log(core, &mut self.tail, id, completed_below, reply);
+        tokens::log_effects(core, cx.store, &mut self.tail, effects);
+        self.parked.wake(&Blocker::Write(request.id));
+    }
+
+    /// Logs a copy of a forwarded write that does not run, since its session's later writes may
+    /// follow it. The caller sees to it that the entry is closed.
+    pub fn log_skipped_copy(&mut self, core: &Core, request: &Request, watermarks: Watermarks) {
+        self.log_copy(core, request, watermarks);
+        self.parked.wake(&Blocker::Write(request.id));
+    }
+
+    /// A copy is logged without a reply, since the one under its origin is the one that counts.
+    fn log_copy(&mut self, core: &Core, request: &Request, watermarks: Watermarks) {
+        let completed_below = watermarks.session;
+        self.tail.log(core, Op::Write { id: request.id, completed_below, reply: Bytes::new() });
+    }
+
+    /// Logs the expiry of `overdue`, which a request on `keys` has met. It fails only through a bug
+    /// of ours, with the error that the request should get.
+    pub fn expire(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        overdue: &Key,
+        keys: &[Key],
+        now_ms: u64,
+    ) -> Result<(), Reply> {
+        cx.store.allow_disk_reads(true);
+        let effects = cx.executor.expire(overdue, &self.tail.over(cx.store))?;
+        assert!(!effects.is_empty(), "an overdue key can be removed");
+        self.log_removal(core, cx, std::slice::from_ref(overdue), effects);
+        // The request runs again after this. One run for each of many overdue keys would take time
+        // in the square of their number, so they all go now.
+        if keys.len() > FEW_KEYS {
+            let sweep = cx.executor.expire_among(keys, now_ms, &self.tail.over(cx.store));
+            self.log_removal(core, cx, &sweep.expired, sweep.effects);
+        }
+        Ok(())
+    }
+
+    /// Logs the removal of keys that have expired or were flushed. No witness has a record of it,
+    /// so it conflicts with the next request on those keys.
+    pub fn log_removal(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
+        if !broken(Break::ExpiryWithoutConflict) {
+            keys.iter().for_each(|key| self.note_unwitnessed(core, key));
+        }
+        self.log_sessionless(core, cx, keys, effects);
+    }
+
+    /// Logs a transaction's release of `keys`, which another shard's leader has asked for. Like an
+    /// expiry, it has no session and no witness, and may be done any number of times.
+    pub fn log_release(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        keys: &[Key],
+        mut effects: Effects,
+    ) {
+        self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
+        keys.iter().for_each(|key| self.conflicts.note_lock(key, self.tail.open_index(core)));
+        self.log_sessionless(core, cx, keys, effects);
+    }
+
+    fn log_sessionless(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
+        for key in keys {
+            self.note_change(key);
+            self.parked.wake_key(key);
+        }
+        self.note_deletion(core, cx.now, keys);
+        tokens::log_effects(core, cx.store, &mut self.tail, effects);
+        self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
+    }
+
+    /// Makes every request on `key`, of whatever session, conflict with the open entry.
+    pub fn note_unwitnessed(&mut self, core: &Core, key: &Key) {
+        self.conflicts.note(key, None, self.tail.open_index(core), core.committed.index);
+    }
+
+    /// Notes that the value of `key`, or its lock, may have changed.
+    pub fn note_change(&mut self, key: &Key) {
+        self.peeked.forget(key);
+        self.parked.lock_queue().wake_key(key);
+    }
+
+    /// Notes that some of `keys` may have been deleted, and so have left their tags empty.
+    pub fn note_deletion(&mut self, core: &Core, now: Now, keys: &[Key]) {
+        self.tags.suspect(keys, now.mono_us + core.settings.hold_timeout_us);
+    }
+
+    /// Takes the homes away from a few tags that have no keys left.
+    pub fn collect_empty_tags(&mut self, core: &mut Core, cx: &mut Context) {
+        self.tags.collect(core, cx, &mut self.tail, &mut self.homes, &mut self.warming);
+    }
+
+    /// Shows a run of a write to a host that has asked to see them, as the simulator does. A replay
+    /// has no commit rule.
+    pub fn show_run(
+        &self,
+        cx: &mut Context,
+        request: &Request,
+        commit_rule: Option<CommitRule>,
+        output: &Output,
+    ) {
+        if let Some(runs) = &mut cx.out.runs {
+            let (request, view) = (request.clone(), self.views.current().clone());
+            let (reply, effects) = (output.reply.clone(), output.effects.clone());
+            runs.push(Run { request, view, commit_rule, reply, effects });
+        }
+    }
+}

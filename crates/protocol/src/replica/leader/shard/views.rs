@@ -1,0 +1,103 @@
+//! The [`View`]: what clients are told of the leader, the voters and each home's witnesses.
+//!
+//! It is part of the replicated state, and takes effect as soon as it is logged. Every reply names
+//! the view that it was given in, so a client never counts answers by another view's quorums.
+
+use std::sync::Arc;
+
+use crate::entry::Op;
+use crate::ids::{ClientId, Index, MAX_REGIONS, Now, Regions};
+use crate::message::{ClientBody, View, ViewVersion};
+use crate::replica::leader::tail::Tail;
+use crate::replica::{Context, Core, Task};
+use crate::state::State;
+
+/// The view at the end of the log, and which of its changes may be uncommitted.
+pub struct Views {
+    current: Arc<View>,
+    must_announce: bool,
+    /// By home region: the entry in which this leader last changed its witnesses.
+    witnesses_changed_at: [Option<Index>; MAX_REGIONS],
+}
+
+impl Views {
+    /// The view of a leader that has yet to log its barrier. It is announced all the same, so that
+    /// clients send their requests again at once, and those wait here for recovery to end.
+    pub fn new(core: &Core, state: &State) -> Views {
+        let current = view_of(core, state, ViewVersion { term: core.term(), index: None });
+        Views { current, must_announce: true, witnesses_changed_at: [None; MAX_REGIONS] }
+    }
+
+    /// The view at the end of the log.
+    pub fn current(&self) -> &Arc<View> {
+        &self.current
+    }
+
+    /// The version of that view.
+    pub fn version(&self) -> ViewVersion {
+        self.current.version
+    }
+
+    /// Logs a change that clients must know of, and returns its entry. The entry is closed at once,
+    /// so that no two views have the same version.
+    pub fn log_change(&mut self, core: &mut Core, now: Now, tail: &mut Tail, op: Op) -> Index {
+        let index = tail.open_index(core);
+        let version = ViewVersion { term: core.term(), index: Some(index) };
+        assert!(version > self.version(), "clients keep the view with the highest version");
+        if let Op::NameWitnesses { home, .. } = op {
+            self.witnesses_changed_at[usize::from(home)] = Some(index);
+        }
+        tail.log(core, op);
+        tail.close(core, now);
+        (self.current, self.must_announce) = (view_of(core, tail.state(), version), true);
+        index
+    }
+
+    /// Whether the witnesses of one of `homes` were changed in an entry beyond `committed`.
+    pub fn are_witnesses_changing(&self, homes: Regions, committed: Index) -> bool {
+        homes.iter().any(|home| self.witnesses_changed_at[usize::from(home)] > Some(committed))
+    }
+
+    /// Sends the view to a client that `has` another.
+    pub fn update_client(&self, core: &Core, cx: &mut Context, client: ClientId, has: ViewVersion) {
+        if has != self.version() {
+            core.tell_client(cx, client, ClientBody::View(self.current.clone()));
+        }
+    }
+
+    /// Has the view announced at the next flush, though it has not changed.
+    pub fn announce_again(&mut self) {
+        self.must_announce = true;
+    }
+
+    /// Sends the view to all connected clients, unless they have been sent it already.
+    pub fn announce_if_due(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.must_announce) {
+            cx.out.tasks.push(Task::Announce(self.current.clone()));
+        }
+    }
+}
+
+fn view_of(core: &Core, state: &State, version: ViewVersion) -> Arc<View> {
+    let (voters, witnesses) = (state.voters.clone(), state.witnesses.clone());
+    Arc::new(View { version, leader: core.id, voters, incoming: state.incoming, witnesses })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::leader::testing::{Host, at};
+
+    #[test]
+    fn a_change_of_witnesses_concerns_one_home_until_it_is_committed() {
+        let core = &mut Host::new().core;
+        let mut tail = Tail::inherit(core, at(0));
+        let (mut views, witnesses) = (Views::new(core, tail.state()), Regions(0b11010));
+        let index =
+            views.log_change(core, at(0), &mut tail, Op::NameWitnesses { home: 1, witnesses });
+        assert_eq!((views.version().index, views.current().witnesses[1]), (Some(index), witnesses));
+        assert!(views.are_witnesses_changing(Regions::all(2), index - 1));
+        assert!(!views.are_witnesses_changing(Regions::all(1), index - 1));
+        assert!(!views.are_witnesses_changing(Regions::all(2), index));
+    }
+}

@@ -1,0 +1,311 @@
+//! The end of the leader's log: the entry that is being filled, and the shard as it is after that.
+//!
+//! The store lags the log, because it takes only committed entries, in large and lazy batches. The
+//! entries beyond it are the *tail*. A request must see every write before it, committed or not, so
+//! the leader reads through the tail ([`overlay`]), and keeps a copy of the replicated [`State`] to
+//! which it applies each op as it logs it.
+//!
+//! Many writes share one Raft entry. They are added to the *open* entry, which is *closed*, and so
+//! proposed to Raft, when it is full or when the earliest deadline of those writes has come.
+//!
+//! [`replies`] and [`tokens`] choose the form in which those two kinds of data are logged.
+
+mod age;
+mod cache;
+mod overlay;
+pub mod replies;
+#[cfg(test)]
+mod tests;
+pub mod tokens;
+mod unstored;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use onetrip_commands::{Effects, start_timers};
+
+use self::age::Age;
+use self::cache::Cache;
+pub use self::overlay::Overlay;
+use self::unstored::Unstored;
+use crate::entry::{self, Builder, Op};
+use crate::ids::{ClientId, Index, Now, Term};
+use crate::replica::raft::EntryType;
+use crate::replica::{Core, Store};
+use crate::sabotage::{Break, broken};
+use crate::state::State;
+use crate::tokens::{Packs, TokenOp};
+
+/// What a write in a lagging log is charged beyond its entry, for its places in the maps of cells,
+/// conflicts and replies. For a small write that is most of its cost.
+const WRITE_OVERHEAD: usize = 160;
+/// While anything is being timed by it, a change of leader sets the age back by about this at most.
+const LOG_AGE_EVERY_MS: u64 = 1_000;
+
+/// What the leader has logged beyond the store.
+pub struct Tail {
+    /// As of the end of the log, the open entry included.
+    state: State,
+    /// The same for the packs of tokens.
+    packs: Packs,
+    /// The newest value of each cell that was written after the store's last apply batch.
+    cells: Unstored,
+    cache: RefCell<Cache>,
+    age: Age,
+    term: Term,
+    /// The entry that is being filled.
+    ///
+    /// Invariant: it becomes Raft's next entry in this term, or no entry at all. Clients are told
+    /// its index at once, so it must be closed before anything else is proposed.
+    open: Builder,
+    open_writes: usize,
+    close_at_us: Option<u64>,
+    /// Somebody waits for the open entry to commit, whether or not it has anything in it.
+    is_awaited: bool,
+    /// The last entry is a handoff entry. The transferee appends to the log after it, in our term.
+    has_ended: bool,
+    /// The entries that we have closed and that are not committed, oldest first.
+    uncommitted: VecDeque<Proposed>,
+    /// The sum of their `overhead_bytes`.
+    overhead_bytes: usize,
+}
+
+struct Proposed {
+    index: Index,
+    at_us: u64,
+    writes: usize,
+    overhead_bytes: usize,
+}
+
+impl Tail {
+    /// The tail of the log that a new leader finds. Raft commits all of it along with the new
+    /// leader's first entry, so it is treated like our own.
+    pub fn inherit(core: &mut Core, now: Now) -> Tail {
+        let mut tail = Tail {
+            state: core.committed.clone(),
+            packs: core.tokens.packs.clone(),
+            cells: Unstored::new(),
+            cache: RefCell::new(Cache::new(core.settings.cache_bytes, core.id.0)),
+            age: Age::resume(core.committed.age_ms, now),
+            term: core.term(),
+            open: Builder::default(),
+            open_writes: 0,
+            close_at_us: None,
+            is_awaited: false,
+            has_ended: false,
+            uncommitted: VecDeque::new(),
+            overhead_bytes: 0,
+        };
+        // Raft elects only a replica whose whole log is saved, so this is all but its own empty
+        // entry.
+        for entry in core.raft.log().tail() {
+            if entry.entry_type == EntryType::EntryNormal {
+                let effects = entry::effect_list(&entry.data);
+                tail.cells.add(&effects, 0);
+                tail.cells.close(entry.index, effects);
+            }
+            if entry.index > core.committed.index {
+                for op in entry::ops(entry::data_of(entry)) {
+                    if let Op::Token(TokenOp::Keep { id, .. }) = op
+                        && !broken(Break::InheritedTokensUnseen)
+                    {
+                        core.tokens.index.insert(id, tail.state.tokens.open_pack);
+                    }
+                    tail.apply(entry.term, entry.index, op);
+                }
+            }
+        }
+        tail.age = Age::resume(tail.state.age_ms, now);
+        tail
+    }
+
+    /// The replicated state as of the end of the log.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The cells as of the end of the log. A command needs [`tokens::unpacked`] instead.
+    pub fn over<'a>(&'a self, store: &'a dyn Store) -> Overlay<'a> {
+        Overlay { cells: &self.cells, open: self.open.effects(), cache: &self.cache, store }
+    }
+
+    /// The index that whatever is logged next will have.
+    pub fn open_index(&self, core: &Core) -> Index {
+        core.raft.last_index() + 1
+    }
+
+    /// Adds an op to the open entry, and applies it to the state.
+    pub fn log(&mut self, core: &Core, op: Op) {
+        self.open.push_op(&op);
+        self.apply(self.term, self.open_index(core), op);
+    }
+
+    fn apply(&mut self, term: Term, index: Index, op: Op) {
+        if let Op::Token(op) = &op {
+            self.packs.apply(&self.state.tokens, index, op);
+        }
+        self.state.apply(term, index, op);
+    }
+
+    /// Notes that the open entry holds one more write that ran.
+    pub fn count_write(&mut self) {
+        self.open_writes += 1;
+    }
+
+    /// Adds changes of cells to the open entry. Reads see them at once.
+    pub fn log_effects(&mut self, effects: Effects) {
+        let offset = self.open.effects().len();
+        self.open.push_effects(&effects);
+        self.cells.add(self.open.effects(), offset);
+        effects.iter().for_each(|(cell, value)| self.cache.get_mut().set(cell, value.as_deref()));
+    }
+
+    /// Does what a command's effects ask of the leader before they are logged: it packs their ONCE
+    /// tokens, and starts their timers.
+    pub fn log_timers_and_tokens(&mut self, core: &mut Core, now: Now, effects: &mut Effects) {
+        tokens::pack_all(core, now, self, effects);
+        if start_timers(effects, self.age_ms(now)) {
+            self.log_age(core, now);
+        }
+    }
+
+    /// The shard's [age].
+    pub fn age_ms(&self, now: Now) -> u64 {
+        self.age.at(now)
+    }
+
+    /// Returns the age, and logs it unless that was done a moment ago.
+    fn log_age(&mut self, core: &Core, now: Now) -> u64 {
+        let age_ms = self.age_ms(now);
+        if age_ms >= self.state.age_ms + LOG_AGE_EVERY_MS {
+            self.log(core, Op::Age(age_ms));
+        }
+        age_ms
+    }
+
+    /// Has every replica tell `client` when it has the open entry.
+    pub fn notify(&mut self, client: ClientId) {
+        self.open.notify(client);
+    }
+
+    /// Sets a time by which the open entry must be closed, and closes it now if it is full.
+    pub fn close_by(&mut self, core: &mut Core, now: Now, delay_us: u64) {
+        // All shards round to the same times, so that their entries share packets and fsyncs.
+        let at_us = now.mono_us.checked_next_multiple_of(delay_us).unwrap_or(now.mono_us);
+        self.close_at_us = Some(self.close_at_us.map_or(at_us, |earlier| earlier.min(at_us)));
+        if self.open.bytes() >= core.settings.batch_bytes {
+            self.close(core, now);
+        }
+    }
+
+    /// Makes sure that the open entry is proposed at the next flush, and returns its index.
+    pub fn close_even_if_empty(&mut self, core: &mut Core, now: Now) -> Index {
+        let index = self.open_index(core);
+        self.is_awaited = true;
+        self.close_by(core, now, 0);
+        index
+    }
+
+    /// When the open entry must be closed.
+    pub fn close_at_us(&self) -> Option<u64> {
+        self.close_at_us
+    }
+
+    /// Proposes the open entry to Raft, unless it is empty and nobody waits for it.
+    pub fn close(&mut self, core: &mut Core, now: Now) {
+        self.close_at_us = None;
+        if std::mem::take(&mut self.is_awaited) || self.open.bytes() > 0 {
+            assert!(!self.has_ended, "two leaders would fill one index of one term");
+            let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
+            let entry = core.raft.propose(self.open.finish());
+            assert_eq!(
+                (entry.term, entry.index),
+                (self.term, index),
+                "clients were told this place"
+            );
+            self.cells.close(index, entry::effect_list(&entry.data));
+            let overhead_bytes =
+                if self.is_lagging(core, now) { writes * WRITE_OVERHEAD } else { 0 };
+            self.overhead_bytes += overhead_bytes;
+            self.uncommitted.push_back(Proposed {
+                index,
+                at_us: now.mono_us,
+                writes,
+                overhead_bytes,
+            });
+            self.bound_cache(core);
+        }
+    }
+
+    /// Closes the open entry as the last that this leader ever proposes.
+    pub fn close_for_good(&mut self, core: &mut Core, now: Now) {
+        self.close(core, now);
+        self.has_ended = !broken(Break::ServeAfterHandoff);
+    }
+
+    /// Closes the open entry, and adds one with nothing in it. Returns that one's index.
+    pub fn log_empty_entry(&mut self, core: &mut Core, now: Now) -> Index {
+        self.close(core, now);
+        let index = self.open_index(core);
+        core.raft.propose(Vec::new());
+        index
+    }
+
+    /// A long tail's values are in the cache too, and its bound counts them once. So the cache
+    /// gives way to it.
+    fn bound_cache(&mut self, core: &Core) {
+        let cache_bytes = core.settings.cache_bytes + core.spare_cache_bytes;
+        let room_bytes = cache_bytes.saturating_sub(self.bytes(core)).max(cache_bytes / 4);
+        self.cache.get_mut().set_bound(room_bytes);
+    }
+
+    /// Whether our own `entry` is among those that a commit up to `index` is about to release.
+    pub fn commits(&self, entry: Index, index: Index) -> bool {
+        self.uncommitted.front().is_some_and(|oldest| (oldest.index..=index).contains(&entry))
+    }
+
+    /// The log is committed through `index`.
+    pub fn handle_committed(&mut self, index: Index) {
+        while let Some(entry) = self.uncommitted.pop_front_if(|entry| entry.index <= index) {
+            self.overhead_bytes -= entry.overhead_bytes;
+        }
+    }
+
+    /// The store has applied the log through `stored`, so the tail now begins after that.
+    pub fn handle_stored(&mut self, stored: Index) {
+        self.packs.handle_stored(stored);
+        self.cells.handle_stored(stored);
+    }
+
+    /// Whether everything that this leader has logged is committed.
+    pub fn is_all_committed(&self) -> bool {
+        self.uncommitted.is_empty() && self.open.bytes() == 0
+    }
+
+    /// Whether an entry has waited unusually long to be committed.
+    pub fn is_lagging(&self, core: &Core, now: Now) -> bool {
+        self.uncommitted
+            .front()
+            .is_some_and(|oldest| now.mono_us > oldest.at_us + core.settings.election_timeout_us)
+    }
+
+    /// The size of the entries that the store lacks, the open one included.
+    pub fn bytes(&self, core: &Core) -> usize {
+        core.raft.log().tail_bytes() + core.raft.proposed_bytes() + self.open.bytes()
+    }
+
+    /// Whether the tail has reached its bound, so that writes must be refused.
+    pub fn is_full(&self, core: &Core) -> bool {
+        self.bytes(core) + self.overhead_bytes >= core.settings.tail_bytes
+    }
+
+    /// Whether the log has room and time for background work.
+    pub fn has_slack(&self, core: &Core, now: Now) -> bool {
+        !self.is_lagging(core, now) && !self.is_full(core)
+    }
+
+    /// How many writes have run and are not committed.
+    pub fn unordered_writes(&self) -> usize {
+        self.open_writes + self.uncommitted.iter().map(|entry| entry.writes).sum::<usize>()
+    }
+}

@@ -1,0 +1,83 @@
+use bytes::Bytes;
+use onetrip_commands::Cells;
+
+use super::*;
+use crate::replica::leader::testing::{Host, at, id};
+use crate::state::DedupStatus;
+
+fn tail() -> (Host, Tail) {
+    let mut host = Host::new();
+    let tail = Tail::inherit(&mut host.core, at(0));
+    (host, tail)
+}
+
+fn set(cell: &str, value: Option<&'static str>) -> Effects {
+    vec![(cell.into(), value.map(Bytes::from))]
+}
+
+#[test]
+fn reads_see_closed_entries_and_the_open_one() {
+    let (mut host, mut tail) = tail();
+    tail.log_effects([set("a", Some("1")), set("b", Some("2"))].concat());
+    tail.close(&mut host.core, at(0));
+    tail.log_effects([set("a", None), set("c", Some("3"))].concat());
+    assert_eq!(tail.over(&host.disk).get(b"a"), None);
+    let mut seen = Vec::new();
+    tail.over(&host.disk).scan(b"a", b"z", &mut |cell, value| {
+        seen.extend([cell, value].concat());
+        true
+    });
+    assert_eq!(seen, b"b2c3");
+}
+
+#[test]
+fn an_entry_closes_at_its_earliest_deadline_or_when_it_is_full() {
+    let (mut host, mut tail) = tail();
+    let (core, index) = (&mut host.core, 3);
+    tail.log_effects(set("a", Some("1")));
+    tail.close_by(core, at(1_234), 10_000);
+    assert_eq!(tail.close_at_us(), Some(10_000));
+    tail.close_by(core, at(2_000), 0);
+    tail.close_by(core, at(2_000), 10_000);
+    assert_eq!((tail.close_at_us(), tail.open_index(core)), (Some(2_000), index));
+
+    core.settings.batch_bytes = 1;
+    tail.close_by(core, at(2_000), 10_000);
+    assert_eq!((tail.close_at_us(), tail.open_index(core)), (None, index + 1));
+}
+
+#[test]
+fn an_empty_entry_is_proposed_only_if_somebody_waits_for_it() {
+    let (mut host, mut tail) = tail();
+    let (core, late) = (&mut host.core, at(1_000_000));
+    tail.close(core, at(0));
+    assert!(tail.is_all_committed());
+
+    let index = tail.close_even_if_empty(core, at(0));
+    tail.close(core, at(0));
+    assert!(core.raft.last_index() == index && tail.is_lagging(core, late));
+    tail.handle_committed(index);
+    assert!(tail.is_all_committed() && tail.has_slack(core, late));
+}
+
+#[test]
+fn a_reply_too_long_for_the_state_has_a_cell_until_its_write_is_complete() {
+    let (host, mut tail) = tail();
+    let long = Bytes::from(vec![7; replies::room_bytes(&host.core)]);
+    replies::log(&host.core, &mut tail, id(1, 1), 0, long.clone());
+    assert_eq!(tail.state().dedup_status(id(1, 1)), DedupStatus::Stored);
+    assert_eq!(replies::read_stored(&tail, &host.disk, id(1, 1)), long);
+
+    replies::log(&host.core, &mut tail, id(1, 2), 2, "short".into());
+    assert!(tail.state().holds_reply(id(1, 2)));
+    assert_eq!(tail.over(&host.disk).get(&replies::cell(id(1, 1))), None);
+}
+
+#[test]
+#[should_panic(expected = "two leaders")]
+fn nothing_is_proposed_after_a_handoff_entry() {
+    let (mut host, mut tail) = tail();
+    tail.close_for_good(&mut host.core, at(0));
+    tail.log_effects(set("a", Some("1")));
+    tail.close(&mut host.core, at(0));
+}

@@ -1,0 +1,180 @@
+//! What the leader does around a step of a transaction that a client has sent as a write.
+//!
+//! After the step has run, and before it is logged, it is *reviewed*: an early step that met a lock
+//! waits in the lock queue, and one that took its locks may offer them. Once it is logged, the
+//! *follow-up* tells the other shards.
+//!
+//! Waiting could deadlock. But in any circle of attempts that wait for one another, the youngest is
+//! waiting for an older one, and an older one is waiting for it. So an attempt of which both are
+//! true gives way.
+
+use onetrip_commands::Command;
+use onetrip_commands::transaction::{AttemptId, Change, Heading, Step, StepReply};
+
+use super::decisions::LOCK_TIMEOUTS;
+use super::staging::{self, MAX_STAGED_BYTES};
+use super::{Transactions, shard_count};
+use crate::ids::Index;
+use crate::replica::leader::parked::{Address, Blocker, Parked, Rank, Write};
+use crate::replica::leader::shard::{Output, Shard};
+use crate::replica::{Context, Core};
+use crate::shard_message::{LockNews, ShardBody};
+
+/// What is to be sent once an early step has been logged.
+pub struct FollowUp {
+    id: AttemptId,
+    logged: Logged,
+}
+
+enum Logged {
+    Lock(LockNews),
+    /// With the changes to write back, which are none unless it committed.
+    Decision(Vec<Change>),
+    Staged(Vec<Change>),
+}
+
+impl FollowUp {
+    /// Whether the step was a decision, staged or not, rather than a lock.
+    pub fn is_decision(&self) -> bool {
+        !matches!(self.logged, Logged::Lock(_))
+    }
+}
+
+impl Transactions {
+    /// Looks at a write's output before it is logged. If the write is an early step, this may
+    /// change the output, or have the step wait instead.
+    pub fn review(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        shard: &mut Shard,
+        write: &Write,
+        output: &mut Output,
+    ) -> Result<Option<FollowUp>, Blocker> {
+        let (Some(heading), Some(shards)) =
+            (Step::heading(&write.request.command), shard_count(cx))
+        else {
+            return Ok(None);
+        };
+        let (outcome, waits) =
+            (StepReply::decode(&output.reply), Blocker::Shards(write.request.id));
+        if Step::is_stage(write.command()) {
+            let Some(StepReply::Staged(_, commit)) =
+                outcome.filter(|_| output.reply.len() <= MAX_STAGED_BYTES)
+            else {
+                self.decisions.forbid_staging(&heading.id);
+                return Err(waits);
+            };
+            return Ok(Some(FollowUp {
+                id: heading.id,
+                logged: Logged::Staged(commit.write_back),
+            }));
+        }
+        if let Some(StepReply::Blocked(rival)) = &outcome
+            && self.queue_behind(core, cx, &mut shard.parked, write, &heading, rival)
+        {
+            return Err(waits);
+        }
+        let logged = match outcome {
+            _ if !heading.is_early => return Ok(None),
+            Some(StepReply::Granted(carried))
+                if heading.may_offer && staging::are_idle(core, shard, &write.command().keys) =>
+            {
+                let receipt = self.offers.offer(core, shards, shard.tail.open_index(core), output);
+                Logged::Lock(LockNews::Offered(carried, receipt))
+            }
+            Some(StepReply::Granted(carried)) => {
+                // The client has no use for the values, which may yet change beneath the lock.
+                output.reply = StepReply::Granted(Vec::new()).encode();
+                Logged::Lock(LockNews::Granted(carried))
+            }
+            _ if heading.takes_locks => {
+                // The attempt is over. Its claims would keep others out until its client had
+                // released them.
+                output.effects.clear();
+                Logged::Lock(LockNews::Refused)
+            }
+            Some(StepReply::Committed(commit)) => Logged::Decision(commit.write_back),
+            outcome => {
+                let gives_way = match outcome {
+                    Some(StepReply::Blocked(_)) => true,
+                    Some(StepReply::Unassisted) => self.decisions.gives_way(&heading.id),
+                    _ => false,
+                };
+                if gives_way {
+                    *output = Output::reply_only(StepReply::GaveWay.encode());
+                }
+                Logged::Decision(Vec::new())
+            }
+        };
+        Ok(Some(FollowUp { id: heading.id, logged }))
+    }
+
+    /// Puts a step that `rival` blocks in the lock queue. Returns false if it must not wait.
+    fn queue_behind(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        parked: &mut Parked,
+        write: &Write,
+        heading: &Heading,
+        rival: &AttemptId,
+    ) -> bool {
+        let (id, shards) = (&heading.id, shard_count(cx).expect("no step is reviewed without it"));
+        let behind_older = rival.is_older_than(id);
+        if !behind_older {
+            self.mailbox.send(
+                core,
+                cx,
+                Address::home_of(rival, shards),
+                ShardBody::Wanted(rival.clone()),
+            );
+        }
+        let rank = Rank { takes_locks: heading.takes_locks, age: id.age() };
+        let until_us = cx.now.mono_us + LOCK_TIMEOUTS * core.settings.election_timeout_us;
+        let waits = heading.is_early
+            && !(behind_older && self.decisions.is_wanted(id))
+            && parked.has_room_to_spare(&core.settings)
+            && parked.lock_queue().wait(
+                &rank,
+                write.request.id,
+                &write.command().keys,
+                cx.now,
+                until_us,
+            );
+        if waits && heading.takes_locks {
+            let body = ShardBody::Lock { id: id.clone(), news: LockNews::Queued { behind_older } };
+            self.mailbox.send(core, cx, Address::home_of(id, shards), body);
+        }
+        waits
+    }
+
+    /// Tells the other shards of `step`, which has been logged in entry `index`.
+    pub fn follow_up(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        parked: &mut Parked,
+        step: &Command,
+        index: Index,
+        follow_up: FollowUp,
+    ) {
+        let Transactions { mailbox, decisions, grants, .. } = self;
+        let rank = Rank { takes_locks: !follow_up.is_decision(), age: follow_up.id.age() };
+        parked.lock_queue().remove(&rank);
+        let FollowUp { id, logged } = follow_up;
+        match logged {
+            Logged::Lock(LockNews::Granted(carried)) => grants.add(index, id, step, carried),
+            Logged::Lock(news) => {
+                let home = Address::home_of(&id, shard_count(cx).expect("it has been reviewed"));
+                if let LockNews::Offered(_, receipt) = &news {
+                    let (id, news) = (id.clone(), LockNews::Confirmed(receipt.clone()));
+                    mailbox.send_after(core, cx, Some(index), home, ShardBody::Lock { id, news });
+                }
+                mailbox.send(core, cx, home, ShardBody::Lock { id, news });
+            }
+            Logged::Decision(changes) => decisions.end(core, cx, mailbox, id, index, changes),
+            Logged::Staged(changes) => decisions.stage(core, cx, mailbox, &id, index, changes),
+        }
+    }
+}

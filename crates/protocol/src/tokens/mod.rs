@@ -1,0 +1,126 @@
+//! How a shard keeps ONCE tokens, at next to no cost for each.
+//!
+//! Every write may carry a fresh token, which must be remembered for minutes and is almost never
+//! asked for.
+//!
+//! - **Keeping.** The leader logs a short record, and each replica appends it to the open *pack*. A
+//!   pack is one cell, so the store is given one key for hundreds of tokens. Snapshots, digests and
+//!   backups carry packs like any other cells.
+//! - **Finding.** Each replica has an [`Index`] in memory that says which pack has a token, so a
+//!   fresh token costs no read. Followers keep it too, so that any of them can lead at once.
+//! - **Expiring.** Packs are grouped in *periods* of the shard's age. Once the youngest token of a
+//!   period has lived its life, one operation drops the whole period.
+//!
+//! A token is *loose*, with a cell and a timer of its own, while a transaction holds it, if its
+//! life is longer than the leader's setting, or if the index has used up its memory. [`Periods`]
+//! counts loose tokens by a short hash, so that the cell is looked for only if it may exist.
+//!
+//! The leader decides all of this and logs what it decided, so nodes need not agree on any setting.
+
+mod index;
+mod packs;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use onetrip_commands::token::TokenId;
+use serde::{Deserialize, Serialize};
+
+pub use self::index::Index;
+pub use self::packs::SavedTokens;
+pub(crate) use self::packs::{Packs, Tokens};
+
+/// Loose tokens are counted in this many groups, which bounds what they add to the state.
+const LOOSE_GROUPS: u16 = 4_096;
+
+/// What the log says about tokens.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TokenOp {
+    /// Begins a period, or lengthens the life of the open one.
+    OpenPeriod(OpenPeriod),
+    /// Appends a record to the open pack.
+    Keep {
+        /// Which token.
+        id: TokenId,
+        /// What is kept with it, which ends with the first reply.
+        header: Bytes,
+    },
+    /// Closes the open pack, which must have records, and opens the next.
+    SealPack,
+    /// Closes the open period, whose packs must all be sealed.
+    EndPeriod {
+        /// The age of the shard after which the period may be dropped.
+        until_ms: u64,
+    },
+    /// Forgets the oldest period, and deletes its packs.
+    DropPeriod,
+    /// The entry's effects make a cell for a token that had none.
+    AddLoose(TokenId),
+    /// The entry's effects delete a token's cell.
+    RemoveLoose(TokenId),
+}
+
+/// The period that new tokens go into.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OpenPeriod {
+    /// The shard's age when it began.
+    pub began_ms: u64,
+    /// The longest life of any token in it.
+    pub life_ms: u64,
+}
+
+/// The tokens' part of the replicated [`crate::state::State`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Periods {
+    /// The number of the oldest pack that is kept.
+    pub first_pack: u64,
+    /// The number of the pack that takes new records. It has a cell only once it has a record.
+    pub open_pack: u64,
+    /// Oldest first: the number of the pack after each period's last, and the age until which it is
+    /// kept.
+    ended: VecDeque<(u64, u64)>,
+    /// Invariant: present exactly if some record is in no ended period.
+    pub open: Option<OpenPeriod>,
+    /// How many loose tokens each group has, if any.
+    loose: BTreeMap<u16, u64>,
+}
+
+impl Periods {
+    /// Applies an operation from the log. The leader logs only those that are possible.
+    pub fn apply(&mut self, op: &TokenOp) {
+        match *op {
+            TokenOp::OpenPeriod(period) => self.open = Some(period),
+            TokenOp::Keep { .. } => assert!(self.open.is_some(), "a token is kept in a period"),
+            TokenOp::SealPack => self.open_pack += 1,
+            TokenOp::EndPeriod { until_ms } => {
+                self.open.take().expect("a period is open");
+                self.ended.push_back((self.open_pack, until_ms));
+            }
+            TokenOp::DropPeriod => {
+                self.first_pack = self.ended.pop_front().expect("a period has ended").0
+            }
+            TokenOp::AddLoose(id) => *self.loose.entry(group(id)).or_default() += 1,
+            TokenOp::RemoveLoose(id) => {
+                match self.loose.get_mut(&group(id)).expect("it was counted") {
+                    1 => _ = self.loose.remove(&group(id)),
+                    count => *count -= 1,
+                }
+            }
+        }
+    }
+
+    /// The oldest period that has ended: its packs, and the age until which it must be kept.
+    pub fn oldest(&self) -> Option<(Range<u64>, u64)> {
+        self.ended.front().map(|&(end, until_ms)| (self.first_pack..end, until_ms))
+    }
+
+    /// False only if the token has no cell of its own.
+    pub fn may_be_loose(&self, id: TokenId) -> bool {
+        self.loose.contains_key(&group(id))
+    }
+}
+
+fn group(id: TokenId) -> u16 {
+    id.short_hash() % LOOSE_GROUPS
+}

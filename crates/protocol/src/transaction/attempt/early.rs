@@ -1,0 +1,83 @@
+//! Attempts whose decision is sent together with their locks, for the leaders to complete among
+//! themselves.
+//!
+//! Invariant: such an attempt ends with the answer to that decision. Its home shard releases the
+//! locks after a failure as after a commit, so what they carried must never be used again.
+
+use onetrip_commands::transaction::StepReply;
+
+use super::{Answer, Phase};
+use crate::client::Failure;
+use crate::transaction::{Context, Coordinator, Serial};
+
+/// A job that has given way this often takes its steps one by one. They leave claims, so they
+/// cannot starve.
+const MAX_GIVEN_WAY: u8 = 20;
+/// A step that waits in the leader is run again whenever one of its keys changes, so it must be
+/// cheap.
+const MAX_KEYS: usize = 64;
+
+impl<T> Coordinator<T> {
+    pub(super) fn may_decide_early(&self, serial: Serial) -> bool {
+        let attempt = &self.attempts[&serial];
+        let suits = |&job: &_| {
+            let job = &self.queue[job];
+            job.unassisted == 0
+                && job.given_way < MAX_GIVEN_WAY
+                && job.command.keys.len() <= MAX_KEYS
+        };
+        self.settings.leaders_assist
+            && attempt.locked_parts().next().is_some()
+            && attempt.jobs.iter().all(suits)
+    }
+
+    /// Staging locks the home's keys too, and nothing can follow a staged decision, so it is for
+    /// keys that few want.
+    pub(super) fn may_stage(&self, serial: Serial) -> bool {
+        let attempt = &self.attempts[&serial];
+        let is_cool = |key| self.hot_keys.is_cool(key) && self.queue.usage(key).waiting.is_empty();
+        self.settings.leaders_stage
+            && attempt.is_first_try
+            && attempt.parts.values().flat_map(|part| &part.keys).all(is_cool)
+    }
+
+    /// The home shard hears of the locks from their own shards, so we only note why one failed.
+    pub(super) fn handle_early_lock(&mut self, serial: Serial, answer: Answer) {
+        match answer {
+            Ok((StepReply::TooLarge, _)) => {
+                self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted += 1);
+            }
+            Err(Failure::TryAgain(why) | Failure::Unknown(why)) => {
+                self.attempt(serial).lock_failure = Some(why)
+            }
+            Ok(_) => {}
+        }
+    }
+
+    /// The decision was answered `reply`, which is no commit.
+    pub(super) fn handle_early_failure(
+        &mut self,
+        cx: &mut Context<T>,
+        serial: Serial,
+        reply: &StepReply,
+    ) {
+        let attempt = &self.attempts[&serial];
+        assert!(matches!(attempt.phase, Phase::Locking));
+        if let Some(why) = attempt.lock_failure {
+            let jobs = self.release(cx, serial);
+            return jobs
+                .into_iter()
+                .for_each(|job| self.finish(cx, job, Err(Failure::TryAgain(why))));
+        }
+        // A home that hears nothing of a lock suspects a failure, but ours may only have been
+        // waiting for its turn. Taking the steps one by one would then hold up everybody else for a
+        // second.
+        let is_unassisted = *reply == StepReply::Unassisted && !attempt.is_behind_own;
+        for &job in &attempt.jobs {
+            let job = &mut self.queue[job];
+            job.command.keys.iter().for_each(|key| self.hot_keys.note_contention(key));
+            *(if is_unassisted { &mut job.unassisted } else { &mut job.given_way }) += 1;
+        }
+        self.withdraw(cx, serial);
+    }
+}

@@ -1,0 +1,53 @@
+//! What the operator can tell nodes that will not start by themselves.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use onetrip_commands::Reply;
+use onetrip_gateway::Starting;
+use onetrip_protocol::node::Bootstrap;
+use onetrip_transport::BoxFuture;
+
+use crate::node::{Answer, Question, Server, ask_each};
+
+/// What the Redis port has to say while the node knows of no cluster.
+pub struct Unformed(pub Arc<Server>);
+
+impl Starting for Unformed {
+    fn waiting_for(&self) -> String {
+        self.0.node_state().waiting_for.clone().unwrap_or_default()
+    }
+
+    fn bootstrap(&self) -> BoxFuture<Reply> {
+        let server = self.0.clone();
+        Box::pin(async move {
+            match server.request_bootstrap().await {
+                Bootstrap::Done => Reply::OK,
+                Bootstrap::Waiting(why) => Reply::error(format!("TRYAGAIN {why}")),
+                Bootstrap::Refused(why) => {
+                    Reply::error(format!("ERR no cluster was created: {why}"))
+                }
+            }
+        })
+    }
+}
+
+/// Tells those nodes, or all that are up, that their disks are current. Returns the names of those
+/// that waited.
+pub async fn trust_disks(server: &Server, names: &[&str]) -> anyhow::Result<Vec<String>> {
+    let node_state = server.node_state();
+    let map = node_state.map.as_ref().context("this node has not joined its cluster yet")?;
+    let up = || map.present().filter(|node| node_state.up.contains(&node.id));
+    for name in names {
+        ensure!(
+            up().any(|node| node.name == *name),
+            "no node named {name} is up; nothing was changed"
+        );
+    }
+    let chosen = up().filter(|node| names.is_empty() || names.contains(&&*node.name));
+    let answers =
+        ask_each(server, chosen.map(|node| (node.id, Question::TrustDisk)).collect()).await;
+    let waited =
+        up().filter(|node| matches!(answers.get(&node.id), Some(Answer::TrustedDisk(true))));
+    Ok(waited.map(|node| node.name.clone()).collect())
+}

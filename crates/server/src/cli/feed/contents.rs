@@ -1,0 +1,84 @@
+//! Prints a backup's keys as changes, so that one consumer can build its whole copy from one
+//! stream.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use onetrip_commands::changes::{Change, StoredKeys};
+use onetrip_commands::restore;
+use onetrip_protocol::ids::ShardId;
+
+use crate::backup::file::{Reader, Summary};
+use crate::cli::feed_json::Changes;
+use crate::cli::restore::{read_file, survey};
+use crate::feed::Cursor;
+use crate::feed::encode::{self, Position};
+
+/// Where the feed goes on after this backup.
+pub fn cursor_of(path: &Path) -> Result<Cursor> {
+    summary(path)?
+        .cursor()
+        .with_context(|| format!("{} is from before there was a feed", path.display()))
+}
+
+fn summary(path: &Path) -> Result<Summary> {
+    let read = || anyhow::Ok(Reader::new(BufReader::new(File::open(path)?))?.1);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Prints the keys that a restore would write, for the shards of `cursor`.
+pub fn print(path: &Path, cursor: &Cursor, out: &mut impl Write) -> Result<()> {
+    let (plan, _) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut printer = Printer {
+        cursor,
+        shards: summary(path)?.shards,
+        read: BTreeMap::new(),
+        encoded: Vec::new(),
+    };
+    read_file(path, "printing", |cells| {
+        cells.iter().for_each(|(name, value)| {
+            plan.copy(name, value, |name, value| printer.add(name, value))
+        });
+        printer.flush(out)
+    })?;
+    plan.settled_cells.iter().for_each(|(name, value)| printer.add(name, value));
+    printer.flush(out)
+}
+
+struct Printer<'a> {
+    cursor: &'a Cursor,
+    shards: u16,
+    /// For each shard, its last key and how many changes it has had.
+    read: BTreeMap<ShardId, (StoredKeys, u64)>,
+    encoded: Vec<u8>,
+}
+
+impl Printer<'_> {
+    fn add(&mut self, cell: &[u8], value: &[u8]) {
+        let shard = restore::shard_of(cell, self.shards)
+            .filter(|&shard| self.cursor.index(shard).is_some());
+        let Some(shard) = shard else { return };
+        let (keys, count) = self.read.entry(shard).or_default();
+        keys.read(cell, value, &mut |key: &[u8], change: Change| {
+            encode::change(
+                Position { shard, index: 0, number: *count },
+                key,
+                change,
+                &mut self.encoded,
+            );
+            *count += 1;
+        });
+    }
+
+    fn flush(&mut self, out: &mut impl Write) -> Result<()> {
+        let (mut rest, mut lines) = (&self.encoded[..], Vec::new());
+        while !rest.is_empty() {
+            Changes::new(&mut rest).convert(&mut lines)?;
+        }
+        self.encoded.clear();
+        out.write_all(&lines).and_then(|()| out.flush()).context("cannot write the changes")
+    }
+}

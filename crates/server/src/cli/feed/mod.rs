@@ -1,0 +1,219 @@
+//! `onetrip feed`.
+//!
+//! The cursor is saved only after the changes before it have been written out. So however the
+//! program ends, the next run skips nothing, and it repeats something only if this one was killed
+//! outright.
+
+mod contents;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+
+use super::connection::{Connection, Rejection, Target};
+use super::progress::Notice;
+use crate::feed::{Cursor, GAP};
+
+/// How long the node may wait for changes, and so about how long a signal takes to be noticed.
+const BLOCK_MS: &str = "200";
+/// Each save is synced, so a busy feed's cursor is saved no more often.
+const SAVE_EVERY: Duration = Duration::from_millis(200);
+/// Without `--follow`, it gives up after getting nowhere for this long.
+const KEEP_TRYING: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The exit code that says that the cursor is of no more use.
+const EXIT_GAP: u8 = 3;
+
+static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Where the place in the feed is kept. If there is no such file, the feed starts from now
+    #[arg(long, value_name = "FILE")]
+    cursor: PathBuf,
+    /// Waits for more changes, instead of stopping at what was committed when it began
+    #[arg(long)]
+    follow: bool,
+    /// With no cursor file yet: prints this backup's keys as changes, and goes on from where it was
+    /// taken
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
+    /// With no cursor file yet: takes only the Ith of N shares of the shards, such as 2/8
+    #[arg(long, value_name = "I/N", value_parser = parse_part)]
+    part: Option<(usize, usize)>,
+}
+
+fn parse_part(text: &str) -> Result<(usize, usize)> {
+    let (part, parts) = text.split_once('/').context("expected a fraction such as 2/8")?;
+    let (part, parts) = (part.parse()?, parts.parse()?);
+    ensure!((1..=parts).contains(&part), "the shares are numbered from 1 to {parts}");
+    Ok((part, parts))
+}
+
+pub fn run(args: Args) -> Result<u8> {
+    match print(&args) {
+        Err(error) if error.root_cause().to_string().starts_with(GAP) => {
+            eprintln!("onetrip: {error:#}");
+            Ok(EXIT_GAP)
+        }
+        outcome => outcome.map(|()| 0),
+    }
+}
+
+fn print(args: &Args) -> Result<()> {
+    let (mut source, mut out) = (Source::connect(args)?, io::stdout().lock());
+    let share = |cursor: Cursor| match args.part {
+        Some((part, parts)) => cursor.split(parts).map(|mut all| all.swap_remove(part - 1)),
+        None => Ok(cursor),
+    };
+    let mut cursor = match (load(&args.cursor)?, &args.backup) {
+        (Some(cursor), _) => cursor,
+        (None, Some(backup)) => {
+            let cursor = share(contents::cursor_of(backup)?)?;
+            // A backup that cannot be gone on from is refused before any of it is printed.
+            source.keep_trying(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
+            contents::print(backup, &cursor, &mut out)?;
+            save(&args.cursor, &cursor)?;
+            cursor
+        }
+        (None, None) => {
+            let cursor = share(source.keep_trying(Connection::feed_now)?)?;
+            save(&args.cursor, &cursor)?;
+            if !args.follow {
+                return Ok(());
+            }
+            cursor
+        }
+    };
+    let end = if args.follow { None } else { Some(source.keep_trying(Connection::feed_now)?) };
+    stop_on_signals();
+    let outcome = print_from(&mut source, &mut cursor, end, &args.cursor, &mut out);
+    outcome.and(save(&args.cursor, &cursor))
+}
+
+/// Invariant: `cursor` is just behind the last change that was written to `out`.
+fn print_from(
+    source: &mut Source,
+    cursor: &mut Cursor,
+    end: Option<Cursor>,
+    path: &Path,
+    out: &mut impl Write,
+) -> Result<()> {
+    let until = end.as_ref().map(Cursor::to_string);
+    let mut options = vec!["BLOCK", BLOCK_MS];
+    options.extend(until.iter().flat_map(|until| ["UNTIL", until]));
+    let (mut saved, mut saved_at, mut moved_at) = (cursor.clone(), Instant::now(), Instant::now());
+    while !IS_TOLD_TO_STOP.load(Relaxed) {
+        let (next, lines) =
+            match source.keep_trying(|connection| connection.read_feed(cursor, &options)) {
+                Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
+                page => page?,
+            };
+        out.write_all(&lines).and_then(|()| out.flush()).context("cannot write the changes")?;
+        if std::mem::replace(cursor, next) != *cursor {
+            moved_at = Instant::now();
+        }
+        if let Some(end) = &end {
+            if cursor.has_reached(end) {
+                return Ok(());
+            }
+            ensure!(
+                moved_at.elapsed() < KEEP_TRYING,
+                "the nearest replicas are far behind; try another region"
+            );
+        }
+        if saved != *cursor && saved_at.elapsed() >= SAVE_EVERY {
+            save(path, cursor)?;
+            (saved, saved_at) = (cursor.clone(), Instant::now());
+        }
+    }
+    ensure!(end.is_none(), "stopped by a signal; run it again for the rest");
+    Ok(())
+}
+
+/// Whichever of the nodes in `--at` works.
+struct Source<'a> {
+    args: &'a Args,
+    connection: Option<Connection>,
+    failures: usize,
+}
+
+impl Source<'_> {
+    fn connect(args: &Args) -> Result<Source<'_>> {
+        // A mistyped address is an error at once, unless the feed is to outlast outages anyway.
+        let connection = if args.follow { None } else { Some(args.target.connect()?) };
+        Ok(Source { args, connection, failures: 0 })
+    }
+
+    /// Rides out elections and restarts. After each failure it turns to the next node.
+    fn keep_trying<T>(&mut self, ask: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+        let (began, mut notice) = (Instant::now(), Notice::default());
+        loop {
+            let connection = self
+                .connection
+                .take()
+                .map_or_else(|| self.args.target.connect_from(self.failures), Ok);
+            let error = match connection
+                .and_then(|mut connection| Ok((ask(&mut connection)?, connection)))
+            {
+                Ok((answer, connection)) => {
+                    self.connection = Some(connection);
+                    return Ok(answer);
+                }
+                Err(error) => error,
+            };
+            let is_late = !self.args.follow && began.elapsed() > KEEP_TRYING;
+            if error.is::<Rejection>() || is_late || IS_TOLD_TO_STOP.load(Relaxed) {
+                return Err(error);
+            }
+            notice.show(&error);
+            self.failures += 1;
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+}
+
+fn load(path: &Path) -> Result<Option<Cursor>> {
+    let cursor = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        text => text.map_err(Into::into).and_then(|text| Cursor::parse(&text)),
+    };
+    cursor.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
+}
+
+/// Replaces the file in one step, so that it always holds a whole cursor.
+pub(super) fn save(path: &Path, cursor: &Cursor) -> Result<()> {
+    let partial = path.with_added_extension("partial");
+    let write = || {
+        let mut file = File::create(&partial)?;
+        file.write_all(format!("{cursor}\n").as_bytes())?;
+        file.sync_data()?;
+        let is_first = !path.exists();
+        fs::rename(&partial, path)?;
+        // An older cursor that came back after a power loss would only repeat changes, but none
+        // would skip them.
+        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        if is_first { File::open(dir)?.sync_all() } else { Ok(()) }
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The first SIGINT or SIGTERM lets the page under way be finished. A second ends the program at
+/// once.
+fn stop_on_signals() {
+    extern "C" fn note(signal: libc::c_int) {
+        IS_TOLD_TO_STOP.store(true, Relaxed);
+        // SAFETY: `signal` may be called in a handler.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    for signal in [libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: the handler only stores to an atomic and restores the default.
+        unsafe { libc::signal(signal, note as extern "C" fn(libc::c_int) as libc::sighandler_t) };
+    }
+}

@@ -1,0 +1,102 @@
+//! `onetrip bootstrap` and `onetrip trust-disks`: the two things that nodes cannot decide for
+//! themselves.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{anyhow, ensure};
+use onetrip_protocol::ids::majority;
+
+use super::connection::{Rejection, Target};
+use super::progress::Notice;
+use crate::admin::ShardStatus;
+
+/// Well within the time for which a node keeps the request.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct BootstrapArgs {
+    #[command(flatten)]
+    target: Target,
+    /// How long to wait for the nodes to start, and the cluster to serve
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    wait: u64,
+}
+
+#[derive(clap::Args)]
+pub struct TrustArgs {
+    /// The nodes whose disks you know to be current. Without any, all that are waiting
+    #[arg(value_name = "NODE")]
+    names: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(args.wait);
+    let mut was_empty = false;
+    keep_trying(deadline, || {
+        let outcome = args.target.connect()?.bootstrap();
+        was_empty |= outcome.is_err();
+        outcome
+    })?;
+    if !was_empty {
+        println!("this node belongs to a cluster already; nothing was changed");
+    }
+    let status = keep_trying(deadline, || {
+        let status = args.target.connect()?.status()?;
+        // A leader goes on saying that it serves for an election timeout after it has lost its
+        // majority.
+        let has_majority = |shard: &ShardStatus| {
+            let running = shard.voters.iter().filter(|voter| voter.committed.is_some());
+            running.count() >= majority(shard.voters.len())
+        };
+        ensure!(
+            status.serving && status.shards.iter().all(has_majority),
+            "not every shard serves yet"
+        );
+        Ok(status)
+    });
+    let status = status.map_err(|error| {
+        anyhow!(
+            "the cluster exists, but {error:#}; see `onetrip status`. If it has never served, \
+             and most of its nodes lost their disks while it was being created, stop them all, \
+             empty their folders, and begin again"
+        )
+    })?;
+    println!(
+        "cluster {} serves, with {} nodes and {} shards",
+        status.cluster,
+        status.nodes.len(),
+        status.shards.len()
+    );
+    Ok(())
+}
+
+/// Gives up at once only when a node says no.
+fn keep_trying<T>(
+    deadline: Instant,
+    mut attempt: impl FnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut notice = Notice::default();
+    loop {
+        match attempt() {
+            Err(error) if !error.is::<Rejection>() && Instant::now() < deadline => {
+                notice.show(&error)
+            }
+            outcome => return outcome,
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
+pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
+    let request: Vec<&str> =
+        ["TRUST-DISKS"].into_iter().chain(args.names.iter().map(String::as_str)).collect();
+    let trusted: Vec<String> = args.target.connect()?.poll(&request)?;
+    if trusted.is_empty() {
+        println!("no node said that it was waiting for its disk to be confirmed");
+    } else {
+        println!("these now run on their disks as they are: {}", trusted.join(", "));
+    }
+    Ok(())
+}

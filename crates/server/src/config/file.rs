@@ -1,0 +1,217 @@
+//! What the configuration file holds, its defaults, and what follows from it alone.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use onetrip_gateway::{Limits, RedisAddress};
+use onetrip_protocol::ids::{NodeId, Region, Regions};
+use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
+use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, WritePath};
+use onetrip_transport::{Secret, User};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Config {
+    pub name: String,
+    pub region: Option<String>,
+    pub data_dir: PathBuf,
+    pub resp_listen: SocketAddr,
+    pub resp_advertise: Option<String>,
+    pub peer_listen: SocketAddr,
+    pub http_listen: SocketAddr,
+    pub regions: Vec<String>,
+    pub nodes: Vec<BootstrapNode>,
+    pub(super) shards: Option<u16>,
+    pub join: String,
+
+    pub users: Vec<User>,
+    pub tls_ca: Option<PathBuf>,
+    pub tls_cert: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
+    pub resp_tls: bool,
+    pub cluster_secret: Option<Secret>,
+    pub allow_no_password: bool,
+
+    pub write_path: WritePath,
+    pub leader_regions: String,
+    pub election_timeout_ms: u64,
+    pub batch_interval_us: u64,
+    pub request_timeout_ms: u64,
+    pub once_ttl_s: u64,
+    pub max_connections: usize,
+    pub feed_retention_s: u64,
+    pub feed_log_mb: Option<u64>,
+
+    pub memory_mb: Option<usize>,
+    pub log_mb: Option<u64>,
+    pub workers: Option<usize>,
+    pub io_threads: Option<usize>,
+    pub store_mb_per_s: Option<usize>,
+    pub moves_at_once: usize,
+    pub snapshot_mb_per_s: u64,
+
+    pub log_level: String,
+    pub log_format: LogFormat,
+
+    /// The file lists no `nodes`. Such a node can have no peers, so when it is empty no cluster can
+    /// be carrying on without it, and it creates its own unasked.
+    #[serde(skip)]
+    pub is_standalone: bool,
+}
+
+/// One of the nodes that the cluster began with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BootstrapNode {
+    pub name: String,
+    pub region: String,
+    /// The address that others dial.
+    pub peer: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        let loopback = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let (replica, client, gateway) =
+            (ReplicaSettings::new(1), ClientSettings::default(), Limits::default());
+        Config {
+            name: String::new(),
+            region: None,
+            data_dir: PathBuf::new(),
+            resp_listen: loopback(7001),
+            resp_advertise: None,
+            peer_listen: loopback(9001),
+            http_listen: loopback(8001),
+            regions: Vec::new(),
+            nodes: Vec::new(),
+            shards: None,
+            join: String::new(),
+            users: Vec::new(),
+            tls_ca: None,
+            tls_cert: None,
+            tls_key: None,
+            resp_tls: true,
+            cluster_secret: None,
+            allow_no_password: false,
+            write_path: WritePath::Best,
+            leader_regions: String::new(),
+            election_timeout_ms: replica.election_timeout_us / 1000,
+            batch_interval_us: 2_000,
+            request_timeout_ms: client.give_up_after_us / 1000,
+            once_ttl_s: gateway.once_ttl_ms / 1000,
+            max_connections: gateway.max_connections,
+            feed_retention_s: 3600,
+            feed_log_mb: None,
+            memory_mb: None,
+            log_mb: None,
+            workers: None,
+            io_threads: None,
+            store_mb_per_s: None,
+            moves_at_once: 1,
+            snapshot_mb_per_s: 64,
+            log_level: "info".into(),
+            log_format: LogFormat::Text,
+            is_standalone: false,
+        }
+    }
+}
+
+pub(super) fn comma_list(text: &str) -> impl Iterator<Item = &str> {
+    text.split(',').map(str::trim).filter(|item| !item.is_empty())
+}
+
+/// Eight for each bootstrap node of the largest region: enough to keep its threads busy, and to
+/// spread evenly over twice as many. A small cluster gets enough for eight nodes a region, and no
+/// more, since each shard makes batches smaller.
+pub fn default_shards<'a>(nodes_regions: impl Iterator<Item = &'a str> + Clone) -> u16 {
+    let neighbours = |region| nodes_regions.clone().filter(|&other| other == region).count();
+    (8 * nodes_regions.clone().map(neighbours).max().unwrap_or(0)).clamp(32, 4096) as u16
+}
+
+impl Config {
+    pub fn shards(&self) -> u16 {
+        self.shards.unwrap_or_else(|| default_shards(self.nodes.iter().map(|node| &*node.region)))
+    }
+
+    pub(super) fn region_named(&self, name: &str) -> Option<Region> {
+        self.regions.iter().position(|region| region == name).map(|position| position as Region)
+    }
+
+    /// This node's id, unless it was added later and so has to learn it from the cluster.
+    pub fn bootstrap_id(&self) -> Option<NodeId> {
+        self.nodes.iter().position(|node| node.name == self.name).map(|position| position as NodeId)
+    }
+
+    pub fn region_name(&self) -> &str {
+        let listed = self.bootstrap_id().map(|id| &self.nodes[usize::from(id)].region);
+        listed.or(self.region.as_ref()).expect("validated")
+    }
+
+    pub fn region(&self) -> Region {
+        self.region_named(self.region_name()).expect("validated")
+    }
+
+    /// Where a node that was added later asks for the cluster map.
+    pub fn seeds(&self) -> Vec<String> {
+        comma_list(&self.join)
+            .chain(self.nodes.iter().map(|node| &*node.peer))
+            .map(Into::into)
+            .collect()
+    }
+
+    pub fn bootstrap_config(&self) -> BootstrapConfig {
+        let member = |(id, node): (usize, &BootstrapNode)| Member {
+            id: id as NodeId,
+            name: node.name.clone(),
+            region: self.region_named(&node.region).expect("validated"),
+            address: node.peer.clone(),
+            state: MemberState::Active,
+        };
+        let bootstrap_nodes = self.nodes.iter().enumerate().map(member).collect();
+        BootstrapConfig { regions: self.regions.clone(), shards: self.shards(), bootstrap_nodes }
+    }
+
+    /// The file's addresses win over the map's, so that bootstrap nodes can be moved by editing it.
+    pub fn with_listed_addresses(&self, map: &ClusterMap) -> ClusterMap {
+        let mut map = map.clone();
+        map.nodes
+            .iter_mut()
+            .zip(&self.nodes)
+            .for_each(|(member, listed)| member.address.clone_from(&listed.peer));
+        map
+    }
+
+    /// Where cluster clients are told to find this node, whose peers dial `peer_address`.
+    pub fn redis_address(&self, peer_address: &str) -> RedisAddress {
+        let split = |address: &str| {
+            let (host, port) = address.rsplit_once(':').expect("validated");
+            RedisAddress {
+                host: host.trim_matches(['[', ']']).into(),
+                port: port.parse().expect("validated"),
+            }
+        };
+        let (ip, port) = (self.resp_listen.ip(), self.resp_listen.port());
+        match &self.resp_advertise {
+            Some(address) => split(address),
+            None if ip.is_unspecified() => RedisAddress { port, ..split(peer_address) },
+            None => RedisAddress { host: ip.to_string(), port },
+        }
+    }
+
+    pub fn batch_interval(&self) -> Duration {
+        Duration::from_micros(self.batch_interval_us)
+    }
+
+    pub fn leader_regions(&self) -> Regions {
+        comma_list(&self.leader_regions).filter_map(|name| self.region_named(name)).collect()
+    }
+}

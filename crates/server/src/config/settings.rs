@@ -1,0 +1,77 @@
+//! Turns the file's settings into those of each part of the node.
+
+use std::time::Duration;
+
+use onetrip_gateway::Limits;
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::NodeSettings;
+use onetrip_protocol::settings::{ClientSettings, ReplicaSettings};
+
+use super::{Config, Resources};
+
+#[derive(Clone, Copy)]
+pub struct RetentionSettings {
+    pub time: Duration,
+    pub bytes: u64,
+}
+
+impl Config {
+    pub fn node_settings(&self, id: NodeId) -> NodeSettings {
+        let defaults = NodeSettings::new(id, self.region(), self.bootstrap_config());
+        NodeSettings {
+            moves_at_once: self.moves_at_once,
+            listen_us: if self.is_standalone { 0 } else { defaults.listen_us },
+            ..defaults
+        }
+    }
+
+    pub fn replica_settings(&self, resources: &Resources) -> ReplicaSettings {
+        ReplicaSettings {
+            write_path: self.write_path,
+            leader_regions: self.leader_regions(),
+            election_timeout_us: self.election_timeout_ms * 1000,
+            tail_bytes: resources.tail_bytes_per_shard,
+            // Under load the size decides. This only keeps an idle shard from holding entries for
+            // ever.
+            apply_delay_us: 8_000_000,
+            apply_batch_bytes: resources.apply_batch_bytes,
+            retained_log_bytes: resources.retained_log_bytes_per_shard,
+            outage_log_bytes: resources.outage_log_bytes_per_shard,
+            cache_bytes: resources.cache_bytes_per_shard,
+            witness_bytes: resources.witness_bytes_per_shard,
+            token_index_bytes: resources.token_index_bytes_per_shard,
+            token_life_ms: self.once_ttl_s * 1000,
+            in_flight_bytes: resources.in_flight_bytes_per_shard,
+            ..ReplicaSettings::new(self.regions.len())
+        }
+    }
+
+    /// `disk_bytes` is the size of the data folder's file system.
+    pub(crate) fn feed_retention(
+        &self,
+        resources: &Resources,
+        disk_bytes: Option<u64>,
+    ) -> RetentionSettings {
+        let default_bytes =
+            (4 * resources.disk.log_bytes).min(disk_bytes.map_or(u64::MAX, |bytes| bytes / 4));
+        let bytes = self.feed_log_mb.map_or(default_bytes, |mb| mb << 20);
+        RetentionSettings { time: Duration::from_secs(self.feed_retention_s), bytes }
+    }
+
+    pub fn gateway_limits(&self, resources: &Resources) -> Limits {
+        Limits {
+            max_connections: self.max_connections,
+            buffer_bytes: resources.connection_bytes,
+            once_ttl_ms: self.once_ttl_s * 1000,
+        }
+    }
+
+    pub fn client_settings(&self, resources: &Resources) -> ClientSettings {
+        ClientSettings {
+            write_path: self.write_path,
+            give_up_after_us: self.request_timeout_ms * 1000,
+            max_pending_bytes: resources.pending_bytes_per_shard,
+            ..ClientSettings::default()
+        }
+    }
+}

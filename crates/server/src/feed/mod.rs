@@ -1,0 +1,155 @@
+//! The change feed: the shards' committed logs, read as changes of users' keys. `docs/feed.md` is
+//! the user's guide.
+//!
+//! - `FEED NOW` answers a cursor.
+//! - `FEED READ cursor [COUNT n] [BLOCK ms] [UNTIL cursor]` answers the next cursor, and the
+//!   changes up to it.
+//! - `FEED SPLIT cursor n` answers n cursors, each for some of the shards.
+//!
+//! A [`Cursor`] is an index in each shard's log. Committed entries are the same on every replica,
+//! so any replica that still has them can serve any consumer, and the cluster remembers nothing
+//! about its consumers.
+//!
+//! - [`now`]: finds the cursor that is behind every acknowledged write.
+//! - [`gather`]: asks the nearest replica of each shard for what follows a cursor.
+//! - [`page`]: one node's answer to that, which [`encode`] puts in the Redis protocol.
+//! - [`retention`]: how much of the log is kept for consumers.
+
+mod cursor;
+pub mod encode;
+mod gather;
+mod now;
+mod page;
+mod retention;
+mod shared;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use cursor::{Cursor, GAP};
+use onetrip_commands::{Reply, parse_integer};
+pub use shared::Feed;
+use tokio::time::{Instant, sleep_until};
+
+use self::gather::Gathered;
+use crate::node::Server;
+
+/// A reader that has caught up is answered no sooner, so that it cannot keep the shards' threads
+/// busy with asking.
+const LEAST_WAIT: Duration = Duration::from_millis(10);
+/// While nothing changes, the logs are looked at ever less often, down to this.
+const LONGEST_WAIT: Duration = Duration::from_millis(80);
+const LONGEST_BLOCK: Duration = Duration::from_secs(60);
+/// How long a reader passes over entries that hold no changes before it is told how far it has got.
+const LONGEST_SEARCH: Duration = Duration::from_secs(1);
+
+/// Answers `FEED args...`, in the Redis protocol. The parts are to be sent one after another.
+pub async fn answer(feed: &Arc<Feed>, args: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
+    let (server, mut out) = (&feed.server, Vec::new());
+    match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
+        (b"NOW", []) => encode::bulk(now::now(feed).await?.to_string().as_bytes(), &mut out),
+        (b"READ", [cursor, options @ ..]) => {
+            let cursor = own_cursor(server, cursor)?;
+            let options = ReadOptions::parse(server, &cursor, options)?;
+            return read(feed, cursor, options).await;
+        }
+        (b"SPLIT", [cursor, count]) => {
+            let parts = own_cursor(server, cursor)?.split(number(count)?).map_err(error)?;
+            encode::array(parts.len(), &mut out);
+            parts.iter().for_each(|part| encode::bulk(part.to_string().as_bytes(), &mut out));
+        }
+        _ => {
+            return Err(error(
+                "unknown FEED subcommand, or wrong arguments; try NOW, READ or SPLIT",
+            ));
+        }
+    }
+    Ok(vec![out.into()])
+}
+
+struct ReadOptions {
+    count: usize,
+    block: Duration,
+    until: Option<Cursor>,
+}
+
+impl ReadOptions {
+    fn parse(server: &Server, cursor: &Cursor, words: &[Bytes]) -> Result<ReadOptions, Reply> {
+        let mut options =
+            ReadOptions { count: u32::MAX as usize, block: Duration::ZERO, until: None };
+        for option in words.chunks(2) {
+            match (&option[0].to_ascii_uppercase()[..], option.get(1)) {
+                (b"COUNT", Some(count)) => options.count = number(count)?.clamp(1, options.count),
+                // To Redis, zero means for ever.
+                (b"BLOCK", Some(ms)) if ms == "0" => options.block = LONGEST_BLOCK,
+                (b"BLOCK", Some(ms)) => {
+                    options.block = Duration::from_millis(number(ms)? as u64).min(LONGEST_BLOCK);
+                }
+                (b"UNTIL", Some(until)) => {
+                    let until = own_cursor(server, until)?.narrowed_to(cursor);
+                    options.until =
+                        Some(until.ok_or(error("UNTIL lacks some of the cursor's shards"))?);
+                }
+                _ => return Err(error("syntax error")),
+            }
+        }
+        Ok(options)
+    }
+}
+
+async fn read(
+    feed: &Arc<Feed>,
+    mut cursor: Cursor,
+    options: ReadOptions,
+) -> Result<Vec<Bytes>, Reply> {
+    feed.retention.note_use();
+    let (began, mut wait) = (Instant::now(), LEAST_WAIT);
+    loop {
+        let asked = Instant::now();
+        let Gathered { changes, count, has_more, unreachable } = {
+            let _permit = feed.readers.acquire().await.expect("it is never closed");
+            gather::gather(feed, &mut cursor, options.until.as_ref(), options.count).await?
+        };
+        if !has_more {
+            sleep_until(asked + if count > 0 { LEAST_WAIT } else { wait }).await;
+            wait = (2 * wait).min(LONGEST_WAIT);
+        }
+        let timeout = if has_more { options.block.max(LONGEST_SEARCH) } else { options.block };
+        let has_arrived = options.until.as_ref().is_some_and(|until| cursor.has_reached(until));
+        if count == 0 && !has_arrived && began.elapsed() < timeout {
+            continue;
+        }
+        if let Some(shard) = unreachable.filter(|_| count == 0 && !has_more) {
+            return Err(Reply::error(format!(
+                "TRYAGAIN no working replica of shard {shard} can be reached"
+            )));
+        }
+        let mut head = Vec::new();
+        encode::array(2, &mut head);
+        encode::bulk(cursor.to_string().as_bytes(), &mut head);
+        encode::array(count, &mut head);
+        return Ok([head.into()].into_iter().chain(changes).collect());
+    }
+}
+
+fn own_cursor(server: &Server, text: &[u8]) -> Result<Cursor, Reply> {
+    let cursor = Cursor::parse(text).map_err(error)?;
+    let map = server.node_state().map.clone().expect("the gateway starts once there is a map");
+    if cursor.cluster != map.cluster || cursor.shards().any(|(shard, _)| shard >= map.shards()) {
+        return Err(Reply::error(format!(
+            "{GAP} this cursor is from another cluster; one that was restored from a backup is \
+             another cluster too"
+        )));
+    }
+    Ok(cursor)
+}
+
+fn number(word: &[u8]) -> Result<usize, Reply> {
+    let number = parse_integer(word).and_then(|number| usize::try_from(number).ok());
+    number.ok_or_else(|| error("value is not an integer or out of range"))
+}
+
+fn error(why: impl std::fmt::Display) -> Reply {
+    Reply::error(format!("ERR {why}"))
+}

@@ -1,0 +1,85 @@
+//! Finds the cursor for "now": behind every write that has been acknowledged, and before any that
+//! begins later.
+//!
+//! A replica's commit index will not do. A write on the fast path is acknowledged before it is
+//! committed, and a transaction before its other shards have written their part. So this waits for
+//! the transactions that hold locks, and then has each leader commit an entry, the *fence*, behind
+//! all that it has run.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onetrip_client::Client;
+use onetrip_commands::Reply;
+use onetrip_commands::transaction::{AttemptId, Step, StepReply};
+use onetrip_protocol::ids::{Index, ShardId};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::{Cursor, Feed};
+use crate::node::{Answer, Question, Server, ask_all};
+
+/// Long enough for an election, and for the lock of a dead gateway to be released.
+const KEEP_TRYING: Duration = Duration::from_secs(10);
+const TRY_EVERY: Duration = Duration::from_millis(50);
+
+pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
+    let server = &feed.server;
+    feed.retention.note_use();
+    let client = server.client().expect("the gateway starts once there is a client");
+    let find = async {
+        let _permit = feed.finders.acquire().await.expect("it is never closed");
+        let scans =
+            (0..client.map().shards()).map(|shard| outlast_transactions(client.clone(), shard));
+        JoinSet::from_iter(scans).join_all().await;
+        fence_all(server, client.map().shards()).await
+    };
+    match timeout(KEEP_TRYING, find).await {
+        Ok(indexes) => Ok(Cursor::new(client.map().cluster, indexes)),
+        Err(_) => Err(Reply::error(
+            "TRYAGAIN some shard has no leader, or is overloaded; see `onetrip status`",
+        )),
+    }
+}
+
+/// Returns once the transactions that have keys in the shard now have committed their release.
+async fn outlast_transactions(client: Client, shard: ShardId) {
+    let mut awaited: Option<BTreeSet<AttemptId>> = None;
+    loop {
+        // A read with no keys is answered only once all that it has seen is committed.
+        let scan = client.submit_to_shard(shard, Step::ScanLedger.on(Vec::new(), 0)).await;
+        if let Some(StepReply::Unfinished(all)) =
+            scan.ok().and_then(|done| StepReply::decode(&done.reply))
+        {
+            let holding = all
+                .into_iter()
+                .filter(|attempt| !attempt.keys.is_empty())
+                .map(|attempt| attempt.id);
+            let left = holding
+                .filter(|id| awaited.as_ref().is_none_or(|awaited| awaited.contains(id)))
+                .collect();
+            if awaited.insert(left).is_empty() {
+                return;
+            }
+        }
+        sleep(TRY_EVERY).await;
+    }
+}
+
+/// The index of a committed fence in each shard.
+async fn fence_all(server: &Server, shards: u16) -> Vec<Index> {
+    let mut fences = vec![None; shards.into()];
+    loop {
+        let missing = (0..shards).filter(|&shard| fences[usize::from(shard)].is_none()).collect();
+        for answer in ask_all(server, Question::Fence(missing)).await.into_values() {
+            let Answer::Fences(committed) = answer else { continue };
+            committed
+                .into_iter()
+                .for_each(|(shard, index)| fences[usize::from(shard)] = Some(index));
+        }
+        if let Some(indexes) = fences.iter().copied().collect() {
+            return indexes;
+        }
+        sleep(TRY_EVERY).await;
+    }
+}

@@ -1,0 +1,143 @@
+//! Reads the changes in this node's own replicas.
+//!
+//! A consumer that keeps up is served from the entries that each replica still has in memory, so a
+//! shard's thread only hands over references to them. Older entries are read from the disk, by the
+//! feed's own threads.
+
+use bytes::Bytes;
+use onetrip_commands::changes::{self, Change};
+use onetrip_protocol::ids::Index;
+use onetrip_protocol::{codec, entry};
+use onetrip_storage::{CellsId, Disk, LogPage};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::Feed;
+use super::encode::{self, Position};
+use crate::node::{PageRequest, Wanted};
+
+/// Each may be a read of its own, of all that the log was given with it.
+const MOST_ENTRIES_FROM_DISK: Index = 256;
+
+pub struct Page {
+    /// One for each that was wanted.
+    pub progress: Vec<Progress>,
+    /// How many changes there are.
+    pub count: usize,
+    /// Encoded.
+    pub changes: Bytes,
+}
+
+impl Page {
+    /// The changes follow the rest as they are, so that the receiver need not copy them.
+    pub fn encode(&self) -> Bytes {
+        [&codec::encode(&(&self.progress, self.count))[..], &self.changes].concat().into()
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Page, codec::Malformed> {
+        let ((progress, count), changes) = codec::decode_prefix(&bytes)?;
+        Ok(Page { progress, count, changes: bytes.slice_ref(changes) })
+    }
+}
+
+/// What a node could do for one shard.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Progress {
+    /// The page has all the changes through `index`.
+    Reached { index: Index, has_more: bool },
+    /// Its log begins later.
+    Compacted,
+    /// The next entry is part of a restore.
+    Restored,
+    /// It has no replica, or one that has nothing new and may well be behind.
+    Unable,
+}
+
+/// The data of the entries that follow `after`, and the last index that is there to be read.
+/// Otherwise, why not.
+type Found = Result<(Vec<Bytes>, Index), Progress>;
+
+impl PageRequest {
+    pub async fn answer(self, feed: &Feed) -> Page {
+        let server = &feed.server;
+        let share_bytes = (self.bytes / self.wanted.len().max(1)).max(1);
+        let ask =
+            |wanted: &Wanted| server.shards.recent_entries(wanted.shard, wanted.after, share_bytes);
+        let asked: Vec<_> = self.wanted.iter().map(ask).collect();
+        // All reads of the disk are under way before any is waited for.
+        let mut finding = Vec::new();
+        for (&wanted, recent) in self.wanted.iter().zip(asked) {
+            let (done, found) = oneshot::channel::<Found>();
+            finding.push(found);
+            let Ok(recent) = recent.await else { continue };
+            let last = recent.committed.min(wanted.through);
+            if last <= wanted.after && last < wanted.through && !recent.keeps_up {
+                continue;
+            }
+            if last <= wanted.after || !recent.data.is_empty() {
+                _ = done.send(Ok((recent.data, last)));
+                continue;
+            }
+            let disk = server.disk.clone();
+            feed.threads.run(move |_| {
+                if !done.is_closed() {
+                    _ = done.send(read_disk(&disk, recent.cells, wanted, last, share_bytes));
+                }
+            });
+        }
+        let mut found = Vec::new();
+        for finding in finding {
+            found.push(finding.await.unwrap_or(Err(Progress::Unable)));
+        }
+        if found.iter().flatten().all(|(data, _)| data.is_empty()) {
+            return self.fill(found);
+        }
+        let (done, page) = oneshot::channel();
+        feed.threads.run(move |_| _ = done.send(self.fill(found)));
+        page.await.expect("a panic ends the process")
+    }
+
+    fn fill(&self, found: Vec<Found>) -> Page {
+        let data_bytes: usize =
+            found.iter().flatten().flat_map(|(data, _)| data).map(Bytes::len).sum();
+        let (mut out, mut count) = (Vec::with_capacity(data_bytes.min(self.bytes) * 5 / 4), 0);
+        let mut add_shard = |(&Wanted { shard, after, .. }, found): (&Wanted, Found)| {
+            let (entries, last) = match found {
+                Ok(found) => found,
+                Err(why_not) => return why_not,
+            };
+            let mut reached = after;
+            for (index, data) in (after + 1..=last).zip(entries) {
+                if out.len() >= self.bytes || count >= self.count {
+                    break;
+                }
+                let (start, mut position) = (out.len(), Position { shard, index, number: 0 });
+                let mut add = |key: &[u8], change: Change| {
+                    encode::change(position, key, change, &mut out);
+                    position.number += 1;
+                };
+                if changes::read(entry::effects(&data), &mut add).is_err() {
+                    out.truncate(start);
+                    return Progress::Restored;
+                }
+                (count, reached) = (count + position.number as usize, index);
+            }
+            Progress::Reached { index: reached, has_more: reached < last }
+        };
+        let progress = self.wanted.iter().zip(found).map(&mut add_shard).collect();
+        Page { progress, count, changes: out.into() }
+    }
+}
+
+fn read_disk(disk: &Disk, cells: CellsId, wanted: Wanted, last: Index, max_bytes: usize) -> Found {
+    let until = last.min(wanted.after + MOST_ENTRIES_FROM_DISK) + 1;
+    match disk.read_log((wanted.shard, cells), (wanted.after + 1, until), max_bytes as u64) {
+        Ok(LogPage::Entries(entries)) => Ok((
+            entries.iter().map(|entry| entry.data.slice_ref(entry::data_of(entry))).collect(),
+            last,
+        )),
+        Ok(LogPage::Compacted { .. }) => Err(Progress::Compacted),
+        // A failure has raised the disk's alarm.
+        Ok(LogPage::Absent) | Err(_) => Err(Progress::Unable),
+    }
+}

@@ -1,0 +1,101 @@
+//! Puts one question to many nodes, and answers such questions.
+//!
+//! Questions travel over the control links, which are always up, so a poll takes one round trip.
+//! Nothing is sent again. A node that does not answer in time is left out of the result, and the
+//! caller decides what that means.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onetrip_protocol::ids::NodeId;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::message::{Answer, NodeMessage, Question};
+use super::recent::Requests;
+use super::report::{DigestReport, NodeReport};
+use super::server::Server;
+use super::usage::Usage;
+
+/// On top of the longest round trip. A node that takes longer is reported down.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1200);
+
+impl Question {
+    pub async fn answer(self, server: &Server) -> Answer {
+        match self {
+            Question::Report => Answer::Report(Box::new(NodeReport::of(server))),
+            Question::Digests { id, start } => {
+                start.iter().for_each(|&shard| server.shards.request_digest(shard, id));
+                Answer::Digests(DigestReport::all_of(server, id))
+            }
+            Question::TrustDisk => Answer::TrustedDisk(server.trust_disk().await),
+            Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),
+            Question::Backup(question) => {
+                Answer::Backup(server.shards.answer_backup(question).await)
+            }
+        }
+    }
+}
+
+/// The answers of the nodes that are up, this one included.
+pub async fn ask_all(server: &Server, question: Question) -> BTreeMap<NodeId, Answer> {
+    ask_each(server, server.node_state().up.iter().map(|&node| (node, question.clone())).collect())
+        .await
+}
+
+/// The answers that came in time.
+pub async fn ask_each(
+    server: &Server,
+    questions: Vec<(NodeId, Question)>,
+) -> BTreeMap<NodeId, Answer> {
+    let asked = questions.len();
+    let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(asked + 1));
+    let _registration = server.polls.register(id, sender);
+    let (own, others): (Vec<_>, Vec<_>) =
+        questions.into_iter().partition(|&(node, _)| node == server.id);
+    for (node, question) in others {
+        server.send(node, &NodeMessage::Ask(id, question));
+    }
+    let mut answers = BTreeMap::new();
+    for (node, question) in own {
+        answers.insert(node, question.answer(server).await);
+    }
+    let deadline = Instant::now() + server.node_state().longest_round_trip() + ANSWER_TIMEOUT;
+    while answers.len() < asked {
+        let Ok(Some((node, answer))) = timeout_at(deadline, receiver.recv()).await else { break };
+        answers.insert(node, answer);
+    }
+    answers
+}
+
+impl NodeReport {
+    pub fn of(server: &Server) -> NodeReport {
+        let node_state = server.node_state();
+        let gateway = server.client().map(|client| client.stats()).unwrap_or_default();
+        NodeReport {
+            version: env!("CARGO_PKG_VERSION").into(),
+            phase: node_state.phase,
+            waiting_for: node_state.waiting_for.clone(),
+            condition: node_state.health.condition(server.id),
+            replicas: server.shards.statuses(),
+            recent: server.recent.window(Requests::of(&gateway), tokio::time::Instant::now()),
+            history: server.recent.steps(),
+            gateway,
+            usage: Usage::now(),
+            memory_budget_bytes: server.resources.memory_bytes,
+            disk: server.disk.stats(),
+            traffic: server.endpoint.traffic(),
+        }
+    }
+}
+
+impl DigestReport {
+    pub fn all_of(server: &Server, id: u64) -> Vec<DigestReport> {
+        let report = |(shard, replica)| {
+            let digest = server.shards.digest(shard, id)?;
+            let hash = format!("{:032x}", digest.hash);
+            Some(DigestReport { shard, replica, index: digest.index, hash, cells: digest.cells })
+        };
+        server.disk.replicas().into_iter().filter_map(report).collect()
+    }
+}

@@ -1,0 +1,19 @@
+//! The input of the thread that runs the node's state machine.
+
+use std::time::Instant;
+
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::{Bootstrap, ClusterMap, Heartbeat};
+use tokio::sync::mpsc;
+
+pub enum Event {
+    Heartbeat(Box<Heartbeat>, Instant),
+    Connected(NodeId),
+    /// A node of another cluster is at this peer's address.
+    OtherCluster(NodeId),
+    Map(ClusterMap),
+    Bootstrap(mpsc::Sender<Bootstrap>),
+    /// Answers whether the node was waiting.
+    TrustDisk(mpsc::Sender<bool>),
+    Leave,
+}

@@ -1,0 +1,76 @@
+//! What nodes say to each other outside the replication of a shard.
+
+use onetrip_gateway::RedisAddress;
+use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::node::Heartbeat;
+use serde::{Deserialize, Serialize};
+
+use super::report::{DigestReport, NodeReport};
+use crate::shards::{BackupAnswer, BackupQuestion, ReadPage};
+
+/// What nodes say to each other that is not about one shard.
+#[derive(Serialize, Deserialize)]
+pub enum NodeMessage {
+    Heartbeat(Box<Heartbeat>),
+    Ask(u64, Question),
+    Answer(u64, Answer),
+    /// The sender, which is in the same region, serves Redis clients here.
+    Serving(RedisAddress),
+    /// The change feed may have consumers until then, by the wall clock.
+    FeedInUse {
+        until_ms: u64,
+    },
+}
+
+/// What is asked on the admin lane, where a connection carries one call at a time.
+#[derive(Serialize, Deserialize)]
+pub enum NodeCall {
+    /// From a node that has yet to learn its id.
+    Map,
+    ReadPage(ReadPage),
+    ReadFeed(PageRequest),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Report,
+    /// Has the leaders of `start` order a digest under `id`, and asks for those that are ready.
+    Digests {
+        id: u64,
+        start: Vec<ShardId>,
+    },
+    Backup(BackupQuestion),
+    /// The operator says that the disk is current.
+    TrustDisk,
+    /// Has the leaders of these shards commit an entry behind all that they have run, for the
+    /// change feed.
+    Fence(Vec<ShardId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Report(Box<NodeReport>),
+    Digests(Vec<DigestReport>),
+    Backup(BackupAnswer),
+    /// Whether the node was waiting.
+    TrustedDisk(bool),
+    Fences(Vec<(ShardId, Index)>),
+}
+
+/// Asks one node for the changes in some of its shards.
+#[derive(Serialize, Deserialize)]
+pub struct PageRequest {
+    /// Not empty. The first has the best chance of room in the page.
+    pub wanted: Vec<Wanted>,
+    /// No further entry is begun once the page has this many bytes, or this many changes.
+    pub bytes: usize,
+    pub count: usize,
+}
+
+/// The entries of a shard after one index and through another.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Wanted {
+    pub shard: ShardId,
+    pub after: Index,
+    pub through: Index,
+}

@@ -1,0 +1,28 @@
+//! A running node, as the features that are built on it see it.
+//!
+//! [`Server`] holds the node's parts: its config, disk, links, replicas and client. `serve` makes
+//! one, and `admin`, `backup`, `feed` and `http` do their work through it. Nothing here knows of
+//! any of those.
+//!
+//! - [`state`] and [`event`]: the output and the input of the node's state machine.
+//! - [`message`]: what nodes say to each other outside the replication of a shard.
+//! - [`ask`] and [`polls`]: putting one question to many nodes, and answering it.
+//! - [`report`], [`recent`] and [`usage`]: what a node says about itself.
+
+mod ask;
+mod event;
+mod message;
+mod polls;
+pub mod recent;
+mod report;
+mod server;
+mod state;
+mod usage;
+
+pub use ask::{ask_all, ask_each};
+pub use event::Event;
+pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
+pub use report::{DigestReport, NodeReport};
+pub use server::Server;
+pub use state::NodeState;
+pub use usage::Usage;

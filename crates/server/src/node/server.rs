@@ -1,0 +1,165 @@
+//! The parts of a running node, for whatever has to report on it or steer it.
+//!
+//! One thread, the driver, owns the node's state machine. Other threads send it [`Event`]s, and
+//! read the [`NodeState`] that it publishes. So a reader never waits for the driver, even while
+//! that waits for the disk.
+
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use onetrip_client::Client;
+use onetrip_commands::{Command, Reply};
+use onetrip_gateway::Directory;
+use onetrip_protocol::geography::Geography;
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::{Bootstrap, ClusterMap, Phase, Vitals};
+use onetrip_storage::Disk;
+use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
+use tokio::sync::{mpsc, watch};
+
+use super::event::Event;
+use super::message::NodeMessage;
+use super::polls::Polls;
+use super::recent::Recent;
+use super::state::NodeState;
+use crate::config::{Config, Resources};
+use crate::shards::Shards;
+
+pub struct Server {
+    pub config: Config,
+    pub resources: Resources,
+    pub id: NodeId,
+    pub disk: Arc<Disk>,
+    pub endpoint: Endpoint,
+    pub shards: Arc<Shards>,
+    pub directory: Arc<Directory>,
+    pub polls: Polls,
+    pub recent: Recent,
+    /// The gateway's. Set before the first node state with a map is published.
+    client: OnceLock<Client>,
+    /// Written by the driver alone.
+    pub node_state: watch::Sender<Arc<NodeState>>,
+    events: SyncSender<Event>,
+}
+
+impl Server {
+    pub fn new(
+        config: Config,
+        resources: Resources,
+        disk: Arc<Disk>,
+        endpoint: Endpoint,
+        shards: Arc<Shards>,
+        events: SyncSender<Event>,
+    ) -> Server {
+        let id = endpoint.identity().node;
+        let node_state = watch::Sender::new(Arc::new(NodeState {
+            phase: Phase::Unformed,
+            waiting_for: None,
+            map: None,
+            geography: Geography::default(),
+            health: Arc::default(),
+            up: vec![id],
+        }));
+        let directory = Arc::new(Directory::new(id));
+
+        let (polls, recent, client) = Default::default();
+        Server {
+            config,
+            resources,
+            id,
+            disk,
+            endpoint,
+            shards,
+            directory,
+            polls,
+            recent,
+
+            client,
+            node_state,
+            events,
+        }
+    }
+
+    pub fn node_state(&self) -> Arc<NodeState> {
+        self.node_state.borrow().clone()
+    }
+
+    /// Measured now, without waiting for any thread that may be stuck.
+    pub fn vitals(&self) -> Vitals {
+        Vitals { stuck_us: self.disk.stuck_for().max(self.shards.stuck_for()).as_micros() as u64 }
+    }
+
+    pub fn client(&self) -> Option<&Client> {
+        self.client.get()
+    }
+
+    /// Runs a command as the gateway would.
+    pub async fn run(&self, command: Command) -> anyhow::Result<Reply> {
+        Ok(Reply::decode(&self.wait_for_client().await.submit(command).await?.reply))
+    }
+
+    /// May be lost.
+    pub fn send(&self, to: NodeId, message: &NodeMessage) {
+        self.endpoint.send(to, Lane::Control, &Batch::of(NODE_CHANNEL, message));
+    }
+
+    /// Returns once this node has saved the map, from where it spreads by itself.
+    pub async fn spread_map(&self, map: ClusterMap) {
+        let version = map.version;
+        self.notify_surely(|| Event::Map(map.clone())).await;
+        self.wait_for(|node_state| {
+            node_state.map.as_ref().is_some_and(|map| map.version >= version)
+        })
+        .await;
+    }
+
+    /// Asks for a new cluster. The request lapses unless it is repeated.
+    pub async fn request_bootstrap(&self) -> Bootstrap {
+        self.ask_driver(Event::Bootstrap).await
+    }
+
+    /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.
+    pub async fn trust_disk(&self) -> bool {
+        self.ask_driver(Event::TrustDisk).await
+    }
+
+    async fn ask_driver<T>(&self, event: fn(mpsc::Sender<T>) -> Event) -> T {
+        let (sender, mut answer) = mpsc::channel(1);
+        self.notify_surely(|| event(sender.clone())).await;
+        answer.recv().await.expect("a sender is kept here")
+    }
+
+    pub async fn wait_for_client(&self) -> Client {
+        self.wait_for(|node_state| node_state.map.is_some()).await;
+        self.client.get().expect("set with the first map").clone()
+    }
+
+    async fn wait_for(&self, condition: impl Fn(&NodeState) -> bool) {
+        let _ = self.node_state.subscribe().wait_for(|node_state| condition(node_state)).await;
+    }
+
+    /// Drops the event if the driver is far behind.
+    pub fn notify(&self, event: Event) {
+        let _ = self.events.try_send(event);
+    }
+
+    pub async fn notify_surely(&self, event: impl Fn() -> Event) {
+        while self.events.try_send(event()).is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    pub fn take_map(&self, map: &Arc<ClusterMap>) {
+        self.endpoint.set_map(map);
+        let embed = || {
+            Client::embedded(
+                &self.endpoint,
+                map.clone(),
+                self.config.client_settings(&self.resources),
+            )
+        };
+        self.client.get_or_init(embed).set_map(map.clone());
+    }
+}

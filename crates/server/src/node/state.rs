@@ -1,0 +1,36 @@
+//! What the node's state machine last knew, published for every other thread to read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_protocol::geography::Geography;
+use onetrip_protocol::health::{Condition, Health};
+use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
+use onetrip_protocol::node::{ClusterMap, Phase};
+
+/// What the node's state machine last knew.
+#[derive(Debug, PartialEq)]
+pub struct NodeState {
+    pub phase: Phase,
+    pub waiting_for: Option<String>,
+    pub map: Option<Arc<ClusterMap>>,
+    pub geography: Geography,
+    pub health: Arc<Health>,
+    /// This node among them.
+    pub up: Vec<NodeId>,
+}
+
+impl NodeState {
+    /// The nodes that gateways should not forward to.
+    pub fn unfit_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
+        nodes.filter(|&node| self.health.condition(node) >= Condition::Slow).collect()
+    }
+
+    pub fn longest_round_trip(&self) -> Duration {
+        let regions = || Regions::all(MAX_REGIONS).iter();
+        let all =
+            regions().flat_map(|a| regions().filter_map(move |b| self.geography.rtt_us(a, b)));
+        Duration::from_micros(all.max().unwrap_or(0).into())
+    }
+}

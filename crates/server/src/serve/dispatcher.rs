@@ -1,0 +1,88 @@
+//! Hands whatever arrives on the peer port to the part of the node that it is for.
+//!
+//! These calls come from the network threads, so none may block. Whatever takes time is queued for
+//! another thread, or spawned as a task.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{ClientId, NodeId};
+use onetrip_protocol::message::Lane;
+use onetrip_transport::{BoxFuture, Frame, Handler, Refusal, Stream};
+
+use crate::feed::Feed;
+use crate::node::{Event, NodeCall, NodeMessage, Server};
+
+pub struct Dispatcher {
+    pub server: Arc<Server>,
+    pub feed: Arc<Feed>,
+}
+
+impl Handler for Dispatcher {
+    fn node_message(&self, from: NodeId, message: Bytes) {
+        let server = &self.server;
+        match codec::decode(&message) {
+            Ok(NodeMessage::Heartbeat(heartbeat)) => {
+                server.notify(Event::Heartbeat(heartbeat, Instant::now()))
+            }
+            Ok(NodeMessage::Ask(id, question)) => {
+                let asked = server.clone();
+                let answer = async move {
+                    asked.send(from, &NodeMessage::Answer(id, question.answer(&asked).await))
+                };
+                server.endpoint.pool().spawn(answer);
+            }
+            Ok(NodeMessage::Answer(id, answer)) => server.polls.deliver(id, from, answer),
+            Ok(NodeMessage::Serving(address)) => {
+                server.directory.announce(from, address, Instant::now())
+            }
+            Ok(NodeMessage::FeedInUse { until_ms }) => self.feed.retention.extend_use(until_ms),
+            Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
+        }
+    }
+
+    fn peer_connected(&self, node: NodeId) {
+        self.server.notify(Event::Connected(node));
+    }
+
+    fn peer_hung_up(&self, node: NodeId) {
+        self.server.directory.withdraw(node);
+        self.server.shards.peer_hung_up(node);
+    }
+
+    fn peer_refused(&self, node: NodeId, why: Refusal) {
+        if let Refusal::OtherCluster { .. } = why {
+            self.server.notify(Event::OtherCluster(node));
+        }
+    }
+
+    fn call(&self, request: Bytes) -> BoxFuture<Bytes> {
+        let (server, feed) = (self.server.clone(), self.feed.clone());
+        Box::pin(async move {
+            match codec::decode(&request) {
+                Ok(NodeCall::Map) => codec::encode(&server.node_state().map),
+                Ok(NodeCall::ReadPage(page)) => server.shards.read_backup(page).await,
+                Ok(NodeCall::ReadFeed(request)) => request.answer(&feed).await.encode(),
+                Err(_) => Bytes::new(),
+            }
+        })
+    }
+
+    fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
+        self.server.shards.peer_frame(from, lane, frame);
+    }
+
+    fn client_frame(&self, from: ClientId, frame: Frame) {
+        self.server.shards.client_frame(from, frame);
+    }
+
+    fn client_connected(&self, client: ClientId) {
+        self.server.shards.client_connected(client);
+    }
+
+    fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
+        self.server.shards.stream(from, stream)
+    }
+}

@@ -1,0 +1,86 @@
+//! Ends the process when its disk cannot be used. Any thread may call this, and none returns.
+//!
+//! A node that carried on after a disk failure could break a promise that it has made, such as a
+//! vote or a witness record. If the data is intact, the process exits. If it may have lost
+//! something, the data is set aside, and the process starts again as an empty node that catches up
+//! from the other regions.
+
+use std::fmt::Display;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+
+use onetrip_storage::StorageError;
+use parking_lot::Mutex;
+
+use super::folder::DataFolder;
+
+pub struct FailStop {
+    folder: Arc<DataFolder>,
+    has_other_copies: bool,
+    /// Found at the start, since an upgrade may unlink the running file and put a new one in its
+    /// place.
+    program: PathBuf,
+    /// Held by the first thread to meet a failure. Others wait here for the end.
+    ending: Mutex<()>,
+}
+
+impl FailStop {
+    pub fn new(folder: Arc<DataFolder>, regions: usize) -> std::io::Result<FailStop> {
+        Ok(FailStop {
+            folder,
+            has_other_copies: regions > 1,
+            program: std::env::current_exe()?,
+            ending: Mutex::new(()),
+        })
+    }
+
+    pub fn storage_failed(&self, error: StorageError) -> ! {
+        match error {
+            StorageError::Corrupt(_) => self.set_aside(error),
+            _ => self.fail(error),
+        }
+    }
+
+    pub fn fail(&self, why: impl Display) -> ! {
+        let _only_one = self.ending.lock();
+        exit_with(why)
+    }
+
+    /// Starts again, under the same process id, as an empty node.
+    pub fn set_aside(&self, why: impl Display) -> ! {
+        let _only_one = self.ending.lock();
+        let folder = &self.folder;
+        if !self.has_other_copies {
+            exit_with(format_args!(
+                "{why}. With one region there is no other copy, so {folder} was left as it is; \
+                 restore a backup into an empty folder"
+            ));
+        }
+        tracing::error!(
+            %folder,
+            "{why}; setting the data aside, and catching up from the other regions"
+        );
+        if let Err(error) = folder.schedule_set_aside(&why.to_string()) {
+            exit_with(format_args!("cannot set the data aside: {error:#}"));
+        }
+        let mut arguments = std::env::args_os();
+        let error = Command::new(&self.program)
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .exec();
+        exit_with(format_args!("cannot restart by itself ({error}); start this node again"))
+    }
+}
+
+fn exit_with(why: impl Display) -> ! {
+    tracing::error!("stopping: {why}");
+    exit_now(1)
+}
+
+/// Skips the C++ destructors, which would pull the store from under threads that still use it.
+pub fn exit_now(code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(code) }
+}

@@ -1,0 +1,157 @@
+//! This node's part in taking a backup. [`crate::backup`] has the steps, and why they are sound.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use onetrip_commands::flush::{FLUSH_CELL, Flush};
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::Shards;
+use super::chunks::Chunk;
+use super::event::Event;
+
+const PAGE_BYTES: usize = 2 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    /// A [`Chunk`]'s bytes.
+    pub cells: Bytes,
+    pub next: Option<Bytes>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConfirmedShard {
+    pub shard: ShardId,
+    /// The index of its marker.
+    pub index: Index,
+    /// Roughly.
+    pub bytes: u64,
+}
+
+/// The steps of a backup, in the order in which its coordinator asks for them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BackupQuestion {
+    /// Asks the node to keep the cells of these shards as of the marker.
+    AwaitMarker { backup: u64, shards: Vec<ShardId> },
+    /// Asks the leader of these shards to log the marker and pause its replies.
+    LogMarker { backup: u64, shards: Vec<ShardId> },
+    /// Ends the pause. `confirm` may be set only once every shard has logged the marker.
+    ResumeReplies { backup: u64, confirm: bool },
+    /// Asks which shards can be read, and renews the lease.
+    Confirmed { backup: u64 },
+    /// Frees what was kept.
+    Drop { backup: u64 },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum BackupAnswer {
+    Done,
+    Refused,
+    Confirmed(Vec<ConfirmedShard>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadPage {
+    pub backup: u64,
+    pub shard: ShardId,
+    pub from: Bytes,
+}
+
+impl Shards {
+    /// Takes this node's part in one step of beginning or ending a backup.
+    pub async fn answer_backup(self: &Arc<Self>, question: BackupQuestion) -> BackupAnswer {
+        let done_if = |did| if did { BackupAnswer::Done } else { BackupAnswer::Refused };
+        match question {
+            BackupQuestion::AwaitMarker { backup, shards } => {
+                done_if(self.host.backups.await_marker(backup, &shards))
+            }
+            BackupQuestion::LogMarker { backup, shards } => {
+                done_if(self.log_backup_marker(backup, &shards).await)
+            }
+            BackupQuestion::ResumeReplies { backup, confirm } => {
+                self.resume_replies(backup, confirm);
+                BackupAnswer::Done
+            }
+            BackupQuestion::Confirmed { backup } => {
+                let shards = self.clone();
+                BackupAnswer::Confirmed(
+                    spawn_blocking(move || shards.confirmed_shards(backup))
+                        .await
+                        .unwrap_or_default(),
+                )
+            }
+            BackupQuestion::Drop { backup } => {
+                self.host.backups.release(backup);
+                BackupAnswer::Done
+            }
+        }
+    }
+
+    /// Returns an encoded `Result<Page, String>`, which can be passed on to another node as it is.
+    pub async fn read_backup(&self, page: ReadPage) -> Bytes {
+        let page = self.read_page(page.backup, page.shard, page.from).await;
+        codec::encode(&page.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Has these shards' leaders log the marker and pause their replies. True if all of them are
+    /// here and did.
+    pub(super) async fn log_backup_marker(&self, id: u64, shards: &[ShardId]) -> bool {
+        let ask = |&shard: &ShardId| {
+            let (done, answer) = oneshot::channel();
+            self.host.inbox(shard).tell(Event::LogMarker { shard, id, done });
+            answer
+        };
+        let mut all = true;
+        for answer in shards.iter().map(ask).collect::<Vec<_>>() {
+            all &= answer.await.unwrap_or(false);
+        }
+        all
+    }
+
+    pub(super) fn resume_replies(&self, id: u64, confirm: bool) {
+        self.tell_all(|| Event::ResumeReplies { id, confirm });
+    }
+
+    /// The shards that can be read. It renews the lease, and may block.
+    pub(super) fn confirmed_shards(&self, id: u64) -> Vec<ConfirmedShard> {
+        let confirmed = self.host.backups.confirmed(id).into_iter();
+        confirmed
+            .map(|(shard, index, cells)| ConfirmedShard {
+                shard,
+                index,
+                bytes: cells.approximate_bytes(),
+            })
+            .collect()
+    }
+
+    /// Shares the snapshots' allowance of bytes a second.
+    pub(super) async fn read_page(&self, id: u64, shard: ShardId, from: Bytes) -> Result<Page> {
+        let found =
+            self.host.backups.confirmed(id).into_iter().find(|&(confirmed, ..)| confirmed == shard);
+        let (.., cells) =
+            found.with_context(|| format!("the node that kept shard {shard} no longer does"))?;
+        let read = move || {
+            let mut chunk = Chunk::default();
+            // Keys that a FLUSHDB has yet to delete are gone as far as any client knows.
+            let flush = cells.get(FLUSH_CELL)?.as_deref().map(Flush::decode);
+            let mut failure = None;
+            let next = cells.read(&from, PAGE_BYTES, |name, value| {
+                let get =
+                    |mark: &[u8]| cells.get(mark).map_err(|error| failure = Some(error)).ok()?;
+                if !flush.as_ref().is_some_and(|flush| flush.covers(name, get)) {
+                    chunk.push(name, value);
+                }
+            })?;
+            failure.map_or(Ok(()), Err)?;
+            anyhow::Ok(Page { cells: chunk.bytes.into(), next: next.map(Bytes::from) })
+        };
+        let page = spawn_blocking(read).await??;
+        self.host.throttle.wait(page.cells.len()).await;
+        Ok(page)
+    }
+}

@@ -1,0 +1,103 @@
+//! Everything but messages that a worker is told: calls by the node, and the ends of work that it
+//! gave to other threads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onetrip_protocol::geography::Geography;
+use onetrip_protocol::health::Health;
+use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
+use onetrip_protocol::replica::{Replica, WarmId};
+use onetrip_storage::{CellsId, Progress, Staged};
+use tokio::sync::oneshot;
+
+use super::history::Backfill;
+
+/// Never dropped. Each answers a task of this worker or a call by the node, which bounds them.
+pub enum Event {
+    Open {
+        shard: ShardId,
+        replica: Box<Replica>,
+        cells: CellsId,
+    },
+    ClusterInfo(Arc<ClusterInfo>),
+    ClientConnected(ClientId),
+    HungUp(NodeId),
+    RequestDigest {
+        shard: ShardId,
+        id: u64,
+    },
+    LogMarker {
+        shard: ShardId,
+        id: u64,
+        done: oneshot::Sender<bool>,
+    },
+    ResumeReplies {
+        id: u64,
+        confirm: bool,
+    },
+    /// Dropped unanswered if the shard has no replica here.
+    Feed {
+        shard: ShardId,
+        query: FeedQuery,
+    },
+    Synced(Vec<SyncedSave>),
+    /// The id keeps a late answer from reaching the shard's next replica.
+    Done {
+        shard: ShardId,
+        id: ReplicaId,
+        what: Done,
+    },
+}
+
+/// What the node knows, for all shards.
+#[derive(Default)]
+pub struct ClusterInfo {
+    pub geography: Geography,
+    pub owners: Arc<[Vec<NodeId>]>,
+    pub health: Arc<Health>,
+}
+
+/// What the change feed asks of a replica, with where the answer goes.
+pub enum FeedQuery {
+    RecentEntries { after: Index, max_bytes: usize, done: oneshot::Sender<RecentEntries> },
+    LogFence(oneshot::Sender<Option<(Term, Index)>>),
+    Committed(oneshot::Sender<(Term, Index)>),
+}
+
+/// What a replica has in memory from some index on.
+pub struct RecentEntries {
+    /// The data of committed entries. None if the first is only on the disk.
+    pub data: Vec<Bytes>,
+    pub committed: Index,
+    /// Names its log on the disk.
+    pub cells: CellsId,
+    /// If not, much more may be committed than it has.
+    pub keeps_up: bool,
+}
+
+pub struct SyncedSave {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub number: u64,
+    /// The cells that this save's snapshot replaced.
+    pub replaced: Option<CellsId>,
+}
+
+pub enum Done {
+    ApplyBatch(CellsId, Progress),
+    Warmed(WarmId),
+    SnapshotSent { to: ReplicaId, ok: bool },
+    SnapshotStaged(Box<StagedSnapshot>),
+}
+
+pub struct StagedSnapshot {
+    pub from: ReplicaId,
+    pub term: Term,
+    pub state: Bytes,
+    pub tokens: onetrip_protocol::tokens::SavedTokens,
+    pub cells: Staged,
+    pub backfill: Option<Backfill>,
+    /// Told once the replica has seen it.
+    pub handled: oneshot::Sender<()>,
+}

@@ -1,0 +1,73 @@
+//! What the change feed asks of this node's replicas. [`crate::feed`] tells why.
+
+use std::time::Duration;
+
+use onetrip_protocol::ids::{Index, ShardId, Term};
+use onetrip_storage::Holds;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::Shards;
+use super::event::{Event, FeedQuery, RecentEntries};
+
+/// Less than a poll waits for its answers.
+const COMMIT_WITHIN: Duration = Duration::from_secs(1);
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// Each question is sent at once. Its answer fails if this node has no replica of the shard that
+/// has a state.
+impl Shards {
+    pub fn recent_entries(
+        &self,
+        shard: ShardId,
+        after: Index,
+        max_bytes: usize,
+    ) -> oneshot::Receiver<RecentEntries> {
+        self.ask(shard, |done| FeedQuery::RecentEntries { after, max_bytes, done })
+    }
+
+    /// See [`onetrip_protocol::replica::Replica::log_fence`].
+    fn log_fence(&self, shard: ShardId) -> oneshot::Receiver<Option<(Term, Index)>> {
+        self.ask(shard, FeedQuery::LogFence)
+    }
+
+    fn committed(&self, shard: ShardId) -> oneshot::Receiver<(Term, Index)> {
+        self.ask(shard, FeedQuery::Committed)
+    }
+
+    /// Logs a fence in each of `shards` that this node leads, and returns those that it sees
+    /// committed.
+    pub async fn log_fences(&self, shards: Vec<ShardId>) -> Vec<(ShardId, Index)> {
+        let asked: Vec<_> =
+            shards.into_iter().map(|shard| (shard, self.log_fence(shard))).collect();
+        let (deadline, mut committed) = (Instant::now() + COMMIT_WITHIN, Vec::new());
+        for (shard, logged) in asked {
+            let Ok(Some((term, index))) = logged.await else { continue };
+            while let Ok((committed_term, committed_index)) = self.committed(shard).await {
+                let is_committed = committed_term == term && committed_index >= index;
+                committed.extend(is_committed.then_some((shard, index)));
+                if is_committed || committed_term > term || Instant::now() > deadline {
+                    break;
+                }
+                sleep(LOOK_EVERY).await;
+            }
+        }
+        committed
+    }
+
+    /// Keeps the entries after these indexes, and passes them on with snapshots. It may block.
+    pub fn hold_log(&self, holds: Holds) {
+        self.host.history.set_holds(holds, &self.host.disk);
+    }
+
+    fn ask<T>(
+        &self,
+        shard: ShardId,
+        query: impl FnOnce(oneshot::Sender<T>) -> FeedQuery,
+    ) -> oneshot::Receiver<T> {
+        let (done, answer) = oneshot::channel();
+        self.host.inbox(shard).tell(Event::Feed { shard, query: query(done) });
+        answer
+    }
+}

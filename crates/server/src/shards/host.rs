@@ -1,0 +1,90 @@
+//! What the workers and their helper threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use onetrip_protocol::assignment;
+use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
+use onetrip_protocol::settings::ReplicaSettings;
+use onetrip_storage::Disk;
+use onetrip_transport::{Endpoint, Frame};
+use parking_lot::Mutex;
+
+use super::backups::Backups;
+use super::digest::Digests;
+use super::history::History;
+use super::inbox::{self, Inbox, Source};
+use super::status::Report;
+use super::throttle::Throttle;
+use super::transfers::Snapshots;
+use super::warm::Warmers;
+
+#[derive(Clone, Debug)]
+pub struct ShardsSettings {
+    pub node: NodeId,
+    pub region: Region,
+    pub shards: u16,
+    pub workers: usize,
+    /// About how many of the shards this node has.
+    pub own_shards: usize,
+    /// See [`onetrip_pacing::Pacer`].
+    pub batch_interval: Duration,
+    pub replica: ReplicaSettings,
+    /// Bound on the messages waiting for all workers together.
+    pub inbox_bytes: usize,
+    /// Bound on what all outgoing snapshots send together.
+    pub snapshot_bytes_per_s: u64,
+}
+
+/// Why the node must stop.
+#[derive(Clone, Debug)]
+pub enum Stop {
+    /// A leader knows of entries that this disk confirmed and no longer has.
+    DiskIsStale,
+    /// A leader has committed another entry at this index than this disk has.
+    Diverged { shard: ShardId, index: u64 },
+}
+
+pub type OnStop = Arc<dyn Fn(Stop) + Send + Sync>;
+
+/// What the workers and their helpers share.
+pub struct Host {
+    pub disk: Arc<Disk>,
+    pub endpoint: Endpoint,
+    pub settings: ShardsSettings,
+    pub on_stop: OnStop,
+    pub started: Instant,
+    /// By worker.
+    pub inboxes: Vec<Arc<Inbox>>,
+    /// By worker.
+    pub reports: Vec<Mutex<Report>>,
+    pub malformed: AtomicU64,
+    pub is_stopping: AtomicBool,
+    pub warmers: Warmers,
+    pub digests: Arc<Digests>,
+    pub backups: Backups,
+    pub history: History,
+    pub snapshots: Snapshots,
+    /// Shared by snapshots and backups.
+    pub throttle: Throttle,
+}
+
+impl Host {
+    pub fn worker_of(&self, shard: ShardId) -> usize {
+        assignment::thread(shard, self.settings.own_shards, self.inboxes.len())
+    }
+
+    pub fn inbox(&self, shard: ShardId) -> &Arc<Inbox> {
+        &self.inboxes[self.worker_of(shard)]
+    }
+
+    pub fn deliver(&self, source: Source, frame: &Frame) {
+        inbox::deliver(&self.inboxes, |shard| self.worker_of(shard), source, frame);
+    }
+
+    pub fn now(&self) -> Now {
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Now { mono_us: self.started.elapsed().as_micros() as u64, wall_ms: wall.as_millis() as u64 }
+    }
+}

@@ -1,0 +1,30 @@
+//! Measures how busy a worker is, and how much of that time it really had a core.
+
+use std::time::{Duration, Instant};
+
+use onetrip_pacing::thread_cpu_time;
+
+/// Totals over a worker's rounds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkerTime {
+    /// From the start of each round to its end.
+    pub busy: Duration,
+    /// The part of that which it spent on a core. The rest went to other threads, or to the
+    /// machine's host.
+    pub running: Duration,
+}
+
+/// The start of one round.
+pub struct RoundTimer(Instant, Duration);
+
+impl RoundTimer {
+    pub fn start() -> RoundTimer {
+        RoundTimer(Instant::now(), thread_cpu_time())
+    }
+
+    /// Call on the thread that started it.
+    pub fn stop(self, total: &mut WorkerTime) {
+        total.running += thread_cpu_time().saturating_sub(self.1);
+        total.busy += self.0.elapsed();
+    }
+}

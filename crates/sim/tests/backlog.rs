@@ -1,0 +1,94 @@
+//! A backlog that is hundreds of times the followers' window drains in a few round trips, not in
+//! hundreds.
+//!
+//! These are scenarios with too many lines for a file. Their `end` requires that the cluster
+//! settle.
+
+use onetrip_sim::scenario;
+
+/// `count` writes from `c1`, each to a key of its own.
+fn writes(count: usize) -> String {
+    (0..count).map(|number| format!("c1 append v{number} to k{number}\n")).collect()
+}
+
+fn tell(story: &str) -> String {
+    let performance = scenario::perform(story, false);
+    assert_eq!(performance.verdict, Ok(()));
+    performance.text
+}
+
+/// With two voters gone, no write can be fast, so each new one waits until the log has carried the
+/// backlog.
+#[test]
+fn a_new_write_gets_past_a_dead_gateways_backlog_in_the_log() {
+    let story = format!(
+        "cluster batch_bytes=300 in_flight_bytes=1 give_up=3s\n\
+         crash n3 n4\n{}wait 100ms\ncrash c1\n\
+         c2 append late to x\nwait 3s\nend",
+        writes(1_000)
+    );
+    let text = tell(&story);
+    assert!(text.contains("c2 append late to x -> length 1 (ordered)"), "{}", &text[story.len()..]);
+}
+
+/// Nobody waits for these replays, but the barrier does, and with it the fast path and any change
+/// of members.
+#[test]
+fn a_dead_gateways_backlog_in_the_witnesses_does_not_hold_up_the_barrier() {
+    tell(&format!(
+        "cluster write_path=textbook batch_bytes=1 in_flight_bytes=1\n\
+         drop Append\n{}wait 300ms\ncrash c1 n0\nallow Append\nelect n4\nend",
+        writes(600)
+    ));
+}
+
+/// n1's bound is far below the leader's, as on a smaller machine. None of the backlog can go to its
+/// store before it has taken nearly all of it, since only then does the new leader's first entry
+/// commit.
+#[test]
+fn a_follower_takes_an_uncommitted_tail_that_is_longer_than_its_own_bound() {
+    let story = format!(
+        "cluster batch_bytes=1 give_up=5s tail_bytes_of_n1=1500\n\
+         crash n1 n2 n3 n4\n{}wait 100ms\ncrash c1 n0\n\
+         start n0 n1 n2\ntrust-disk n0 n1 n2\nelect n0\nc2 append late to x\nwait 5s\nend",
+        writes(2_000)
+    );
+    let text = tell(&story);
+    assert!(
+        text.contains("c2 append late to x -> length 1 (ordered)"),
+        "{}",
+        &text[story.len()..][..200]
+    );
+}
+
+/// Each read is logged with its reply, since a write is pipelined behind it, and that reply alone
+/// fills the log.
+#[test]
+fn pipelined_reads_of_a_value_that_is_larger_than_the_log_do_not_crowd_out_writes() {
+    let grow = (0..400)
+        .map(|number| format!("c0 append a{number} to x\nwait 100ms\n"))
+        .collect::<String>();
+    let mix =
+        (0..400).map(|number| format!("c3 read x\nc3 append b{number} to x\n")).collect::<String>();
+    tell(&format!("cluster tail_bytes=1500\n{grow}{mix}end"));
+}
+
+/// Half the log holds one of these replies, and they come faster than it commits.
+#[test]
+fn a_few_pipelined_long_reads_wait_for_room_in_the_log() {
+    let grow = (0..400)
+        .map(|number| format!("c0 append a{number} to x\nwait 100ms\n"))
+        .collect::<String>();
+    let mix =
+        (0..4).map(|number| format!("c3 read x\nc3 append b{number} to x\n")).collect::<String>();
+    let text = tell(&format!("cluster tail_bytes=6000\n{grow}{mix}wait 3s\nend"));
+    assert_eq!(text.matches("c3 read x -> [a0 ").count(), 4);
+}
+
+/// No newer write follows, whose answer would show the client that these are lost rather than
+/// queued.
+#[test]
+fn a_client_sends_a_lost_burst_again_in_growing_rounds() {
+    let burst = writes(2_000).replace("c1", "c0");
+    tell(&format!("cluster\ndrop Execute,Record\n{burst}wait 100ms\nallow Execute,Record\nend"));
+}

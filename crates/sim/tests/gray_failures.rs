@@ -1,0 +1,191 @@
+//! Faults in a minority that do not heal, with default settings on the reference topology.
+
+use onetrip_commands::{Command, Executor, Moment};
+use onetrip_protocol::ids::{NodeId, Regions, Term};
+use onetrip_sim::dice::Dice;
+use onetrip_sim::lasting::{Lasting, Outage, RECOVERY_US};
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Notice, Slowness, World};
+
+const WRITE_EVERY_US: u64 = 100_000;
+/// Longer than any path between healthy regions, and shorter than a client's wait before it sends
+/// again.
+const PROMPT_US: u64 = 500_000;
+const WATCHED_US: u64 = 10_000_000;
+
+/// Every gateway writes keys of its own.
+#[derive(Default)]
+struct Load {
+    /// By ticket: the gateway, when it sent, and when it was told of success.
+    writes: Vec<(usize, u64, Option<u64>)>,
+}
+
+impl Load {
+    /// Returns the shards' leaders, each time that they changed.
+    fn run(&mut self, world: &mut World, for_us: u64) -> Vec<Vec<Option<(NodeId, Term)>>> {
+        let mut leaders = Vec::new();
+        for _ in 0..for_us / WRITE_EVERY_US {
+            for gateway in 0..world.gateways.len() {
+                let key = format!("{{player{gateway}-{}}}", self.writes.len() % 7);
+                let moment = Moment { now_ms: world.gateway_clock_ms(gateway), seed: 0 };
+                let command = Command::parse(&["SET", &key, &"v".repeat(2_000)], moment).unwrap();
+                world.submit(gateway, 1, command, self.writes.len());
+                self.writes.push((gateway, world.env.now_us, None));
+            }
+            let until_us = world.env.now_us + WRITE_EVERY_US;
+            while world.env.now_us < until_us {
+                world.run_until(until_us);
+                for notice in std::mem::take(&mut world.env.notices) {
+                    match notice {
+                        Notice::Answered(ticket, Ok(_)) => {
+                            self.writes[ticket].2 = Some(world.env.now_us)
+                        }
+                        Notice::Broken(violation) => panic!("{violation}"),
+                        _ => {}
+                    }
+                }
+            }
+            let leader = |shard| world.leader(shard).map(|(node, status)| (node, status.term));
+            leaders.push((0..world.env.setup.shards).map(leader).collect());
+        }
+        leaders.dedup();
+        leaders
+    }
+}
+
+/// From [`RECOVERY_US`] after the faults, healthy regions' writes are all prompt, and leaders stay
+/// put. Returns the node that leads the first shard in the end.
+fn endure(setup: &Setup, faults: &[Lasting], healthy: Regions, for_us: u64) -> NodeId {
+    let (mut executor, mut load) = (Executor::default(), Load::default());
+    let mut world = World::new(setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    load.run(&mut world, 2_000_000);
+    faults.iter().for_each(|fault| fault.begin(&mut world));
+    load.run(&mut world, RECOVERY_US);
+
+    let first = load.writes.len();
+    let leaders = load.run(&mut world, for_us);
+    // During an outage, a leader waits a minute before it moves for a slight gain.
+    assert!(
+        leaders.len() as u64 <= 1 + for_us / 60_000_000,
+        "{faults:?}: leaders move: {leaders:?}"
+    );
+    let last = load.writes.len();
+    load.run(&mut world, PROMPT_US);
+    for &(gateway, sent_us, done_us) in &load.writes[first..last] {
+        let is_prompt = done_us.is_some_and(|done_us| done_us < sent_us + PROMPT_US);
+        let is_owed = healthy.contains(setup.gateways[gateway]);
+        assert!(
+            is_prompt || !is_owed,
+            "{faults:?}: c{gateway} wrote at {sent_us}, and was done at {done_us:?}"
+        );
+    }
+    let outage = Outage { faults: faults.into(), healthy };
+    (0..setup.shards)
+        .for_each(|shard| assert_eq!(outage.misplaced(&world, shard), None, "{faults:?}"));
+    world.leader(0).expect("it is not misplaced").0
+}
+
+/// Three regions, five, five with leaders pinned to us-east, and five with two nodes each.
+fn setups() -> [Setup; 4] {
+    let mut pinned = Setup::calm(5);
+    pinned.replica.leader_regions = Regions::NONE.with(0);
+    let doubled =
+        Setup { shards: 2, bootstrap_nodes: [[0, 1, 2, 3, 4]; 2].concat(), ..Setup::calm(5) };
+    [Setup::calm(3), Setup::calm(5), pinned, doubled]
+}
+
+#[test]
+fn every_region_writes_with_any_one_link_down() {
+    for setup in setups() {
+        let regions = Regions::all(setup.regions());
+        for (a, b) in
+            regions.iter().flat_map(|a| regions.iter().map(move |b| (a, b))).filter(|(a, b)| a != b)
+        {
+            endure(&setup, &[Lasting::CutOneWay(a, b)], regions, WATCHED_US);
+            if a < b {
+                endure(&setup, &[Lasting::CutLink(a, b)], regions, WATCHED_US);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_region_writes_with_any_one_disk_hung() {
+    for setup in setups() {
+        for node in 0..setup.bootstrap_nodes.len() as NodeId {
+            endure(&setup, &[Lasting::HungLog(node)], Regions::all(setup.regions()), WATCHED_US);
+            endure(&setup, &[Lasting::HungStore(node)], Regions::all(setup.regions()), WATCHED_US);
+        }
+    }
+}
+
+#[test]
+fn a_pinned_region_with_no_quorum_is_not_handed_the_lead() {
+    let [_, _, pinned, _] = setups();
+    // Long enough for the lead to drift to us-west, which us-east still reaches.
+    endure(&pinned, &[2, 3, 4].map(|far| Lasting::CutLink(0, far)), (1..5).collect(), 100_000_000);
+}
+
+/// The leader's only quorum includes the slow node, so its log lags again and again.
+#[test]
+fn a_lagging_log_does_not_keep_the_lead_from_regions_that_are_cut_off() {
+    for sync_us in [400_000, 600_000, 800_000] {
+        let slow = Lasting::Slow(4, Slowness { cores_us: 0, sync_us, link_us: 0 });
+        let faults = [slow, Lasting::CutLink(0, 2), Lasting::CutLink(0, 3)];
+        endure(&setups()[2], &faults, (0..4).collect(), WATCHED_US);
+    }
+}
+
+/// With us-west counted as up, asia looks better than sa, and without it sa looks better.
+#[test]
+fn leaders_do_not_trade_a_shard_while_each_in_turn_takes_a_paused_node_for_up() {
+    let mut setup = Setup::calm(5);
+    setup.replica.placement_delay_us = setup.replica.election_timeout_us / 3;
+    endure(&setup, &[Lasting::Paused(1), Lasting::CutLink(0, 2)], Regions::NONE, WATCHED_US);
+}
+
+/// So little log is kept that eu, once cut off from the leader, needs one snapshot after another.
+#[test]
+fn a_region_names_a_witness_that_is_behind_rather_than_one_that_it_cannot_reach() {
+    let mut setup = Setup::calm(5);
+    let replica = &mut setup.replica;
+    (replica.retained_log_bytes, replica.outage_log_bytes, replica.apply_delay_us) = (0, 0, 0);
+    setup.weather.snapshot_us = 2_000_000;
+    endure(
+        &setup,
+        &[Lasting::Paused(1), Lasting::CutLink(0, 2)],
+        Regions::NONE.with(2),
+        WATCHED_US,
+    );
+}
+
+/// Only sa reaches us-east, and as the leader it would hold up the three regions that are well, or
+/// lose its quorum.
+#[test]
+fn the_lead_does_not_go_to_a_slow_node_for_the_sake_of_a_region_with_no_majority() {
+    for late_us in [50_000, 100_000, 150_000] {
+        let slow =
+            Lasting::Slow(4, Slowness { cores_us: late_us, sync_us: late_us, link_us: late_us });
+        let faults = [slow, Lasting::CutLink(0, 1), Lasting::CutLink(0, 2), Lasting::CutLink(0, 3)];
+        assert_eq!(endure(&Setup::calm(5), &faults, (1..4).collect(), WATCHED_US), 1);
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_name_a_dead_voter_as_a_witness_again() {
+    let (setup, mut executor, mut load) = (Setup::calm(5), Executor::default(), Load::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    let outage = Outage { faults: vec![Lasting::Dead(2)], healthy: Regions::all(5) };
+    outage.faults[0].begin(&mut world);
+    load.run(&mut world, RECOVERY_US);
+    Lasting::HungStore(0).begin(&mut world);
+    for _ in 0..RECOVERY_US / WRITE_EVERY_US {
+        load.run(&mut world, WRITE_EVERY_US);
+        if world.leader(0).is_some() {
+            assert_eq!(outage.misplaced(&world, 0), None);
+        }
+    }
+    assert_ne!(world.leader(0).unwrap().0, 0);
+}

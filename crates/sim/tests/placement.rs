@@ -1,0 +1,374 @@
+//! Where leaders and witnesses go as load rises and nodes slow down, with default settings and
+//! three nodes a region.
+
+use onetrip_commands::{Command, Executor, Moment};
+use onetrip_protocol::ids::{NodeId, Region, Regions};
+use onetrip_sim::dice::Dice;
+use onetrip_sim::lasting::Lasting;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, Notice, Slowness, World};
+
+const SECOND_US: u64 = 1_000_000;
+const SHARDS: u16 = 24;
+const US_EAST: Region = 0;
+const US_WEST: Region = 1;
+/// The first node of us-east.
+const VICTIM: NodeId = 0;
+/// A node that led all its shards would be well past busy, and one that leads half has room for
+/// more.
+const PEAK: f32 = 0.6;
+
+fn with_cluster(story: impl FnOnce(&mut World)) {
+    with_setup(Setup::calm(5), story);
+}
+
+fn with_setup(setup: Setup, story: impl FnOnce(&mut World)) {
+    let bootstrap_nodes = (0..5).flat_map(|region| [region; 3]).collect();
+    let (setup, mut executor) =
+        (Setup { shards: SHARDS, bootstrap_nodes, ..setup }, Executor::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    run(&mut world, 20);
+    story(&mut world);
+}
+
+/// Returns how many times a shard's lead moved.
+fn run(world: &mut World, seconds: u64) -> usize {
+    let (until_us, mut moves) = (world.env.now_us + seconds * SECOND_US, 0);
+    let mut last = leaders(world);
+    while world.env.now_us < until_us {
+        world.run_until(until_us.min(world.env.now_us + SECOND_US / 4));
+        for notice in std::mem::take(&mut world.env.notices) {
+            assert!(!matches!(notice, Notice::Broken(_)));
+        }
+        for (last, now) in last.iter_mut().zip(leaders(world)).filter(|(_, now)| now.is_some()) {
+            moves += usize::from(std::mem::replace(last, now) != now);
+        }
+    }
+    moves
+}
+
+fn leaders(world: &World) -> Vec<Option<NodeId>> {
+    (0..SHARDS).map(|shard| Some(world.leader(shard)?.0)).collect()
+}
+
+/// How many shards each node of the region leads.
+fn led_in(world: &World, region: Region) -> Vec<usize> {
+    let (leaders, nodes) =
+        (leaders(world), world.machines.iter().filter(|machine| machine.region == region));
+    nodes
+        .map(|machine| leaders.iter().filter(|&&leader| leader == Some(machine.id)).count())
+        .collect()
+}
+
+fn led_by_region(world: &World) -> [usize; 5] {
+    [0, 1, 2, 3, 4].map(|region| led_in(world, region).iter().sum())
+}
+
+fn at_peak(story: impl FnOnce(&mut World)) {
+    with_cluster(|world| {
+        world.env.load = PEAK;
+        run(world, 10);
+        story(world);
+    });
+}
+
+#[test]
+fn leaders_spread_over_the_free_regions_under_load_and_gather_after_it() {
+    with_cluster(|world| {
+        assert_eq!(led_by_region(world), [24, 0, 0, 0, 0]);
+        world.env.load = PEAK;
+        assert_eq!(run(world, 4), 12);
+        assert_eq!([led_in(world, US_EAST), led_in(world, US_WEST)], [[4; 3]; 2]);
+        assert_eq!(run(world, 70), 0);
+        world.env.load = 0.05;
+        assert_eq!(run(world, 100), 0, "a lull moves nothing");
+        assert_eq!(run(world, 25), 12);
+        assert_eq!(led_by_region(world), [24, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn amid_trades_leaders_stay_together_until_a_node_is_full() {
+    with_cluster(|world| {
+        (world.env.load, world.env.share_across_shards) = (PEAK, 0.05);
+        assert_eq!(run(world, 20), 0);
+        world.env.load = 0.8;
+        assert_eq!(run(world, 4), 12);
+        assert_eq!(
+            run(world, 130),
+            0,
+            "spreading relieves the nodes, but they could not take it all back"
+        );
+        world.env.load = PEAK;
+        assert_eq!(run(world, 100), 0, "a lull moves nothing");
+        assert_eq!(run(world, 25), 12);
+        assert_eq!(led_by_region(world), [24, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn leaders_that_a_bulk_load_has_spread_gather_as_soon_as_trading_begins() {
+    at_peak(|world| {
+        world.env.share_across_shards = 0.05;
+        assert_eq!(run(world, 5), 12);
+        assert_eq!(led_by_region(world), [24, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_burst_is_soon_forgotten_but_not_one_burst_after_another() {
+    with_cluster(|world| {
+        let burst = |_| {
+            world.env.load = PEAK;
+            let moves = run(world, 3);
+            world.env.load = 0.05;
+            moves + run(world, 7)
+        };
+        assert_eq!(Vec::from_iter((0..4).map(burst)), [24, 12, 0, 0]);
+    });
+}
+
+#[test]
+fn a_dead_leaders_shards_go_to_the_region_that_its_death_makes_free_and_come_back_slowly() {
+    at_peak(|world| {
+        world.cut_power(VICTIM);
+        assert_eq!(run(world, 1), 4);
+        assert_eq!(led_by_region(world), [8, 16, 0, 0, 0], "us-west recovers soonest");
+        assert_eq!(run(world, 10), 4);
+        assert_eq!(led_by_region(world), [8, 12, 4, 0, 0]);
+        assert_eq!(run(world, 20), 0);
+        world.start(VICTIM);
+        let early = run(world, 4);
+        assert!(early < 4);
+        assert_eq!(early + run(world, 10), 4);
+        assert_eq!(led_by_region(world), [12, 12, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn with_a_leading_region_cut_off_two_others_share_the_leading() {
+    at_peak(|world| {
+        (1..5).for_each(|far| Lasting::CutLink(US_EAST, far).begin(world));
+        assert_eq!(run(world, 1), 12);
+        assert_eq!(led_by_region(world), [0, 24, 0, 0, 0], "us-west recovers soonest");
+        let early = run(world, 4);
+        assert!(early <= 6, "a stand-in's links are idle, so it gets its shards by degrees");
+        assert_eq!(early + run(world, 6), 12);
+        assert_eq!(led_by_region(world), [0, 12, 12, 0, 0]);
+        assert_eq!(run(world, 20), 0);
+        world.heal();
+        let early = run(world, 6);
+        assert!(early < 6);
+        assert_eq!(early + run(world, 10), 12, "each goes straight back");
+    });
+}
+
+#[test]
+fn a_restarted_node_takes_nothing_back_until_all_its_replicas_have_caught_up() {
+    at_peak(|world| {
+        // Its successor logs a barrier, which the node will be told is committed but never be sent.
+        let shard =
+            leaders(world).iter().position(|&leader| leader == Some(VICTIM)).unwrap() as u16;
+        world.cut_power(VICTIM);
+        run(world, 5);
+        let confirmations =
+            Filter::losing(&[Kind::Appended], Hosts::from_iter([Host::Node(VICTIM)]), Hosts::ALL);
+        world.env.network.add_filter(Filter { only_shard: Some(shard), ..confirmations });
+        world.start(VICTIM);
+        assert_eq!(run(world, 15), 0);
+        world.heal();
+        assert_eq!(run(world, 12), 4);
+    });
+}
+
+#[test]
+fn a_disk_that_stalls_again_and_again_is_not_given_the_lead_each_time() {
+    with_cluster(|world| {
+        let stall = |_| {
+            world.machines[usize::from(VICTIM)].log_stalled_until_us =
+                world.env.now_us + 3 * SECOND_US / 2;
+            run(world, 8)
+        };
+        assert_eq!(Vec::from_iter((0..6).map(stall)), [16, 8, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_slow_node_hands_its_shards_over_and_takes_them_back_once_it_is_well() {
+    let none = Slowness::default();
+    let faults = [
+        Slowness { cores_us: 50_000, ..none },
+        Slowness { sync_us: 50_000, ..none },
+        Slowness { link_us: 50_000, ..none },
+    ];
+    for slowness in faults {
+        at_peak(|world| {
+            world.slow_down(VICTIM, slowness);
+            // The shards leave over two seconds, so that their new leaders can say when they are
+            // full.
+            let early = run(world, 3);
+            assert!(early >= 2, "{slowness:?}: only {early} have left");
+            assert_eq!(early + run(world, 1), 4, "{slowness:?}");
+            assert_eq!(
+                (led_in(world, US_EAST), led_by_region(world)),
+                (vec![0, 4, 4], [8, 16, 0, 0, 0])
+            );
+            assert_eq!(run(world, 30), 0, "{slowness:?}");
+            world.slow_down(VICTIM, none);
+            assert_eq!(run(world, 10), 0, "{slowness:?}");
+            assert_eq!(run(world, 12), 4, "{slowness:?}");
+            assert_eq!(led_in(world, US_EAST), [4; 3]);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_slow_only_while_it_leads_is_tried_ever_less_often() {
+    at_peak(|world| {
+        let mut relapses_at = Vec::new();
+        for second in 0..200 {
+            let led = led_in(world, US_EAST)[0];
+            world.slow_down(
+                VICTIM,
+                Slowness { cores_us: if led > 0 { 100_000 } else { 0 }, ..Slowness::default() },
+            );
+            run(world, 1);
+            relapses_at.extend((led > 0 && led_in(world, US_EAST)[0] == 0).then_some(second));
+        }
+        let gaps: Vec<u64> = relapses_at.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        assert!((3..=4).contains(&gaps.len()) && gaps.is_sorted(), "{relapses_at:?}");
+    });
+}
+
+#[test]
+fn an_overload_of_every_leader_moves_nothing() {
+    at_peak(|world| {
+        world.env.load = 1.2;
+        (0..6).for_each(|node| {
+            world.slow_down(node, Slowness { cores_us: 100_000, ..Slowness::default() })
+        });
+        assert_eq!(run(world, 30), 0);
+    });
+}
+
+#[test]
+fn a_surge_that_one_leader_feels_most_moves_nothing() {
+    at_peak(|world| {
+        world.env.load = 2.0 * PEAK;
+        world.slow_down(VICTIM, Slowness { cores_us: 200_000, ..Slowness::default() });
+        assert_eq!(run(world, 15), 0);
+        world.env.load = PEAK;
+        world.slow_down(VICTIM, Slowness::default());
+        assert_eq!(run(world, 15), 0);
+    });
+}
+
+#[test]
+fn a_dead_leaders_shards_stay_with_a_stand_in_that_they_swamp_at_first() {
+    at_peak(|world| {
+        world.cut_power(VICTIM);
+        // It is swamped just after its last shard has come, when more work explains its queues.
+        let until_us = world.env.now_us + 11 * SECOND_US;
+        while led_by_region(world) != [8, 12, 4, 0, 0] {
+            assert!(world.env.now_us < until_us, "eu never stood in");
+            run(world, 1);
+        }
+        let mut in_eu = (0..SHARDS).filter_map(|shard| world.leader(shard)).map(|it| it.0);
+        let stand_in = in_eu.find(|&node| node >= 6).expect("eu stands in");
+        world.slow_down(stand_in, Slowness { cores_us: 200_000, ..Slowness::default() });
+        assert_eq!(run(world, 15), 0);
+    });
+}
+
+#[test]
+fn a_node_with_no_room_is_given_none_of_a_slow_ones_shards() {
+    at_peak(|world| {
+        world.env.load = 1.05;
+        run(world, 3);
+        world.slow_down(VICTIM, Slowness { sync_us: 50_000, ..Slowness::default() });
+        assert_eq!(run(world, 10), 0, "a leader in eu would cost asia 70 ms");
+        world.slow_down(VICTIM, Slowness { sync_us: 100_000, ..Slowness::default() });
+        assert_eq!(run(world, 10), 2, "that is all that eu has room for");
+        assert_eq!(led_by_region(world), [10, 12, 2, 0, 0]);
+    });
+}
+
+#[test]
+fn a_node_is_given_only_as_many_of_a_slow_ones_shards_as_it_has_room_for() {
+    at_peak(|world| {
+        // Each node that leads half of its eight shards is two thirds busy, and has no room for one
+        // more.
+        world.env.load = 0.88;
+        world.slow_down(VICTIM, Slowness { cores_us: 60_000, ..Slowness::default() });
+        assert_eq!(run(world, 10), 0, "queues of this length are to be expected on a full node");
+        world.env.load = 0.84;
+        run(world, 12);
+        world.slow_down(VICTIM, Slowness { cores_us: 200_000, ..Slowness::default() });
+        run(world, 20);
+        assert_eq!(led_in(world, US_EAST), [0, 4, 4]);
+        assert!(led_in(world, US_WEST).iter().all(|&led| led <= 5), "{:?}", led_in(world, US_WEST));
+    });
+}
+
+#[test]
+fn leaders_spread_without_an_election_though_the_log_never_stops_lagging() {
+    // The log moves one small message at a time, so a successor needs several round trips for its
+    // backlog.
+    let mut setup = Setup::calm(5);
+    (setup.replica.in_flight_bytes, setup.replica.batch_bytes) = (1, 1);
+    spread_while_the_log_lags(setup, SECOND_US * 2 / 5, 8 * SHARDS);
+}
+
+#[test]
+fn leaders_spread_without_an_election_though_entries_take_longer_than_the_election_timeout() {
+    spread_while_the_log_lags(Setup::calm(5), SECOND_US, 4 * SHARDS);
+}
+
+/// Entries arrive late, while heartbeats pass as usual.
+fn spread_while_the_log_lags(setup: Setup, append_delay_us: u64, tags: u16) {
+    with_setup(setup, |world| {
+        let terms = |world: &World| {
+            Vec::from_iter((0..SHARDS).map(|shard| world.leader(shard).unwrap().1.term))
+        };
+        let before = terms(world);
+        world.env.network.append_delay_us = append_delay_us;
+        for step in 0..200 {
+            for tag in 0..tags {
+                let moment = Moment { now_ms: world.gateway_clock_ms(0), seed: 0 };
+                world.submit(
+                    0,
+                    1,
+                    Command::parse(&["SET", &tag.to_string(), "v"], moment).unwrap(),
+                    0,
+                );
+            }
+            let until_us = world.env.now_us + SECOND_US / 20;
+            while world.env.now_us < until_us {
+                world.run_until(until_us);
+                world.env.notices.clear();
+            }
+            world.env.load = if step < 40 { 0.0 } else { PEAK };
+        }
+        assert_eq!((led_by_region(world), terms(world)), ([12, 12, 0, 0, 0], before));
+    });
+}
+
+#[test]
+fn a_slow_witness_is_renamed_only_where_another_is_quicker() {
+    with_cluster(|world| {
+        let homes_witnessed = |world: &World| -> Regions {
+            let leader = &world.machines[usize::from(world.leader(0).unwrap().0)];
+            let view = leader.process.as_ref().unwrap().replicas[&0].replica.view().unwrap();
+            (0..5).filter(|&home| view.witnesses[usize::from(home)].contains(US_EAST)).collect()
+        };
+        let slow = world.map.owners(0)[usize::from(US_EAST)];
+        world.slow_down(slow, Slowness { sync_us: 40_000, ..Slowness::default() });
+        run(world, 5);
+        assert_eq!(homes_witnessed(world), Regions::all(5));
+        // Only us-east's own clients, and eu's (90 + 100 ms against 200), have nobody quicker to
+        // ask.
+        world.slow_down(slow, Slowness { sync_us: 100_000, ..Slowness::default() });
+        run(world, 5);
+        assert_eq!(homes_witnessed(world), Regions::NONE.with(0).with(2));
+    });
+}

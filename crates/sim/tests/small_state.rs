@@ -1,0 +1,72 @@
+//! The state that every apply batch rewrites stays small, whatever native clients do.
+
+use onetrip_commands::{Command, Executor, Moment};
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Regions, RequestId, SessionId};
+use onetrip_protocol::message::{Execute, Request, ToReplica};
+use onetrip_protocol::state::STATE_CELL;
+use onetrip_sim::dice::Dice;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{EPOCH_MS, Host, Message, World};
+
+const CLIENT: u64 = 15;
+const SECOND_US: u64 = 1_000_000;
+
+/// Sends the writes, each a birth time and a number, and never says that any has completed.
+fn send(world: &mut World, writes: impl Iterator<Item = (u64, u64)>, words: &[&str]) {
+    for (sent, (born_ms, seq)) in writes.enumerate() {
+        let request = Request {
+            id: RequestId { session: SessionId { client: CLIENT, born_ms }, seq },
+            completed_below: 1,
+            follows: Default::default(),
+            region: 0,
+            origin: None,
+            command: Command::parse(words, Moment::default()).unwrap(),
+        };
+        let execute = Some(Execute { view: Default::default(), witnesses: Regions::NONE });
+        let write = ToReplica::Write { request: codec::encode(&request), record: false, execute };
+        world.env.send(Host::of_client(CLIENT), Host::Node(0), Message::Request(0, CLIENT, write));
+        if sent % 200 == 0 {
+            world.run_until(world.env.now_us + 20_000);
+        }
+    }
+}
+
+/// Lets the story play on one node, waits, and gives the sizes of the state and of the stored
+/// replies.
+fn sizes_after(wait_us: u64, story: impl FnOnce(&mut World)) -> (usize, usize) {
+    let (mut setup, mut executor) = (Setup::calm(1), Executor::default());
+    setup.replica.session_ttl_ms = 100_000;
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5 * SECOND_US);
+    story(&mut world);
+    world.run_until(world.env.now_us + wait_us);
+    let cells = world.machines[0].disk.replicas[&0].contents();
+    let replies = cells.iter().filter(|(cell, _)| cell.starts_with(b"\0reply"));
+    (cells.get(STATE_CELL).unwrap().len(), replies.map(|(_, reply)| reply.len()).sum())
+}
+
+#[test]
+fn replies_of_a_client_that_vanished_leave_the_state_and_at_last_the_store() {
+    let story = |world: &mut World| {
+        send(world, [(EPOCH_MS, 1)].into_iter(), &["SET", "x", &"x".repeat(10_000)]);
+        send(world, (2..1002).map(|seq| (EPOCH_MS, seq)), &["GET", "x"]);
+    };
+    let (state_bytes, stored_bytes) = sizes_after(30 * SECOND_US, story);
+    assert!(state_bytes < 200 && stored_bytes > 10_000_000, "{state_bytes} and {stored_bytes}");
+    assert_eq!(sizes_after(330 * SECOND_US, story).1, 0);
+}
+
+#[test]
+fn countless_gaps_and_sessions_are_bounded() {
+    let gaps = (1..200_000).map(|seq| (EPOCH_MS, seq * 1000));
+    let born = (1..150_000).map(|age_ms| (EPOCH_MS - 150_000 + age_ms, 1));
+    let unborn = (1..150_000).map(|ahead_ms| (2 * EPOCH_MS + ahead_ms, 1));
+    let floods: [Box<dyn Iterator<Item = _>>; 3] =
+        [Box::new(gaps), Box::new(born), Box::new(unborn)];
+    for flood in floods {
+        let (state_bytes, _) =
+            sizes_after(30 * SECOND_US, |world| send(world, flood, &["GET", "x"]));
+        assert!(state_bytes < 1 << 20, "{state_bytes}");
+    }
+}

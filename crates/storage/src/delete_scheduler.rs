@@ -1,0 +1,112 @@
+//! Gives the space of deleted files back a little at a time.
+//!
+//! On a disk that is told of freed blocks (`discard`), deleting 128 MB at once held up every fsync
+//! for 30 ms, and a compaction deletes many such files. A file's space is freed only when its last
+//! handle closes, so this keeps a handle on each large file, and shortens it in steps once
+//! it has no name.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::background::{BackgroundThread, Sleeper};
+use crate::folder;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const STEP_BYTES: u64 = 1 << 20;
+/// After each step, the disk is left alone for this many times as long as the step took,
+const PAUSE_FACTOR: u32 = 9;
+/// unless this much is waiting: space matters more than speed.
+const HURRY_BYTES: u64 = 1 << 30;
+const LARGE_KINDS: [&str; 4] = ["sst", "blob", "raftlog", "rewrite"];
+
+/// Watches one folder. Whatever fails here only means that a file's space is freed all at once.
+pub fn start(dir: PathBuf) -> BackgroundThread {
+    BackgroundThread::start("delete-files", move |sleeper| {
+        let mut scheduler = DeleteScheduler::default();
+        loop {
+            let _ = scheduler.look(&dir);
+            let next_look = Instant::now() + LOOK_EVERY;
+            scheduler.truncate_until(next_look, sleeper)?;
+            sleeper.sleep(next_look.saturating_duration_since(Instant::now()))?;
+        }
+    })
+}
+
+#[derive(Default)]
+struct DeleteScheduler {
+    /// By inode, since the log renames the files that it reuses.
+    named: HashMap<u64, File>,
+    /// Each with its length.
+    deleted: VecDeque<(File, u64)>,
+}
+
+impl DeleteScheduler {
+    fn look(&mut self, dir: &Path) -> io::Result<()> {
+        let mut gone = std::mem::take(&mut self.named);
+        for entry in fs::read_dir(dir)?.flatten() {
+            let path = entry.path();
+            if path.extension().is_some_and(|kind| LARGE_KINDS.iter().any(|&large| kind == large)) {
+                let file = gone
+                    .remove(&entry.ino())
+                    .or_else(|| File::options().write(true).open(path).ok());
+                self.named.extend(file.map(|file| (entry.ino(), file)));
+            }
+        }
+        let is_deleted = |file: File| {
+            let length = file.metadata().ok().filter(|facts| facts.nlink() == 0)?.len();
+            Some((file, length))
+        };
+        let deleted: Vec<_> = gone.into_values().filter_map(is_deleted).collect();
+        if !deleted.is_empty() {
+            // Or a power cut could bring a name back on half a file, which would look like damage.
+            folder::sync_dir(dir)?;
+            self.deleted.extend(deleted);
+        }
+        Ok(())
+    }
+
+    fn truncate_until(&mut self, deadline: Instant, sleeper: &Sleeper) -> Option<()> {
+        while Instant::now() < deadline
+            && let Some((file, length)) = self.deleted.front_mut()
+        {
+            let began = Instant::now();
+            *length = length.saturating_sub(STEP_BYTES);
+            if file.set_len(*length).is_err() || *length == 0 {
+                self.deleted.pop_front();
+            }
+            if self.deleted.iter().map(|(_, length)| length).sum::<u64>() < HURRY_BYTES {
+                sleeper.sleep((began.elapsed() * PAUSE_FACTOR).min(LOOK_EVERY / 10))?;
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_with_no_name_left_is_truncated() {
+        let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let path = |name: &str| dir.path().join(name);
+        for (length, name) in
+            ["kept.sst", "deleted.sst", "renamed.raftlog", "linked.blob"].iter().enumerate()
+        {
+            fs::write(path(name), vec![1; length]).unwrap();
+        }
+        let mut scheduler = DeleteScheduler::default();
+        scheduler.look(dir.path()).unwrap();
+        fs::rename(path("renamed.raftlog"), path("reserved")).unwrap();
+        fs::hard_link(path("linked.blob"), elsewhere.path().join("copy")).unwrap();
+        fs::remove_file(path("linked.blob")).unwrap();
+        fs::remove_file(path("deleted.sst")).unwrap();
+        scheduler.look(dir.path()).unwrap();
+        assert!(matches!(scheduler.deleted.make_contiguous(), [(_, 1)]));
+        assert_eq!(scheduler.named.len(), 1);
+    }
+}

@@ -1,0 +1,97 @@
+//! Frees the log's old files.
+//!
+//! raft-engine first copies out whatever is still live in them. That suits the few entries of an
+//! idle shard. But while the log is kept for a member that is away, most of it is live, and a few
+//! purges in a row would have gigabytes copied for no gain, on the disk that players' writes wait
+//! for. So such a log is purged only after a good part of it has been given up. The same goes for a
+//! log that is held for the change feed.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use super::engine::Engine;
+use crate::alarm::Alarm;
+use crate::background::Sleeper;
+
+const PURGE_EVERY: Duration = Duration::from_millis(500);
+
+/// Bytes of entries and witness batches since the log was opened. Older ones count as nothing,
+/// which only makes purges come sooner, unless they are held.
+#[derive(Default)]
+pub struct Totals {
+    appended_bytes: AtomicU64,
+    /// Of held entries from before the log was opened.
+    inherited_bytes: AtomicU64,
+    released_bytes: AtomicU64,
+    /// The part of that which can have freed no file, since held entries lie beside it.
+    released_in_vain_bytes: AtomicU64,
+}
+
+impl Totals {
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes.load(Relaxed)
+    }
+}
+
+/// The writer's estimate of what each group holds.
+#[derive(Default)]
+pub struct GroupSizes(BTreeMap<u64, u64>);
+
+impl GroupSizes {
+    pub fn append(&mut self, totals: &Totals, group: u64, bytes: u64) {
+        *self.0.entry(group).or_default() += bytes;
+        totals.appended_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Shares `bytes` out among groups that were found on opening, each listed with its number of
+    /// entries.
+    pub fn inherit(&mut self, totals: &Totals, groups: &[(u64, u64)], bytes: u64) {
+        let entry_bytes = bytes / groups.iter().map(|(_, entries)| entries).sum::<u64>().max(1);
+        for &(group, entries) in groups {
+            *self.0.entry(group).or_default() += entries * entry_bytes;
+            totals.inherited_bytes.fetch_add(entries * entry_bytes, Relaxed);
+        }
+    }
+
+    /// Of the `held` entries of `group`, only `kept` remain. They are taken to be alike in size.
+    pub fn release(
+        &mut self,
+        totals: &Totals,
+        group: u64,
+        (kept, held): (u64, u64),
+        is_in_vain: bool,
+    ) {
+        let Some(bytes) = self.0.get_mut(&group) else { return };
+        let kept_bytes = (u128::from(*bytes) * u128::from(kept) / u128::from(held.max(1))) as u64;
+        let released_bytes = std::mem::replace(bytes, kept_bytes) - kept_bytes;
+        totals.released_bytes.fetch_add(released_bytes, Relaxed);
+        totals
+            .released_in_vain_bytes
+            .fetch_add(if is_in_vain { released_bytes } else { 0 }, Relaxed);
+        if kept == 0 {
+            self.0.remove(&group);
+        }
+    }
+}
+
+/// A purge can take long, so it has a thread of its own.
+pub fn run(engine: &Engine, totals: &Totals, alarm: &Alarm, sleeper: &Sleeper) -> Option<()> {
+    let mut released_by_last_purge = 0;
+    loop {
+        sleeper.sleep(PURGE_EVERY)?;
+
+        let (in_vain, released) =
+            (totals.released_in_vain_bytes.load(Relaxed), totals.released_bytes.load(Relaxed));
+        let live = (totals.appended_bytes() + totals.inherited_bytes.load(Relaxed))
+            .saturating_sub(released);
+        let released = released.saturating_sub(in_vain);
+        let is_mostly_dead = live <= engine.get_used_size() as u64 / 5;
+        // raft-engine copies a group that it has found in the oldest fifth of the files nine times
+        // in a row. Giving up a quarter takes every busy group out of that fifth.
+        if is_mostly_dead || released.saturating_sub(released_by_last_purge) >= live / 3 {
+            released_by_last_purge = released;
+            engine.purge_expired_files().map_err(|error| alarm.raise(error)).ok()?;
+        }
+    }
+}

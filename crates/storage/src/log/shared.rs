@@ -1,0 +1,69 @@
+//! What the log's threads share: the engine, and the queue of changes that wait for the writer.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::replica::Save;
+use onetrip_protocol::replica::raft::Entry;
+use parking_lot::{Condvar, Mutex};
+
+use super::engine::Engine;
+use super::history::Holds;
+use super::purging;
+use crate::CellsId;
+use crate::alarm::Alarm;
+use crate::stats::SyncCounters;
+use crate::watchdog::Stopwatch;
+
+pub type Synced = Box<dyn FnOnce() + Send>;
+
+/// What one replica asks to have made durable. All of it is saved, or none.
+pub struct ShardSave {
+    /// The replica's shard.
+    pub shard: ShardId,
+    /// Its entries, vote and witness records, and what it no longer needs.
+    pub save: Save,
+    /// The flushed cells that `save.install_snapshot` switches to.
+    pub snapshot_cells: Option<CellsId>,
+}
+
+pub(crate) enum Change {
+    Save(ShardSave),
+    Create { shard: ShardId, id: ReplicaId, cells: CellsId, has_state: bool },
+    Remove { shard: ShardId },
+    Put { key: String, value: Vec<u8> },
+    Hold(Holds),
+    Backfill { cells: CellsId, entries: Vec<Entry> },
+    DropBackfill { cells: CellsId },
+}
+
+impl Change {
+    pub fn bytes(&self) -> usize {
+        let Change::Save(ShardSave { save, .. }) = self else { return 0 };
+        let entries: usize = save.entries.iter().map(|entry| entry.data.len()).sum();
+        size_of::<Change>() + entries + save.records.as_ref().map_or(0, |(_, batch)| batch.len())
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pub changes: Vec<Change>,
+    pub waiters: Vec<Synced>,
+    pub bytes: usize,
+    /// The log is being dropped or has failed. Nothing more is accepted.
+    pub closed: bool,
+}
+
+pub struct Shared {
+    pub engine: Engine,
+    pub queue: Mutex<Queue>,
+    pub has_work: Condvar,
+    pub has_room: Condvar,
+    pub lsn: AtomicU64,
+    pub counters: SyncCounters,
+    pub totals: purging::Totals,
+    /// Times each batch.
+    pub stopwatch: Stopwatch,
+    pub alarm: Arc<Alarm>,
+}

@@ -1,0 +1,39 @@
+//! The open RocksDB, as all of the store's threads use it.
+
+use std::sync::Arc;
+
+use rust_rocksdb::{DB, WriteBatch, WriteOptions};
+
+use super::id::CellsId;
+use super::io_priority::IoPriority;
+use crate::StorageError;
+use crate::alarm::Alarm;
+
+pub struct Database {
+    pub rocks: DB,
+    pub write_options: WriteOptions,
+    pub io_priority: Arc<IoPriority>,
+    pub alarm: Arc<Alarm>,
+}
+
+impl Database {
+    pub fn property(&self, name: &str) -> u64 {
+        self.rocks.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+
+    /// Counts what is deleted but still there.
+    pub fn approximate_bytes(&self, from: CellsId, until: CellsId) -> u64 {
+        let (from, until) = (from.prefix(), until.prefix());
+        let mut options = rust_rocksdb::SizeApproximationOptions::default();
+        options.set_include_memtables(true);
+        options.set_include_files(true);
+        options.set_include_blob_files(true);
+        let range = [rust_rocksdb::Range::new(&from, &until)];
+        self.rocks.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
+    }
+
+    pub fn write(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        self.alarm.check()?;
+        self.rocks.write_opt(batch, &self.write_options).map_err(|error| self.alarm.raise(error))
+    }
+}

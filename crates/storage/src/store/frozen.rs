@@ -1,0 +1,64 @@
+//! Reads a whole set of cells as of one moment, for snapshots, digests and backups.
+
+use std::mem;
+use std::sync::Arc;
+
+use rust_rocksdb::{ReadOptions, Snapshot};
+
+use super::database::Database;
+use super::id::{CellsId, PREFIX_BYTES};
+use crate::StorageError;
+
+/// One set of cells as of one moment. It holds on to disk space, but not to memory.
+pub struct Frozen {
+    /// Borrows from `db`, so it comes first and is dropped first.
+    snapshot: Snapshot<'static>,
+    db: Arc<Database>,
+    cells: CellsId,
+}
+
+impl Frozen {
+    pub(super) fn new(db: Arc<Database>, cells: CellsId) -> Frozen {
+        // SAFETY: the database lives behind the `Arc` kept beside the snapshot, so it neither moves
+        // nor closes first, and the snapshot is never handed out.
+        let snapshot =
+            unsafe { mem::transmute::<Snapshot<'_>, Snapshot<'static>>(db.rocks.snapshot()) };
+        Frozen { snapshot, db, cells }
+    }
+
+    /// The value of one cell. It may wait for the disk.
+    pub fn get(&self, cell: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        self.snapshot.get(self.cells.key(cell)).map_err(|error| self.db.alarm.raise(error))
+    }
+
+    /// Visits about `max_bytes` of cells in order from `from` on, and says where to go on from, if
+    /// anywhere. Reading in pieces lets go of write buffers that were flushed meanwhile.
+    pub fn read(
+        &self,
+        from: &[u8],
+        max_bytes: usize,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        options.set_iterate_upper_bound(self.cells.next().prefix());
+        let mut cursor = self.snapshot.raw_iterator_opt(options);
+        cursor.seek(self.cells.key(from));
+        let mut bytes = 0;
+        while let Some((key, value)) = cursor.item() {
+            if bytes >= max_bytes {
+                return Ok(Some(key[PREFIX_BYTES..].to_vec()));
+            }
+            bytes += key.len() + value.len();
+            visit(&key[PREFIX_BYTES..], value);
+            cursor.next();
+        }
+        cursor.status().map_err(|error| self.db.alarm.raise(error))?;
+        Ok(None)
+    }
+
+    /// Good enough for a progress bar.
+    pub fn approximate_bytes(&self) -> u64 {
+        self.db.approximate_bytes(self.cells, self.cells.next())
+    }
+}

@@ -1,0 +1,36 @@
+//! The name of a set of cells, which is also the prefix of its keys in RocksDB.
+
+use serde::{Deserialize, Serialize};
+
+pub(super) const PREFIX_BYTES: usize = 4;
+
+/// Names one set of cells on this node. A replica gets a new one with each snapshot that it
+/// installs.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct CellsId(pub(crate) u64);
+
+impl CellsId {
+    pub(crate) fn next(self) -> CellsId {
+        CellsId(self.0 + 1)
+    }
+
+    pub(super) fn prefix(self) -> [u8; PREFIX_BYTES] {
+        u32::try_from(self.0)
+            .expect("a node stages fewer than four billion snapshots")
+            .to_be_bytes()
+    }
+
+    pub(super) fn key(self, cell: &[u8]) -> Vec<u8> {
+        [&self.prefix(), cell].concat()
+    }
+
+    /// Makes `buffer` the key of `cell`, without allocating.
+    pub(super) fn key_in<'a>(self, buffer: &'a mut Vec<u8>, cell: &[u8]) -> &'a [u8] {
+        buffer.clear();
+        buffer.extend_from_slice(&self.prefix());
+        buffer.extend_from_slice(cell);
+        buffer
+    }
+}

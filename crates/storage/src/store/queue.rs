@@ -1,0 +1,57 @@
+//! The jobs that wait for one of the threads that write to the store.
+
+use std::mem;
+
+use onetrip_protocol::replica::ApplyBatch;
+use parking_lot::{Condvar, Mutex};
+
+use super::flush::Watcher;
+use super::frozen::Frozen;
+use super::id::CellsId;
+use crate::watchdog::Stopwatch;
+
+pub enum Job {
+    ApplyBatch(ApplyBatch, Watcher),
+    Freeze(Box<dyn FnOnce(Frozen) + Send>),
+    Discard,
+}
+
+/// Bounded by the replicas: each stops taking entries while its tail, which includes these, is
+/// full.
+#[derive(Default)]
+pub struct Queue {
+    state: Mutex<QueueState>,
+    changed: Condvar,
+    /// Times each write, which RocksDB holds up once flushes or compactions are stuck.
+    pub stopwatch: Stopwatch,
+}
+
+#[derive(Default)]
+struct QueueState {
+    jobs: Vec<(CellsId, Job)>,
+    closed: bool,
+}
+
+impl Queue {
+    pub fn push(&self, cells: CellsId, job: Job) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.jobs.push((cells, job));
+            drop(state);
+            self.changed.notify_one();
+        }
+    }
+
+    /// Refuses further jobs. Those already queued are still done.
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.changed.notify_one();
+    }
+
+    /// Waits for jobs, and takes them all. Empty once closed and drained.
+    pub fn take(&self) -> Vec<(CellsId, Job)> {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| state.jobs.is_empty() && !state.closed);
+        mem::take(&mut state.jobs)
+    }
+}

@@ -1,0 +1,258 @@
+//! Moves frames between a [`Link`] and a socket, and notices when the other side has gone.
+//!
+//! An idle connection sends nothing, so that thousands of them cost nothing. In place of pings, a
+//! side that receives messages answers within [`KEEPALIVE_INTERVAL`], with an empty frame if it has
+//! nothing else to send. A side that has sent messages and then hears nothing for several intervals
+//! closes the connection. TCP alone would go on retrying for minutes, at ever longer intervals, and
+//! so be slow to resume after a partition.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::LazyLock;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use onetrip_protocol::message::Lane;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::time::{Instant, Sleep};
+
+use crate::frame::{self, HEADER_BYTES};
+use crate::link::Frames;
+use crate::{BufferBudget, Error, Frame, Link, Stream};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_READ_BYTES: usize = 2 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+/// The most that a kernel hands to its network at once. Gathering more than this saves no packets.
+const FULL_PACKET_BYTES: usize = 64 << 10;
+/// A link is congested once the kernel has held unsent bytes at this many looks in a row. That
+/// takes 50 ms or more, which is about what a write loses by taking the ordered path.
+const CONGESTED_AFTER_LOOKS: u32 = 5;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// Runs until the link is closed, which is `Ok`, or the connection fails.
+pub(crate) async fn run(
+    stream: Stream,
+    lane: Lane,
+    link: &Link,
+    mut receive: impl FnMut(Frame) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut connection = Connection {
+        stream,
+        output: Frames::default(),
+        written: 0,
+        written_at: std::time::Instant::now(),
+        looked_at: std::time::Instant::now(),
+        looks_with_unsent: 0,
+        read_bytes: MIN_READ_BYTES,
+        owes_answer: false,
+        unanswered_intervals: None,
+        // Bulk lanes can be held up for seconds by a busy disk or network, and are costly to
+        // restart.
+        timeout_intervals: if matches!(lane, Lane::Client | Lane::Control) { 6 } else { 20 },
+        is_timer_set: false,
+    };
+    let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
+    poll_fn(|cx| {
+        connection.read(cx, &mut receive)?;
+        connection.watch_for_congestion(link);
+        if !connection.write(cx, link)? {
+            return Poll::Ready(Ok(()));
+        }
+        connection.keep_alive(cx, timer.as_mut())?;
+        connection.account(link)?;
+        Poll::Pending
+    })
+    .await
+}
+
+/// Joins two ends inside one process. The queue between them still gathers batches, and spares each
+/// end from running under the other's locks.
+pub(crate) async fn run_local(link: Link, receive: impl Fn(Frame)) {
+    link.mark_connected();
+    let mut frames = Frames::default();
+    poll_fn(|cx| {
+        if !link.take(cx, &mut frames) {
+            return Poll::Ready(());
+        }
+        for payload in frames.payloads() {
+            receive(
+                Frame::parse(Bytes::copy_from_slice(payload)).expect("a link holds whole items"),
+            );
+        }
+        frames.clear();
+        Poll::Pending
+    })
+    .await
+}
+
+/// On a grid, or an idle node of a large cluster would wake once for each of its links.
+fn next_keepalive() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let origin = *ORIGIN;
+    let due = Instant::now() + KEEPALIVE_INTERVAL;
+    due - Duration::from_micros(
+        ((due - origin).as_micros() % (KEEPALIVE_INTERVAL / 4).as_micros()) as u64,
+    )
+}
+
+struct Connection {
+    stream: Stream,
+    output: Frames,
+    written: usize,
+    /// When messages were last taken from the link.
+    written_at: std::time::Instant,
+    /// When the kernel was last asked for unsent bytes, and how many times in a row it has had
+    /// some.
+    looked_at: std::time::Instant,
+    looks_with_unsent: u32,
+    /// How much the next read asks for. Follows the traffic, so that quiet connections stay small.
+    read_bytes: usize,
+    owes_answer: bool,
+    /// Keepalive intervals since we sent messages and heard nothing. We count intervals and not
+    /// time, so that a pause of our own process is not held against the other side.
+    unanswered_intervals: Option<u32>,
+    timeout_intervals: u32,
+    is_timer_set: bool,
+}
+
+impl Connection {
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        receive: &mut impl FnMut(Frame) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Stream { socket, input, limit, share, .. } = &mut self.stream;
+        loop {
+            let mut had_large_frame = false;
+            while let Some(payload) = frame::take_payload(input, *limit)? {
+                had_large_frame |= payload.len() > MAX_READ_BYTES;
+                if !payload.is_empty() {
+                    self.owes_answer = true;
+                    receive(Frame::parse(payload)?)?;
+                }
+            }
+            // What is left of a large frame's buffer would keep all of it alive, and no budget
+            // counts that.
+            if had_large_frame {
+                *input = BytesMut::from(&input[..]);
+            }
+            if let Some(share) = share
+                && input.len() > share.charged_bytes()
+                && !share.hold(input.len())
+            {
+                return Err(Error::OverBudget);
+            }
+            self.owes_answer |= !input.is_empty();
+            if input.capacity() - input.len() < self.read_bytes / 4 {
+                input.reserve(self.read_bytes);
+            }
+            let Poll::Ready(read) = pin!(socket.read_buf(input)).poll(cx)? else { return Ok(()) };
+            if read == 0 {
+                return Err(Error::Closed);
+            }
+            self.unanswered_intervals = None;
+            self.read_bytes = (read * 8).clamp(self.read_bytes, MAX_READ_BYTES);
+        }
+    }
+
+    fn watch_for_congestion(&mut self, link: &Link) {
+        if self.looked_at.elapsed() >= LOOK_EVERY {
+            let has_unsent = self.stream.socket.unsent_bytes() > 0;
+            self.looks_with_unsent =
+                if has_unsent { self.looks_with_unsent.saturating_add(1) } else { 0 };
+            self.looked_at = std::time::Instant::now();
+            link.set_congested(self.looks_with_unsent >= CONGESTED_AFTER_LOOKS);
+        }
+    }
+
+    /// False once the link is closed.
+    fn write(&mut self, cx: &mut Context, link: &Link) -> Result<bool, Error> {
+        if !self.write_output(cx)? {
+            return Ok(!link.is_closed());
+        }
+        let is_small = (1..FULL_PACKET_BYTES).contains(&link.queued_bytes());
+        if is_small && link.thread().postpones_write(self.written_at, cx.waker()) {
+            return Ok(true);
+        }
+        if !link.take(cx, &mut self.output) {
+            return Ok(false);
+        }
+        if !self.output.bytes.is_empty() {
+            self.written_at = std::time::Instant::now();
+        }
+        self.output.write_headers();
+        self.write_output(cx)?;
+        Ok(true)
+    }
+
+    /// True if nothing is left to write.
+    fn write_output(&mut self, cx: &mut Context) -> Result<bool, Error> {
+        if self.output.bytes.is_empty() {
+            return Ok(true);
+        }
+        if self.output.bytes.len() > HEADER_BYTES {
+            self.unanswered_intervals.get_or_insert(0);
+        }
+        let mut socket = Pin::new(&mut self.stream.socket);
+        while self.written < self.output.bytes.len() {
+            match socket.as_mut().poll_write(cx, &self.output.bytes[self.written..])? {
+                Poll::Pending => return Ok(false),
+                Poll::Ready(0) => return Err(Error::Closed),
+                Poll::Ready(written) => {
+                    self.written += written;
+                    self.owes_answer = false;
+                    self.stream.counter.count_sent(written);
+                }
+            }
+        }
+        if socket.poll_flush(cx)?.is_pending() {
+            return Ok(false);
+        }
+        self.output.clear();
+        self.written = 0;
+        Ok(true)
+    }
+
+    /// Charges a user's link for its buffers. One that has gone quiet keeps none that are large.
+    fn account(&mut self, link: &Link) -> Result<(), Error> {
+        let Stream { input, share: Some(share), .. } = &mut self.stream else { return Ok(()) };
+        if !self.is_timer_set {
+            self.output.bytes.shrink_to(BufferBudget::FREE_BYTES);
+            link.shrink_to(BufferBudget::FREE_BYTES);
+            if input.is_empty() && self.read_bytes > BufferBudget::FREE_BYTES {
+                (*input, self.read_bytes) = (BytesMut::new(), MIN_READ_BYTES);
+            }
+        }
+        let held_bytes = input.len() + self.output.bytes.len() + link.queued_bytes();
+        if share.hold(held_bytes) { Ok(()) } else { Err(Error::OverBudget) }
+    }
+
+    fn keep_alive(&mut self, cx: &mut Context, mut timer: Pin<&mut Sleep>) -> Result<(), Error> {
+        loop {
+            if !self.is_timer_set {
+                if !self.owes_answer && self.unanswered_intervals.is_none() {
+                    return Ok(());
+                }
+                timer.as_mut().reset(next_keepalive());
+                self.is_timer_set = true;
+            }
+            if timer.as_mut().poll(cx).is_pending() {
+                return Ok(());
+            }
+            self.is_timer_set = false;
+            if let Some(intervals) = &mut self.unanswered_intervals {
+                *intervals += 1;
+                if *intervals > self.timeout_intervals {
+                    return Err(Error::TimedOut);
+                }
+            }
+            if self.owes_answer && self.output.bytes.is_empty() {
+                self.output.begin_frame();
+                self.output.write_headers();
+                self.write_output(cx)?;
+            }
+        }
+    }
+}

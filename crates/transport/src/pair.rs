@@ -1,0 +1,177 @@
+//! The one connection between two nodes' clients and replicas.
+//!
+//! Every node is both a client of the others and their server. All of that traffic shares one
+//! connection for each pair of nodes, so that a node's requests, its answers and TCP's
+//! acknowledgements travel in the same packets. The node with the lower id dials. Each item says
+//! whom it is for (see [`Addressee`]).
+
+use std::sync::Arc;
+
+use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
+use onetrip_protocol::message::Lane;
+use serde::Serialize;
+use tokio::task::AbortHandle;
+
+use crate::dial::Backoff;
+use crate::{
+    Addressee, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL, Stream, connection,
+};
+
+impl Endpoint {
+    /// The id of this node's own client. It differs each time the node starts.
+    pub fn client_id(&self) -> ClientId {
+        self.0.client_key.id()
+    }
+
+    /// Gives `events` all that nodes send to this node's client. Until then they are turned away.
+    /// Call it once.
+    pub fn host_client(&self, events: Arc<dyn LinkEvents>) {
+        assert!(self.0.own_client.set(events).is_ok(), "a node has one client");
+        // A queue even to ourselves, so that neither end runs under the other's locks.
+        let link =
+            Link::new(self.0.pool.pick().clone(), self.0.dialer.queue_bound_bytes(Lane::Client));
+        let (endpoint, node, client) = (self.clone(), self.identity().node, self.client_id());
+        let receive = move |frame| endpoint.pair_frame(node, client, frame);
+        link.thread().spawn(connection::run_local(link.clone(), receive));
+        self.add_pair(node, client, link);
+    }
+
+    /// Keeps a connection to `node`, if it is for this node to dial, until the returned task is
+    /// aborted.
+    pub fn pair_with(&self, node: NodeId, address: &str) -> Option<AbortHandle> {
+        if node <= self.identity().node {
+            return None;
+        }
+        let (endpoint, address, thread) =
+            (self.clone(), address.to_owned(), self.0.pool.pick().clone());
+        let dialing_thread = thread.clone();
+        let dial = async move {
+            let (dialer, mut backoff) =
+                (endpoint.dialer().with_client_key(endpoint.0.client_key), Backoff::new());
+            loop {
+                let outcome = async {
+                    let (stream, welcome) =
+                        dialer.open(&address, Some(node), Lane::Client as u8).await?;
+                    backoff.note_connected();
+                    endpoint.run_pair(node, welcome.client, thread.clone(), stream).await
+                };
+                let error = outcome.await.err().unwrap_or(Error::Closed);
+                backoff.pause(node, &address, Lane::Client, &error).await;
+            }
+        };
+        Some(dialing_thread.spawn(dial).abort_handle())
+    }
+
+    /// Serves one connection, whichever end dialed it. Each has a new link, so that nothing that
+    /// was queued for one process of the other node reaches the next.
+    pub(crate) async fn run_pair(
+        &self,
+        node: NodeId,
+        client: ClientId,
+        thread: IoThread,
+        stream: Stream,
+    ) -> Result<(), Error> {
+        let link = Link::new(thread, self.0.dialer.queue_bound_bytes(Lane::Client));
+        self.add_pair(node, client, link.clone());
+        let _paired = Paired { endpoint: self, node, link: &link };
+        let receive = |frame| {
+            self.pair_frame(node, client, frame);
+            Ok(())
+        };
+        connection::run(stream, Lane::Client, &link, receive).await
+    }
+
+    /// Whether the connection with `node` is up now.
+    pub fn is_paired_with(&self, node: NodeId) -> bool {
+        self.0.clients.read().by_node.contains_key(&node)
+    }
+
+    /// See [`Link::is_congested`].
+    pub fn is_congested_to(&self, node: NodeId) -> bool {
+        self.0.clients.read().by_node.get(&node).is_some_and(|(_, link)| link.is_congested())
+    }
+
+    /// False if it was dropped, as it is while there is no connection.
+    pub fn send_to_node<T: Serialize>(
+        &self,
+        node: NodeId,
+        to: Addressee,
+        shard: ShardId,
+        message: &T,
+    ) -> bool {
+        self.0
+            .clients
+            .read()
+            .by_node
+            .get(&node)
+            .is_some_and(|(_, link)| link.send_one(to, shard, message))
+    }
+
+    /// As [`Endpoint::send_to_node`], but it never reaches a later process of that node.
+    pub fn send_to_gateway<T: Serialize>(
+        &self,
+        gateway: ClientId,
+        shard: ShardId,
+        message: &T,
+    ) -> bool {
+        let links = self.0.clients.read();
+        links
+            .by_client
+            .get(&gateway)
+            .is_some_and(|link| link.send_one(Addressee::Forwarding, shard, message))
+    }
+
+    /// Call about once a second. A connection is found dead only by sending on it, and until the
+    /// dialing end has found that, a node that has lost power and come back has no connection at
+    /// all.
+    pub fn ping_pairs(&self) {
+        for (_, link) in self.0.clients.read().by_node.values() {
+            link.send_one(Addressee::Client, NODE_CHANNEL, &());
+        }
+    }
+
+    fn pair_frame(&self, node: NodeId, client: ClientId, frame: Frame) {
+        if let Some(handler) = self.0.handler.get() {
+            handler.client_frame(client, frame.clone());
+        }
+        self.own_client().frame(node, frame);
+    }
+
+    fn add_pair(&self, node: NodeId, client: ClientId, link: Link) {
+        let old = self.0.clients.write().by_node.insert(node, (client, link.clone()));
+        if let Some((old_client, old_link)) = old {
+            self.remove_client(old_client, &old_link);
+            old_link.close();
+            self.own_client().disconnected(node);
+        }
+        self.add_client(client, link);
+        self.own_client().connected(node);
+    }
+
+    fn remove_pair(&self, node: NodeId, link: &Link) {
+        let mut links = self.0.clients.write();
+        if links.by_node.get(&node).is_some_and(|(_, current)| current.is_same(link)) {
+            let (client, _) = links.by_node.remove(&node).expect("it was just found");
+            links.by_client.remove(&client);
+            drop(links);
+            self.own_client().disconnected(node);
+        }
+    }
+
+    fn own_client(&self) -> &dyn LinkEvents {
+        &**self.0.own_client.get().expect("no node is paired with before that")
+    }
+}
+
+/// Forgets the link when its connection ends, or its task is aborted.
+struct Paired<'a> {
+    endpoint: &'a Endpoint,
+    node: NodeId,
+    link: &'a Link,
+}
+
+impl Drop for Paired<'_> {
+    fn drop(&mut self) {
+        self.endpoint.remove_pair(self.node, self.link);
+    }
+}

@@ -1,0 +1,82 @@
+//! What unauthenticated and greedy clients can take of the peer port.
+
+use std::io::{ErrorKind, Read};
+
+use onetrip_commands::{Command, Key};
+use onetrip_protocol::codec;
+use onetrip_protocol::message::{Lane, ToReplica};
+use onetrip_transport::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn a_node_gets_in_while_unauthenticated_connections_hold_every_permit() {
+    let (security, places) = (Security::default(), SocketLimits::of_this_process().handshakes);
+    let node = TestNode::start(0, security.clone());
+    let unauthenticated: Vec<_> =
+        (0..places + 8).map(|_| std::net::TcpStream::connect(&node.address).unwrap()).collect();
+    let member = Dialer::member(Some(CLUSTER), Some(1), 1, &security);
+    member.open(&node.address, Some(0), Lane::Control as u8).await.unwrap();
+
+    // It did not get in by waiting until they had timed out.
+    let mut early = &unauthenticated[16];
+    early.set_nonblocking(true).unwrap();
+    assert_eq!(early.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+}
+
+fn frame(payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_le_bytes(), &crc32fast::hash(payload).to_le_bytes(), payload]
+        .concat()
+}
+
+/// An anonymous native client that has been welcomed.
+async fn client(node: &TestNode) -> tokio::net::TcpStream {
+    let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
+    let preamble =
+        Preamble { version: WIRE_VERSION, lane: Lane::Client as u8, region: None }.encode();
+    let hello = [&[0, 0, 2, 1], &rand::random::<[u8; 16]>()[..]].concat();
+    tcp.write_all(&[&preamble[..], &frame(&hello)].concat()).await.unwrap();
+    let mut answer = [0; 9];
+    tcp.read_exact(&mut answer).await.unwrap();
+    assert_eq!(answer[8], 0, "it was refused");
+    tcp
+}
+
+#[tokio::test]
+async fn native_clients_share_one_budget_for_their_buffers() {
+    let node = TestNode::start(0, Security::default());
+    let unfinished = &frame(&vec![0; 16 << 20])[..15 << 20];
+    let mut hogs = tokio::task::JoinSet::new();
+    for _ in 0..24 {
+        let mut hog = client(&node).await;
+        _ = hog.write_all(unfinished).await;
+        hogs.spawn(
+            async move { while hog.read(&mut [0; 1024]).await.is_ok_and(|read| read > 0) {} },
+        );
+    }
+    let cut_off = tokio::time::timeout(std::time::Duration::from_secs(30), hogs.join_next());
+    cut_off.await.expect("the node holds 360 MiB of unfinished frames");
+}
+
+#[tokio::test]
+async fn a_frame_of_countless_messages_reaches_no_shard() {
+    let mut node = TestNode::start(0, Security::default());
+    let (mut hog, mut batch) = (client(&node).await, Batch::default());
+    (0..200_000).for_each(|_| batch.push(0, &ToReplica::AskView));
+    hog.write_all(&frame(batch.as_bytes())).await.unwrap();
+    tokio::select! {
+        _ = node.next() => panic!("it was passed on"),
+        () = async { while hog.read(&mut [0; 1024]).await.is_ok_and(|read| read > 0) {} } => {}
+    }
+}
+
+#[test]
+fn a_list_of_countless_keys_is_not_built() {
+    let command = Command {
+        keys: vec![Key::user(b""); 100_000],
+        read_only: true,
+        program: Default::default(),
+    };
+    assert!(codec::decode::<Command>(&codec::encode(&command)).is_err());
+}

@@ -1,0 +1,133 @@
+"""Checks a Redis before a move, or compares it with Onetrip after one.
+
+    python3 compare.py REDIS_URL                         lists what would not fit into Onetrip
+    python3 compare.py REDIS_URL ONETRIP_URL             lists the keys that differ; stop
+                                                         all writes first
+    python3 compare.py REDIS_URL ONETRIP_URL --repair    also copies those keys again
+
+It exits with 1 if it listed anything. It needs redis-py.
+"""
+
+import sys
+from itertools import islice
+
+import redis
+
+KEYS_AT_ONCE = 1000
+# Both servers answer a scan of up to this many items with all of them.
+SMALL = 128
+# RedisShake copies the time that is left, so its own delay is added.
+EXPIRY_SLACK_MS = 60_000
+
+SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD"}
+# From docs/redis-differences.md.
+LIMIT = {b"string": 1 << 20, b"hash": 100_000, b"set": 2**32 - 1, b"zset": 2**32 - 1}
+NAME_LIMIT = 4 << 10
+
+
+def batches(store):
+    keys = store.scan_iter(count=KEYS_AT_ONCE)
+    while batch := list(islice(keys, KEYS_AT_ONCE)):
+        yield batch
+
+
+def ask(store, commands):
+    pipeline = store.pipeline(transaction=False)
+    for command in commands:
+        pipeline.execute_command(*command)
+    return pipeline.execute()
+
+
+def describe(store, keys):
+    """Each key's type, size and time of expiry."""
+    kinds = ask(store, [("TYPE", key) for key in keys])
+    sizes = ask(store, [(SIZE.get(kind, "EXISTS"), key) for key, kind in zip(keys, kinds)])
+    return list(zip(kinds, sizes, ask(store, [("PEXPIRETIME", key) for key in keys])))
+
+
+def contents(store, keys, descriptions):
+    """Each key's value, in a form that ignores its items' order. Large ones are read in pages."""
+    scans = {b"hash": store.hscan_iter, b"set": store.sscan_iter, b"zset": store.zscan_iter}
+    pipeline = store.pipeline(transaction=False)
+    first_pages = {b"hash": pipeline.hscan, b"set": pipeline.sscan, b"zset": pipeline.zscan}
+    for key, (kind, _, _) in zip(keys, descriptions):
+        first_pages[kind](key, count=SMALL) if kind in scans else pipeline.mget(key)
+    for key, (kind, _, _), reply in zip(keys, descriptions, pipeline.execute()):
+        if kind not in scans:
+            yield reply[0]
+        elif reply[0] != 0:
+            yield set(scans[kind](key, count=KEYS_AT_ONCE))
+        else:
+            yield set(reply[1].items() if kind == b"hash" else reply[1])
+
+
+def misfits(source):
+    yield from (f"{name} is in use" for name in source.info("keyspace") if name != "db0")
+    for keys in batches(source):
+        descriptions = describe(source, keys)
+        values = contents(source, keys, descriptions)
+        for key, (kind, size, _), value in zip(keys, descriptions, values):
+            members = value if isinstance(value, set) else []
+            items = [item if isinstance(item, tuple) else (item,) for item in members]
+            if kind not in LIMIT and kind != b"none":
+                yield f"{key!r} is a {kind.decode()}"
+            elif (
+                size > LIMIT.get(kind, 1)
+                or len(key) > NAME_LIMIT
+                or any(len(item[0]) > NAME_LIMIT for item in items)
+            ):
+                yield f"{key!r} is too large, or has too long a name in it"
+            elif kind == b"hash" and any(len(item[1]) > LIMIT[b"string"] for item in items):
+                yield f"{key!r} has too large a value in it"
+
+
+def copy_again(target, key, description, value):
+    kind, _, expires_at_ms = description
+    commands = [("DEL", key)]
+    if kind == b"string":
+        commands += [("SET", key, value)]
+    elif kind == b"hash":
+        commands += [("HSET", key, field, text) for field, text in value]
+    elif kind == b"set":
+        commands += [("SADD", key, member) for member in value]
+    elif kind == b"zset":
+        commands += [("ZADD", key, score, member) for member, score in value]
+    if expires_at_ms > 0:
+        commands += [("PEXPIREAT", key, expires_at_ms)]
+    for first in range(0, len(commands), KEYS_AT_ONCE):
+        ask(target, commands[first : first + KEYS_AT_ONCE])
+
+
+def differences(source, target, repairs):
+    for keys in batches(source):
+        theirs, ours = describe(source, keys), describe(target, keys)
+        values = zip(contents(source, keys, theirs), contents(target, keys, ours))
+        for key, there, here, (their_value, our_value) in zip(keys, theirs, ours, values):
+            is_close = abs(there[2] - here[2]) < EXPIRY_SLACK_MS
+            expires_alike = (there[2] < 0) == (here[2] < 0) and is_close
+            if there[:2] != here[:2] or their_value != our_value or not expires_alike:
+                yield (
+                    f"{key!r} differs: type, size and expiry are {there} in Redis, "
+                    f"and {here} in Onetrip"
+                )
+                if repairs:
+                    copy_again(target, key, there, their_value)
+    for keys in batches(target):
+        found = ask(source, [("EXISTS", key) for key in keys])
+        for key in [key for key, exists in zip(keys, found) if not exists]:
+            yield f"{key!r} is only in Onetrip"
+            if repairs:
+                target.delete(key)
+
+
+urls = [url for url in sys.argv[1:] if url != "--repair"]
+stores = [redis.from_url(url, socket_timeout=15, protocol=2) for url in urls]
+if len(stores) not in (1, 2):
+    sys.exit(__doc__)
+findings = 0
+repairs = "--repair" in sys.argv
+for finding in misfits(*stores) if len(stores) == 1 else differences(*stores, repairs=repairs):
+    findings += 1
+    print(finding)
+print(f"{stores[0].dbsize()} keys in Redis, {findings} findings")
+sys.exit(findings > 0)

@@ -1,0 +1,113 @@
+# The journal
+
+Each entry records a design decision: the problem, the options with their numbers, and what failed.
+Entries describe the code as it was when they were written. For how it works now, read
+[docs/protocol.md](../docs/protocol.md) and [ARCHITECTURE.md](../ARCHITECTURE.md). Entries marked
+**Replaced** describe a design that is gone. Older entries use [older words](#older-words).
+
+## Writes and witnesses
+
+- [write-paths](write-paths.md): Raft, the paper's CURP and named witnesses, compared on one build.
+- [sessions-and-following](sessions-and-following.md): why a session's own writes never conflict.
+- [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
+- [homes](homes.md): when a player's home region moves.
+- [stalls](stalls.md): what latency and memory do while the log is stalled.
+- [tokens](tokens.md): how ONCE tokens are kept cheaply.
+- [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.
+
+## Transactions across shards
+
+- [transactions](transactions.md): the first design. **Partly replaced:** it is now the fallback.
+- [trades](trades.md): leaders that finish a transaction among themselves, and reads without locks.
+- [trades-under-load](trades-under-load.md): why trades missed their targets on real processes.
+
+## Leaders, members and failures
+
+- [failover](failover.md): changing leaders quickly under load.
+- [health](health.md): working around hung disks and links that are down.
+- [splitting-the-leader](splitting-the-leader.md): one large object made into parts that own their
+  state.
+- [placement](placement.md): placing leaders by load and by health.
+- [membership](membership.md): replacing a voter while the fast path stays open.
+- [moving-shards](moving-shards.md): the cluster map, and how fast shards move.
+- [catching-up](catching-up.md): a node that returns at peak load.
+- [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
+  machines.
+- [old-disks](old-disks.md): empty and old disks. **Partly replaced** by the next entry.
+- [vouching-and-bootstrap](vouching-and-bootstrap.md): who may vouch for a disk, or create a
+  cluster.
+
+## Overload and limits
+
+- [leader-under-load](leader-under-load.md): the first collapses. Its admission rule was
+  **replaced**.
+- [overload](overload.md): when requests are refused, and when they only wait.
+- [memory](memory.md): keeping a node within its budget.
+- [costly-requests](costly-requests.md): requests that are short to send and costly to run.
+- [budgets](budgets.md): bounding what one client can take.
+- [growing-without-end](growing-without-end.md): four things that used to fill the disk.
+
+## Commands and features
+
+- [data-layout](data-layout.md): how keys are stored. Its way of running scripts was **replaced**.
+- [script-sandbox](script-sandbox.md): why Lua runs inside WebAssembly.
+- [collections](collections.md): sets and sorted sets as counted trees.
+- [more-commands](more-commands.md): floats, bits, HSCAN and counting keys.
+- [flushdb](flushdb.md): a write that names no keys and has no bound.
+- [cluster-clients](cluster-clients.md): a slot map for Redis Cluster clients.
+- [change-feed](change-feed.md): reading changes from the shards' logs.
+- [backup](backup.md): a backup that is consistent across shards.
+
+## Storage
+
+- [write-ahead-log](write-ahead-log.md): the guards that we put around raft-engine.
+- [damaged-files-and-slow-restarts](damaged-files-and-slow-restarts.md): cut files and power cuts.
+- [store-tuning](store-tuning.md): what RocksDB costs, and its options.
+- [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
+- [big-data](big-data.md): more data than memory, at light load and at the peak.
+
+## Threads and the network
+
+- [pacing](pacing.md): one rule for how long threads and links gather work.
+- [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
+- [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was
+  **replaced**.
+- [server-structure](server-structure.md): how the server's files were untangled, and what is still
+  written by hand.
+- [size](size.md): how much the core has grown, and what that bought.
+- [cpu](cpu.md): where processor time went. Its ways of batching were **replaced** by pacing.
+- [cores](cores.md): an earlier way to pin threads to cores. **Replaced** by pacing.
+- [slack](slack.md): delaying links that nobody waits for. **Replaced** by pacing.
+
+## Checking
+
+- [simulator](simulator.md): what a random schedule holds, and how it is judged.
+- [model-check](model-check.md): checking the rules exhaustively.
+- [fault-check](fault-check.md): judging a real cluster under faults, with every run.
+- [bugs](bugs.md): each bug that a check found, and its regression test.
+- [following-the-guide](following-the-guide.md): the operator's guide, tried on clean machines.
+- [readers](readers.md): what two newcomers could and could not learn from the documents.
+- [load-generator](load-generator.md): a load generator that checks every answer.
+- [delay-proxy](delay-proxy.md): wide-area delays on one machine, without root.
+
+## Measurements
+
+[docs/results.md](../docs/results.md) has the current ones. These are of earlier commits.
+
+- [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
+- [data-path-baseline](data-path-baseline.md): the same workload before those three changes.
+- [earlier-results](earlier-results.md): every target, as measured over many earlier commits.
+- [forty-machines](forty-machines.md): the first runs at 600,000 writes a second.
+- [baseline](baseline.md): comparisons with the first version that served requests.
+
+## Older words
+
+[names](names.md) has the protocol's old and new words, and how a refactoring is shown to change no
+behaviour. Outside the protocol, some entries still use these:
+
+| An entry may say | The code and the documents now say |
+|---|---|
+| cut, seal, silence (of a backup) | marker, confirmation, reply pause |
+| slot (of time), turn (of a thread) | batch interval, round |
+| turnstile, shredder, courtesy | fairness limiter, delete scheduler, IO priority |
+| stranger, pump, strand | unauthenticated connection, connection, stripe |
