@@ -291,6 +291,19 @@ fn an_absent_consumers_changes_outlive_a_restart_and_a_move_of_every_replica() {
     assert_eq!(read(&cluster, new, &absent).len(), written);
 }
 
+/// The node has no moment to spare between giving out the cursor and being killed.
+#[test]
+fn a_cursor_is_good_after_a_crash_that_follows_it_at_once() {
+    let cluster = forgetful_node(512);
+    let (node, absent) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    let cursor = text(&cluster.insist(node, &["FEED", "NOW"]));
+    cluster.apply(Fault::kill([node]));
+    std::fs::write(&absent.cursor, cursor).unwrap();
+    cluster.apply(Fault::start([node]));
+    let written = write_much(&cluster, node);
+    assert_eq!(read(&cluster, node, &absent).len(), written);
+}
+
 #[test]
 fn a_cursor_that_is_too_old_foreign_or_from_before_a_restore_is_refused() {
     let (cluster, other) = (forgetful_node(4), forgetful_node(512));

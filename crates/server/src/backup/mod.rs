@@ -79,11 +79,7 @@ pub async fn answer(
             codec::encode(&uploads.add(upload, offset, &bytes)?)
         }
         Request::Uploaded { .. } => anyhow::bail!("one upload cannot stand for another"),
-        Request::Begin => {
-            // The backup will hold a cursor, so the log must be kept from now on.
-            feed.retention.note_use();
-            codec::encode(&take::begin(server).await?)
-        }
+        Request::Begin => codec::encode(&take::begin(server, feed).await?),
         Request::Read { from, page } => take::read(server, from, page).await?,
         Request::Renew { backup } => {
             codec::encode(&take::tell_all(server, BackupQuestion::Confirmed { backup }).await)

@@ -10,6 +10,7 @@ use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::feed::Feed;
 use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each};
 use crate::shards::{BackupAnswer, BackupQuestion, Page, ReadPage, ReplicaStatus};
 
@@ -46,11 +47,11 @@ pub async fn tell_all(server: &Server, question: BackupQuestion) {
 }
 
 /// Returns once every shard has a confirmed marker, and a node that keeps its cells as of that.
-pub async fn begin(server: &Server) -> Result<Plan> {
+pub async fn begin(server: &Server, feed: &Feed) -> Result<Plan> {
     let deadline = Instant::now() + KEEP_TRYING;
     loop {
         let backup = rand::random();
-        let error = match try_begin(server, backup).await {
+        let error = match try_begin(server, feed, backup).await {
             Ok(plan) => return Ok(plan),
             Err(error) => error,
         };
@@ -64,7 +65,7 @@ pub async fn begin(server: &Server) -> Result<Plan> {
     }
 }
 
-async fn try_begin(server: &Server, backup: u64) -> Result<Plan> {
+async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
     let cluster = server
         .node_state()
         .map
@@ -72,6 +73,8 @@ async fn try_begin(server: &Server, backup: u64) -> Result<Plan> {
         .context("this node has not joined its cluster yet")?
         .cluster;
     let (leaders, sources) = choose_nodes(server).await?;
+    // The backup will hold a cursor, so the log must be kept from its markers on.
+    ensure!(feed.retention.note_use(server).await, "too few nodes will keep the log for the feed");
     let all_did =
         async |nodes: &[NodeId], question: &(dyn Fn(Vec<ShardId>) -> BackupQuestion + Sync)| {
             let (asked, answers) = ask(server, nodes, question).await;

@@ -103,7 +103,8 @@ async fn read(
     mut cursor: Cursor,
     options: ReadOptions,
 ) -> Result<Vec<Bytes>, Reply> {
-    feed.retention.note_use();
+    // What this region has committed can be read without a majority, so a failure is no obstacle.
+    feed.retention.note_use(&feed.server).await;
     let (began, mut wait) = (Instant::now(), LEAST_WAIT);
     loop {
         let asked = Instant::now();

@@ -25,10 +25,12 @@ const TRY_EVERY: Duration = Duration::from_millis(50);
 
 pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
     let server = &feed.server;
-    feed.retention.note_use();
     let client = server.client().expect("the gateway starts once there is a client");
     let find = async {
         let _permit = feed.finders.acquire().await.expect("it is never closed");
+        while !feed.retention.note_use(server).await {
+            sleep(TRY_EVERY).await;
+        }
         let scans =
             (0..client.map().shards()).map(|shard| outlast_transactions(client.clone(), shard));
         JoinSet::from_iter(scans).join_all().await;
@@ -37,7 +39,8 @@ pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
     match timeout(KEEP_TRYING, find).await {
         Ok(indexes) => Ok(Cursor::new(client.map().cluster, indexes)),
         Err(_) => Err(Reply::error(
-            "TRYAGAIN some shard has no leader, or is overloaded; see `onetrip status`",
+            "TRYAGAIN some shard has no leader, is overloaded, or does not hear this node; see \
+             `onetrip status`",
         )),
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! A cursor is good for the retention time from when it was given out. So if nobody has used the
 //! feed for that long, no cursor is good, and nothing is kept: a cluster that has no consumer pays
-//! nothing. Nodes tell each other until when the feed counts as in use, because a consumer may come
-//! back to any of them.
+//! nothing.
+//!
+//! A consumer may come back to any node, after any minority of regions is lost. So before a cursor
+//! is given out, a majority of each shard's voters save until when the feed counts as in use. That
+//! time also travels with each snapshot, and nodes repeat it for those that were away.
 //!
 //! While it is in use, the log is kept for the retention time, as far as that fits in its bytes and
 //! the disk has room. None of this bears on what a consumer is given: entries that are gone are an
@@ -15,16 +18,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use onetrip_protocol::ids::Index;
+use onetrip_protocol::ids::{Index, Regions, majority};
 use onetrip_protocol::node::Phase;
 use onetrip_storage::{Disk, Holds};
 
 use crate::config::RetentionSettings;
-use crate::node::{NodeMessage, Server};
+use crate::node::{Answer, NodeMessage, Question, Server, ask_all};
 
 const SAVED_AS: &str = "feed-in-use-until";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+/// The feed counts as in use for one part in this many longer than it must, so that the nodes need
+/// seldom be asked again.
+const SPARE_SHARE: u64 = 8;
 /// The log is given up in about this many steps.
 const STEPS: u32 = 128;
 /// An entry counts for at least this much, which bounds the memory of the log's index to a
@@ -33,33 +39,39 @@ const LEAST_ENTRY_BYTES: u64 = 1 << 10;
 
 pub struct Retention {
     settings: RetentionSettings,
-    /// By the wall clock, since it is shared between nodes and outlives a restart. It only rises.
-    in_use_until_ms: AtomicU64,
+    /// A majority of each shard's voters have told this node that they keep their logs until then.
+    assured_until_ms: AtomicU64,
     /// How far back the log is being kept.
     reach_ms: AtomicU64,
 }
 
 impl Retention {
-    fn open(settings: RetentionSettings, disk: &Disk) -> Retention {
-        let saved = disk
-            .get(SAVED_AS)
-            .and_then(|saved| saved.try_into().ok())
-            .map_or(0, u64::from_le_bytes);
-        Retention { settings, in_use_until_ms: saved.into(), reach_ms: 0.into() }
-    }
-
-    /// A cursor is being given out.
-    pub fn note_use(&self) {
+    /// A cursor is about to be given out. True if a majority of each shard's voters will keep their
+    /// logs for the retention time from now. It seldom has to ask them.
+    pub async fn note_use(&self, server: &Server) -> bool {
         let time_ms = self.settings.time.as_millis() as u64;
         let needed_ms = wall_ms() + time_ms;
-        // With some to spare, so that it need seldom be saved.
-        if self.in_use_until_ms.load(Relaxed) < needed_ms {
-            self.extend_use(needed_ms + time_ms / 8);
+        if time_ms == 0 || self.assured_until_ms.load(Relaxed) >= needed_ms {
+            return true;
         }
-    }
-
-    pub fn extend_use(&self, until_ms: u64) {
-        self.in_use_until_ms.fetch_max(until_ms, Relaxed);
+        // A time that was asked for before may be saved by now, even on a slow disk.
+        let asked_ms = server.shards.feed_use().until_ms();
+        let until_ms =
+            if asked_ms >= needed_ms { asked_ms } else { needed_ms + time_ms / SPARE_SHARE };
+        let answers = ask_all(server, Question::KeepLog { until_ms }).await;
+        let Some(map) = server.node_state().map.clone() else { return false };
+        let mut keepers = vec![Regions::NONE; map.shards().into()];
+        for (node, answer) in answers {
+            let (Some(node), Answer::KeepsLog(shards)) = (map.node(node), answer) else { continue };
+            for shard in shards.into_iter().map(usize::from) {
+                keepers[shard] = keepers[shard].with(node.region);
+            }
+        }
+        let is_assured = keepers.iter().all(|regions| regions.len() >= majority(map.regions.len()));
+        if is_assured {
+            self.assured_until_ms.fetch_max(until_ms, Relaxed);
+        }
+        is_assured
     }
 
     /// How old a cursor this node keeps the log for. Zero while the feed is not in use.
@@ -80,43 +92,57 @@ impl Retention {
     /// must be called before any replica runs.
     pub fn start(server: Arc<Server>) -> std::io::Result<Arc<Retention>> {
         let settings = server.config.feed_retention(&server.resources, server.disk.total_bytes());
-        let retention = Arc::new(Retention::open(settings, &server.disk));
-        let saved_ms = retention.in_use_until_ms.load(Relaxed);
-        let mut timeline = Timeline::of_saved_log(&server.disk);
-        server.shards.hold_log(if wall_ms() < saved_ms {
-            timeline.holds(&server)
-        } else {
-            Holds::new()
-        });
+        let retention =
+            Arc::new(Retention { settings, assured_until_ms: 0.into(), reach_ms: 0.into() });
+        let saved = server.disk.get(SAVED_AS).and_then(|saved| saved.try_into().ok());
+        let saved_ms = saved.map_or(0, u64::from_le_bytes);
+        let timeline = (wall_ms() < saved_ms).then(|| Timeline::of_log(&server.disk));
+        hold_log(&server, timeline.as_ref());
+        server.shards.feed_use().confirm(saved_ms);
         let shared = retention.clone();
-        let run = move || {
-            let (mut saved_ms, mut announced) = (saved_ms, Instant::now());
-            loop {
-                thread::sleep(LOOK_EVERY);
-                // A write to the log would make a disk that is empty or old look less so.
-                if server.node_state().phase != Phase::Running {
-                    continue;
-                }
-                let until_ms = timeline.update(&server, &shared);
-                let is_new = until_ms > saved_ms;
-                if is_new || wall_ms() < until_ms && announced.elapsed() >= ANNOUNCE_EVERY {
-                    announced = Instant::now();
-                    let message = NodeMessage::FeedInUse { until_ms };
-                    let node_state = server.node_state();
-                    node_state
-                        .up
-                        .iter()
-                        .filter(|&&up| up != server.id)
-                        .for_each(|&up| server.send(up, &message));
-                }
-                // A failure has raised the disk's alarm.
-                if is_new && server.disk.put(SAVED_AS, &until_ms.to_le_bytes()).is_ok() {
-                    saved_ms = until_ms;
-                }
-            }
-        };
+        let run = move || shared.run(&server, timeline, saved_ms);
         thread::Builder::new().name("feed-retention".into()).spawn(run).map(|_| retention)
     }
+
+    /// `timeline` is present while the log is being kept.
+    fn run(&self, server: &Server, mut timeline: Option<Timeline>, mut saved_ms: u64) {
+        let feed_use = server.shards.feed_use();
+        let (mut until_ms, mut announced) = (saved_ms, Instant::now());
+        loop {
+            until_ms = feed_use.wait_for_extension(until_ms, LOOK_EVERY);
+            // A write to the log would make a disk that is empty or old look less so.
+            if server.node_state().phase != Phase::Running {
+                continue;
+            }
+            let is_in_use = wall_ms() < until_ms;
+            if is_in_use && server.disk.has_room_beside_store() {
+                let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk));
+                timeline.add(timeline.sample(server), self.settings);
+            } else {
+                timeline = None;
+            }
+            hold_log(server, timeline.as_ref());
+            let reach = timeline.as_ref().map_or(Duration::ZERO, |it| it.samples[0].at.elapsed());
+            self.reach_ms.store(reach.as_millis() as u64, Relaxed);
+
+            // The log takes its changes in order, so the holds are in force once this is saved. A
+            // failure has raised the disk's alarm.
+            if until_ms > saved_ms && server.disk.put(SAVED_AS, &until_ms.to_le_bytes()).is_ok() {
+                saved_ms = until_ms;
+                feed_use.confirm(saved_ms);
+            }
+            if is_in_use && announced.elapsed() >= ANNOUNCE_EVERY {
+                announced = Instant::now();
+                for &node in server.node_state().up.iter().filter(|&&node| node != server.id) {
+                    server.send(node, &NodeMessage::FeedInUse { until_ms });
+                }
+            }
+        }
+    }
+}
+
+fn hold_log(server: &Server, timeline: Option<&Timeline>) {
+    server.shards.hold_log(timeline.map(|timeline| timeline.holds(server)).unwrap_or_default());
 }
 
 /// How far the logs had got at one time.
@@ -142,46 +168,36 @@ impl Sample {
 struct Timeline {
     /// Invariant: not empty.
     samples: VecDeque<Sample>,
-    /// What the log held when the node started.
-    saved_bytes: u64,
+    /// What the log held when the timeline began.
+    initial_bytes: u64,
 }
 
 impl Timeline {
-    /// The ages and sizes of saved entries are not known. They are taken to be new, and alike in
-    /// size.
-    fn of_saved_log(disk: &Disk) -> Timeline {
-        let (spans, saved_bytes, at) = (disk.log_spans(), disk.stats().log_bytes, Instant::now());
+    /// Begins with all that the log has, since a node may hear of a cursor well after it was given
+    /// out. The ages and sizes of those entries are not known. They are taken to be new, and alike
+    /// in size.
+    fn of_log(disk: &Disk) -> Timeline {
+        let (spans, initial_bytes, at) = (disk.log_spans(), disk.stats().log_bytes, Instant::now());
+        let appended_bytes = disk.appended_log_bytes();
         let sample = |step| {
             let part = |whole: u64| whole * u64::from(step) / u64::from(STEPS);
             let reached = |&(shard, (first, last)): &(_, (Index, Index))| {
                 (shard, first - 1 + part(last - first))
             };
-            Sample { at, bytes: part(saved_bytes), committed: spans.iter().map(reached).collect() }
+            let bytes = appended_bytes + part(initial_bytes);
+            Sample { at, bytes, committed: spans.iter().map(reached).collect() }
         };
-        Timeline { samples: (0..STEPS).map(sample).collect(), saved_bytes }
+        Timeline { samples: (0..STEPS).map(sample).collect(), initial_bytes }
     }
 
-    /// Returns until when the feed is in use.
-    fn update(&mut self, server: &Server, retention: &Retention) -> u64 {
+    fn sample(&self, server: &Server) -> Sample {
         let statuses =
             server.shards.statuses().into_iter().filter(|replica| replica.status.committed > 0);
-        let now = Sample {
+        Sample {
             at: Instant::now(),
-            bytes: self.saved_bytes + server.disk.appended_log_bytes(),
+            bytes: self.initial_bytes + server.disk.appended_log_bytes(),
             committed: statuses.map(|replica| (replica.shard, replica.status.committed)).collect(),
-        };
-        self.add(now, retention.settings);
-        let until_ms = retention.in_use_until_ms.load(Relaxed);
-        if wall_ms() < until_ms && server.disk.has_room_beside_store() {
-            server.shards.hold_log(self.holds(server));
-        } else {
-            server.shards.hold_log(Holds::new());
-            self.samples.drain(..self.samples.len() - 1);
         }
-        let reach =
-            if wall_ms() < until_ms { self.samples[0].at.elapsed() } else { Duration::ZERO };
-        retention.reach_ms.store(reach.as_millis() as u64, Relaxed);
-        until_ms
     }
 
     fn add(&mut self, now: Sample, RetentionSettings { time, bytes }: RetentionSettings) {
@@ -222,7 +238,7 @@ mod tests {
             bytes: second * bytes_per_s,
             committed: [(0, second * entries_per_s)].into(),
         };
-        let mut timeline = Timeline { samples: [sample(0)].into(), saved_bytes: 0 };
+        let mut timeline = Timeline { samples: [sample(0)].into(), initial_bytes: 0 };
         let settings = RetentionSettings { time: Duration::from_secs(3600), bytes: 1 << 30 };
         (1..=86_400).for_each(|second| timeline.add(sample(second), settings));
         assert!(timeline.samples.len() <= 2 * STEPS as usize);

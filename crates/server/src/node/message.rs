@@ -45,6 +45,10 @@ pub enum Question {
     /// Has the leaders of these shards commit an entry behind all that they have run, for the
     /// change feed.
     Fence(Vec<ShardId>),
+    /// Has the node keep its log for the change feed until then, by the wall clock.
+    KeepLog {
+        until_ms: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,6 +59,8 @@ pub enum Answer {
     /// Whether the node was waiting.
     TrustedDisk(bool),
     Fences(Vec<(ShardId, Index)>),
+    /// The shards whose logs the node has, and will keep.
+    KeepsLog(Vec<ShardId>),
 }
 
 /// Asks one node for the changes in some of its shards.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use onetrip_protocol::ids::{Index, ShardId, Term};
 use onetrip_storage::Holds;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Shards;
 use super::event::{Event, FeedQuery, RecentEntries};
+use super::{FeedUse, Shards};
 
 /// Less than a poll waits for its answers.
 const COMMIT_WITHIN: Duration = Duration::from_secs(1);
@@ -54,6 +54,20 @@ impl Shards {
             }
         }
         committed
+    }
+
+    pub fn feed_use(&self) -> &FeedUse {
+        &self.host.feed_use
+    }
+
+    /// Has this node keep its log until then. Returns the shards of which it is a voter, or none if
+    /// its disk has not confirmed that in time.
+    pub async fn keep_log_until(&self, until_ms: u64) -> Vec<ShardId> {
+        if timeout(COMMIT_WITHIN, self.feed_use().extend_durably(until_ms)).await.is_err() {
+            return Vec::new();
+        }
+        let voters = self.statuses().into_iter().filter(|replica| replica.status.is_voter);
+        voters.map(|replica| replica.shard).collect()
     }
 
     /// Keeps the entries after these indexes, and passes them on with snapshots. It may block.

@@ -5,11 +5,15 @@
 //! they are.
 //!
 //! ```text
+//! until when the feed is in use,
 //! chunks of entries, oldest first and through the snapshot's index, then an empty chunk
 //! ```
 //!
-//! While the feed is not in use there is only the empty chunk. The snapshot is good without the
-//! entries, so the sender stops early if it loses some meanwhile, and the receiver then keeps none.
+//! The time comes first because the receiver may be a new node that has not heard of the feed, and
+//! would compact the entries away as soon as it had installed them.
+//!
+//! While the feed is not in use there are no entries. The snapshot is good without them, so the
+//! sender stops early if it loses some meanwhile, and the receiver then keeps none.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -25,7 +29,7 @@ use parking_lot::Mutex;
 use protobuf::ProtobufEnum;
 use tokio::task::spawn_blocking;
 
-use super::throttle::Throttle;
+use super::host::Host;
 
 const CHUNK_BYTES: u64 = 256 << 10;
 const CHUNK_ENTRIES: Index = 1024;
@@ -72,19 +76,18 @@ impl History {
 
 /// Sends the held entries of the replica that has `cells`, through `last`.
 pub async fn send(
-    history: &History,
-    disk: &Arc<Disk>,
-    throttle: &Throttle,
+    host: &Host,
     stream: &mut Stream,
     (shard, cells): (ShardId, CellsId),
     last: Index,
 ) -> Result<()> {
-    if let Some(sent) = history.begin_sending(shard) {
+    stream.send(&codec::encode(&host.feed_use.until_ms())).await?;
+    if let Some(sent) = host.history.begin_sending(shard) {
         let mut has_begun = false;
         while let from = sent.load(Relaxed) + 1
             && from <= last
         {
-            let (disk, until) = (disk.clone(), (last + 1).min(from + CHUNK_ENTRIES));
+            let (disk, until) = (host.disk.clone(), (last + 1).min(from + CHUNK_ENTRIES));
             match spawn_blocking(move || disk.read_log((shard, cells), (from, until), CHUNK_BYTES))
                 .await??
             {
@@ -94,7 +97,7 @@ pub async fn send(
                     };
                     let entries: Vec<Sent> = entries.into_iter().map(pack).collect();
                     let chunk = codec::encode(&entries);
-                    throttle.wait(chunk.len()).await;
+                    host.throttle.wait(chunk.len()).await;
                     stream.send(&chunk).await?;
                     sent.fetch_add(entries.len() as Index, Relaxed);
                     has_begun = true;
@@ -134,12 +137,13 @@ impl Drop for Backfill {
 /// Receives the entries for staged `cells` whose snapshot is as of `last`. `None` unless they reach
 /// that.
 pub async fn receive(
-    disk: &Arc<Disk>,
+    host: &Host,
     stream: &mut Stream,
     cells: CellsId,
     last: Index,
 ) -> Result<Option<Backfill>> {
-    let mut backfill = Backfill { disk: disk.clone(), cells, last: None };
+    host.feed_use.extend_durably(codec::decode(&stream.recv().await?)?).await;
+    let mut backfill = Backfill { disk: host.disk.clone(), cells, last: None };
     while let chunk = stream.recv().await?
         && !chunk.is_empty()
     {

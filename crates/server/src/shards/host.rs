@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::backups::Backups;
 use super::digest::Digests;
+use super::feed_use::FeedUse;
 use super::history::History;
 use super::inbox::{self, Inbox, Source};
 use super::status::Report;
@@ -64,6 +65,7 @@ pub struct Host {
     pub warmers: Warmers,
     pub digests: Arc<Digests>,
     pub backups: Backups,
+    pub feed_use: FeedUse,
     pub history: History,
     pub snapshots: Snapshots,
     /// Shared by snapshots and backups.

@@ -17,7 +17,7 @@
 //! - [`host`]: what all workers share.
 //! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
 //! - [`backup`], [`digest`] and [`feed`]: reading replicas for backups, `verify` and the change
-//!   feed.
+//!   feed. [`feed_use`] says until when the log is kept for the feed.
 //! - [`warm`] and [`pool`]: reads that must wait for the disk, on other threads.
 
 mod backup;
@@ -26,6 +26,7 @@ pub mod chunks;
 mod digest;
 mod event;
 mod feed;
+mod feed_use;
 mod history;
 mod host;
 mod hosted;
@@ -65,6 +66,7 @@ use self::backups::Backups;
 pub use self::digest::Digest;
 use self::digest::Digests;
 use self::event::{ClusterInfo, Event};
+pub use self::feed_use::FeedUse;
 use self::history::History;
 use self::host::Host;
 pub use self::host::{OnStop, ShardsSettings, Stop};
@@ -108,6 +110,7 @@ impl Shards {
             warmers: Warmers::new(count),
             digests: Arc::new(Digests::new(settings.shards)),
             backups: Backups::default(),
+            feed_use: FeedUse::default(),
             history: History::default(),
             snapshots: Snapshots::new(),
             throttle: Throttle::new(settings.snapshot_bytes_per_s),

@@ -80,15 +80,7 @@ async fn try_send(
     stream.send(&[]).await?;
     stream.send(&reader.hash().to_le_bytes()).await?;
     drop(reader);
-    history::send(
-        &host.history,
-        &host.disk,
-        &host.throttle,
-        &mut stream,
-        (offer.shard, cells),
-        index,
-    )
-    .await?;
+    history::send(host, &mut stream, (offer.shard, cells), index).await?;
     stream.recv().await?;
     Ok(sent_bytes)
 }
@@ -121,7 +113,7 @@ async fn try_receive(host: &Host, from: NodeId, mut stream: Stream) -> Result<()
     ensure!(stream.recv().await?[..] == hasher.digest128().to_le_bytes(), "its hash is wrong");
     let state = state.context("it has no state cell")?;
     let index = codec::decode::<State>(&state)?.index;
-    let backfill = history::receive(&host.disk, &mut stream, cells.id(), index).await?;
+    let backfill = history::receive(host, &mut stream, cells.id(), index).await?;
     let cells = spawn_blocking(move || cells.make_durable().map(|()| cells)).await??;
 
     let (handled, wait) = oneshot::channel();
