@@ -341,6 +341,12 @@ pub struct Status {
     pub serving: bool,
     /// It serves, and has no wish to move, to rename witnesses or to change members.
     pub settled: bool,
+    /// If it serves: every replica that the next election could need, or that is joining. A voter
+    /// that was replaced stays here until a majority has saved that.
+    pub needed: Vec<ReplicaId>,
+    /// It serves and needs only its voters, and each of those is where the cluster map wants it,
+    /// can work and keeps up with the log. The shard could then lose any minority and serve on.
+    pub is_whole: bool,
     /// The shard's voters, as far as it knows.
     pub voters: Vec<ReplicaId>,
     /// The shard's learners, as far as it knows.

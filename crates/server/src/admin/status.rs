@@ -113,7 +113,10 @@ pub struct ShardStatus {
     pub region: Option<String>,
     pub term: Term,
     pub serving: bool,
-    /// Its voters are exactly the running replicas of the nodes that the map gives it to.
+    /// If it serves: the nodes of its voters, and of the replicas that are coming or going.
+    pub needs: Vec<String>,
+    /// It would go on serving after the loss of any minority of regions: it needs only its voters,
+    /// and they are working, caught up, and on the nodes that the map gives it to.
     pub whole: bool,
     /// Its leader has no wish to move, to rename witnesses or to change members.
     pub settled: bool,
@@ -223,12 +226,22 @@ impl ClusterStatus {
         })
     }
 
-    /// Those that have `node` as a voter, or no leader to say otherwise.
+    /// Those that need `node`, or have no leader to say otherwise.
     pub fn shards_that_may_need(&self, node: &str) -> usize {
-        let needs = |shard: &&ShardStatus| {
-            !shard.serving || shard.voters.iter().any(|voter| voter.node == node)
+        self.shards.iter().filter(|shard| shard.may_need(node)).count()
+    }
+
+    /// Those that the map gives to the node of this name, and that it does not hold yet, or holds
+    /// while the neighbour that it replaces is still needed.
+    pub fn shards_on_their_way_to(&self, name: &str) -> usize {
+        let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return 0 };
+        let neighbours =
+            || self.nodes.iter().filter(|other| other.region == node.region && other.name != name);
+        let is_shared = |shard: &&ShardStatus| {
+            shard.voters.iter().any(|voter| voter.node == name)
+                && neighbours().any(|other| shard.may_need(&other.name))
         };
-        self.shards.iter().filter(needs).count()
+        node.owns - node.holds + self.shards.iter().filter(is_shared).count()
     }
 }
 
@@ -340,6 +353,10 @@ impl NodeStatus {
 }
 
 impl ShardStatus {
+    fn may_need(&self, node: &str) -> bool {
+        !self.serving || self.needs.iter().any(|needed| needed == node)
+    }
+
     fn new(map: &ClusterMap, shard: ShardId, replicas: &[&ReplicaStatus]) -> ShardStatus {
         let leaders = replicas.iter().filter(|replica| replica.status.is_leader);
         let Some(leader) = leaders.max_by_key(|replica| replica.status.term) else {
@@ -369,10 +386,9 @@ impl ShardStatus {
             region: map.regions.get(usize::from(leader.id.region())).cloned(),
             term: status.term,
             serving: status.serving,
-            whole: status.serving
-                && status.learners.is_empty()
-                && voters.len() == map.regions.len()
-                && voters.iter().all(is_in_place),
+            needs: status.needed.iter().copied().map(name).collect(),
+            // The leader takes a moment to notice that a voter has gone, or that the map is new.
+            whole: status.is_whole && voters.iter().all(is_in_place),
             settled: status.settled,
             lag: status.last_index.saturating_sub(status.committed),
             unordered_writes: status.unordered_writes,

@@ -69,10 +69,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     if let Some(name) = coming {
-        let owns = |status: &ClusterStatus| {
-            status.nodes.iter().find(|node| node.name == *name).map(|node| node.owns - node.holds)
-        };
-        watch(&mut connection, &format!("to {name}"), |status| owns(status).unwrap_or(0))?;
+        watch(&mut connection, &format!("to {name}"), |status| {
+            status.shards_on_their_way_to(name)
+        })?;
         println!("{name} has all its shards");
     }
     if let Some(name) = going {

@@ -19,7 +19,8 @@ pub struct Args {
     /// Lists every shard, not only those that need attention
     #[arg(long)]
     shards: bool,
-    /// First waits until every shard serves with all its replicas, and fails if that takes longer
+    /// First waits until every shard serves with all its replicas, working and caught up, and
+    /// fails if that takes longer
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
 }
@@ -134,7 +135,7 @@ fn shard_row(shard: &ShardStatus) -> Vec<String> {
         None => "no leader".into(),
         Some(_) if !shard.serving => "recovering".into(),
         Some(_) if !absent.is_empty() => format!("serving without {}", absent.join(", ")),
-        Some(_) if !shard.whole => "moving".into(),
+        Some(_) if !shard.whole => "moving or catching up".into(),
         Some(_) => "serving".to_string(),
     };
     if let Some(key) = &shard.hot_key {

@@ -98,8 +98,11 @@ impl Reading {
         by_shard("shard_recovering", "1 if it leads and is still recovering.", |s| {
             (s.is_leader && !s.serving).into()
         })?;
-        by_shard("shard_voter", "0 while this node's replica is still joining.", |s| {
+        by_shard("shard_voter", "1 if this replica votes. Its joining may not be over.", |s| {
             s.is_voter.into()
+        })?;
+        by_shard("shard_whole", "1 if this node leads, and any minority could be lost.", |s| {
+            s.is_whole.into()
         })?;
         by_shard("shard_has_leader", "1 if this replica knows of a leader.", |s| {
             s.leader.is_some().into()

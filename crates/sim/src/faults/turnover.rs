@@ -8,6 +8,7 @@ use onetrip_protocol::node::{MapChange, MemberState};
 
 use super::{Faults, Plan};
 use crate::coverage::Stat;
+use crate::operator::Signal;
 use crate::world::{Host, World};
 
 const STEP_US: u64 = 200_000;
@@ -33,7 +34,7 @@ impl Faults {
             if world.map.nodes[usize::from(node)].state == MemberState::Active {
                 let Some(name) = transferee(world, node) else { return };
                 self.change_map(world, MapChange::Replace { old, address: name.clone(), name });
-            } else if is_done_with(world, node)
+            } else if Signal::Unneeded.is_given(world, node)
                 && self.change_map(world, MapChange::Remove { name: old })
             {
                 world.destroy(node);
@@ -52,14 +53,4 @@ fn transferee(world: &World, bootstrap_node: NodeId) -> Option<String> {
         .find(|&id| machines[id].region == region && !machines[id].destroyed)
         .unwrap_or(machines.len());
     (id < Host::MAX).then(|| format!("n{id}"))
-}
-
-/// What `onetrip node remove` waits for.
-fn is_done_with(world: &World, node: NodeId) -> bool {
-    (0..world.env.setup.shards).all(|shard| {
-        world.leader(shard).is_some_and(|(_, status)| {
-            status.settled
-                && status.voters.iter().chain(&status.learners).all(|id| id.node() != node)
-        })
-    })
 }

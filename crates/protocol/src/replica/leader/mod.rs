@@ -73,6 +73,8 @@ pub struct Leader {
     rebalancer: Rebalancer,
     /// When we last looked, the members, the witnesses and the leader were all where they belong.
     is_settled: bool,
+    /// At the last tick, every voter was in its place and at work.
+    voters_are_fit: bool,
 }
 
 impl Leader {
@@ -111,6 +113,7 @@ impl Leader {
             membership: Membership::new(core),
             rebalancer: Rebalancer::default(),
             is_settled: false,
+            voters_are_fit: false,
         };
         if leader.phase.has_logged_barrier() {
             leader.log_barrier(core, cx);
@@ -258,6 +261,7 @@ impl Leader {
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);
         self.maintenance.tick(core, cx, &self.phase, &mut self.shard, &mut self.throttles);
+        self.voters_are_fit = membership::are_voters_fit(core, cx, &self.followers);
         self.rebalance(core, cx);
     }
 
@@ -351,6 +355,8 @@ impl Leader {
         status.is_leader = true;
         status.serving = self.phase.is_serving(core);
         status.settled = status.serving && self.is_settled && status.learners.is_empty();
+        status.needed = self.membership.needed(core);
+        status.is_whole = status.serving && self.voters_are_fit && status.needed == status.voters;
         status.unordered_writes = self.shard.tail.unordered_writes();
         let hot_key = self.shard.conflicts.hot_key().and_then(|key| key.user_name());
         status.hot_key = hot_key.map(|name| String::from_utf8_lossy(name).into_owned());

@@ -8,7 +8,9 @@ mod replacement;
 #[cfg(test)]
 mod tests;
 
-use super::replication::{Balance, Group};
+use std::collections::BTreeSet;
+
+use super::replication::{Balance, Followers, Group};
 use super::tail::Tail;
 use crate::ids::{Index, Now, ReplicaId};
 use crate::message::PeerBody;
@@ -19,6 +21,10 @@ use crate::replica::{Context, Core};
 pub struct Membership {
     /// `None` if the log's tail had no change when we took over, and we have made none.
     last_change: Option<Change>,
+    /// The old voters of the last joint configuration, unless a majority had saved its end before
+    /// the last change began. One that ended before we took over is not here, since our barrier
+    /// tells a majority of that before we serve.
+    former_voters: Vec<ReplicaId>,
     /// When clients will have heard of the incoming voter that we have named.
     incoming_known_at_us: Option<u64>,
 }
@@ -37,7 +43,8 @@ impl Membership {
             core.raft.log().tail().filter(|entry| entry.entry_type != EntryType::EntryNormal);
         let last_change =
             changes.last().map(|entry| Change { index: entry.index, published_at: None });
-        Membership { last_change, incoming_known_at_us: None }
+        let former_voters = core.committed.members.outgoing.clone();
+        Membership { last_change, former_voters, incoming_known_at_us: None }
     }
 
     /// Makes a learner of a replica that asks to join, if the map wants it. The leader must be
@@ -103,11 +110,36 @@ impl Membership {
         self.last_change.as_ref().is_none_or(|change| change.published_at.is_some_and(is_committed))
     }
 
+    /// The voters, and after them the other replicas that the shard cannot yet do without. A joint
+    /// configuration already lists the new voters, but needs a majority of the old ones too.
+    pub fn needed(&self, core: &Core) -> Vec<ReplicaId> {
+        let members = &core.committed.members;
+        let former = self.former_voters.iter().filter(|_| !self.is_known_to_majority(core));
+        let others = members.all().chain(former.copied());
+        let others: BTreeSet<_> = others.filter(|id| !members.voters.contains(id)).collect();
+        members.voters.iter().copied().chain(others).collect()
+    }
+
     fn propose(&mut self, core: &mut Core, now: Now, tail: &mut Tail, change: MemberChange) {
+        let outgoing = &core.committed.members.outgoing;
+        // A joint configuration that is committed was logged after the one before had ended.
+        if !outgoing.is_empty() || self.is_known_to_majority(core) {
+            self.former_voters = outgoing.clone();
+        }
         tail.close(core, now);
         self.last_change = Some(Change { index: tail.open_index(core), published_at: None });
         core.raft.propose_member_change(change);
     }
+}
+
+/// Whether any majority of the voters could carry on without the rest, and the map asks for no
+/// others.
+pub fn are_voters_fit(core: &Core, cx: &Context, followers: &Followers) -> bool {
+    core.committed.members.voters.iter().all(|&id| {
+        is_owner(cx, id)
+            && cx.surroundings.health.can_work(id.node())
+            && followers.is_nearly_caught_up(core, id)
+    })
 }
 
 /// Whether the cluster map gives this shard, in `id`'s region, to `id`'s node.
