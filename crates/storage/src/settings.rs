@@ -10,7 +10,8 @@ pub struct DiskSettings {
     /// Everything that the store keeps in memory: write buffers, cached blocks, indexes and
     /// filters.
     pub memory_bytes: usize,
-    /// Old log files are reused once the log is this large. A restart scans all of it.
+    /// Old log files are reused once the log, with the copies that purges have made, is larger than
+    /// this. A restart scans all of it.
     pub log_bytes: u64,
     /// Spaces out a busy log's fsyncs: see [`onetrip_pacing::Pacer`].
     pub batch_interval: Duration,

@@ -83,8 +83,7 @@ impl Log {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(settings.log_bytes / 32),
-            // This does not count the files of what a purge has copied, which are usually one.
-            purge_threshold: ReadableSize(settings.log_bytes - settings.log_bytes / 32),
+            purge_threshold: ReadableSize(purging::engine_threshold(settings.log_bytes)),
             recovery_threads: 2,
             ..Config::default()
         };
@@ -111,8 +110,9 @@ impl Log {
             .name("log-write".into())
             .spawn(move || writer.run(batch_interval));
         let writer = Some(writer.expect("the system can start a thread"));
+        let most_bytes = settings.log_bytes;
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
-            purging::run(&purged.engine, &purged.totals, &purged.alarm, sleeper)
+            purging::run(&purged.engine, most_bytes, &purged.totals, &purged.alarm, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
         Ok(Log { fetchers, prefetched, shared, unused_cells, writer, _purging })

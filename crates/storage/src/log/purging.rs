@@ -5,6 +5,9 @@
 //! purges in a row would have gigabytes copied for no gain, on the disk that players' writes wait
 //! for. So such a log is purged only after a good part of it has been given up. The same goes for a
 //! log that is held for the change feed.
+//!
+//! The bound that we promise is on all the files in use, copies included: once the entries that are
+//! still needed take under a tenth of it, the log comes back within it, with no further writes.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -75,18 +78,34 @@ impl GroupSizes {
     }
 }
 
-/// A purge can take long, so it has a thread of its own.
-pub fn run(engine: &Engine, totals: &Totals, alarm: &Alarm, sleeper: &Sleeper) -> Option<()> {
+/// raft-engine ignores a purge until the files that are appended to exceed this. It does not count
+/// the copies, so they are left a quarter of the bound. It rewrites them once 60% are dead, and so
+/// they take at most two and a half times what is live in them.
+pub fn engine_threshold(most_bytes: u64) -> u64 {
+    most_bytes / 4 * 3
+}
+
+/// Purges while the log has over `most_bytes`. That can take long, so it has a thread of its own.
+pub fn run(
+    engine: &Engine,
+    most_bytes: u64,
+    totals: &Totals,
+    alarm: &Alarm,
+    sleeper: &Sleeper,
+) -> Option<()> {
     let mut released_by_last_purge = 0;
     loop {
         sleeper.sleep(PURGE_EVERY)?;
-
+        let used_bytes = engine.get_used_size() as u64;
+        if used_bytes <= most_bytes {
+            continue;
+        }
         let (in_vain, released) =
             (totals.released_in_vain_bytes.load(Relaxed), totals.released_bytes.load(Relaxed));
         let live = (totals.appended_bytes() + totals.inherited_bytes.load(Relaxed))
             .saturating_sub(released);
         let released = released.saturating_sub(in_vain);
-        let is_mostly_dead = live <= engine.get_used_size() as u64 / 5;
+        let is_mostly_dead = live <= used_bytes / 5;
         // raft-engine copies a group that it has found in the oldest fifth of the files nine times
         // in a row. Giving up a quarter takes every busy group out of that fifth.
         if is_mostly_dead || released.saturating_sub(released_by_last_purge) >= live / 3 {

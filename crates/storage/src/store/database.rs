@@ -21,6 +21,10 @@ impl Database {
         self.rocks.property_int_value(name).ok().flatten().unwrap_or(0)
     }
 
+    pub fn set_option(&self, name: &str, value: &str) -> Result<(), StorageError> {
+        self.rocks.set_options(&[(name, value)]).map_err(|error| self.alarm.raise(error))
+    }
+
     /// Counts what is deleted but still there.
     pub fn approximate_bytes(&self, from: CellsId, until: CellsId) -> u64 {
         let (from, until) = (from.prefix(), until.prefix());

@@ -134,6 +134,7 @@ impl Flusher {
             let new_files = db.property("rocksdb.num-files-at-level0");
             db.io_priority.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
             if bytes > 0 {
+                collector.restore_cutoff(db)?;
                 self.flush(db)?;
             }
             collector.reconsider(db)?;

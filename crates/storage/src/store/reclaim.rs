@@ -37,6 +37,8 @@ type Range = (Vec<u8>, Vec<u8>);
 enum Due {
     Discarded(Vec<Discarded>),
     Slow(BTreeSet<Range>),
+    /// Only time has passed.
+    Recheck,
 }
 
 #[derive(Default)]
@@ -105,7 +107,7 @@ impl Reclaimer {
                             Some(until.prefix()),
                             &options,
                         );
-                        collector.reconsider(db)?;
+                        collector.note_discarded(db)?;
                     }
                 }
                 Due::Slow(ranges) => {
@@ -118,6 +120,7 @@ impl Reclaimer {
                     state.slow_ranges.retain(|range| !ranges.contains(range));
                     state.paused_until = Some(Instant::now() + began.elapsed() * PAUSE_FACTOR);
                 }
+                Due::Recheck => collector.raise_cutoff_if_stuck(db)?,
             }
         }
         Ok(())
@@ -142,7 +145,9 @@ impl Reclaimer {
             {
                 return Some(Due::Slow(state.slow_ranges.clone()));
             }
-            self.changed.wait_for(&mut state, RECHECK);
+            if self.changed.wait_for(&mut state, RECHECK).timed_out() {
+                return Some(Due::Recheck);
+            }
         }
         None
     }

@@ -4,7 +4,6 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use onetrip_commands::Cells;
 use onetrip_protocol::replica::Store;

@@ -1,7 +1,5 @@
 //! The entries that are kept for the change feed.
 
-use std::time::{Duration, Instant};
-
 use onetrip_storage::LogPage;
 
 use super::*;
@@ -40,11 +38,7 @@ fn held_entries_outlast_their_compaction_and_a_restart_without_being_copied() {
     // them up.
     save(&disk, 0, Save { compact_log_below: Some(3990), ..Save::default() });
     disk.hold_log([].into());
-    let started = Instant::now();
-    while disk.stats().log_bytes > settings().log_bytes {
-        assert!(started.elapsed() < Duration::from_secs(120), "old files were never purged");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    wait_until_log_is_within_its_bound(&disk);
     assert_eq!(read(&disk, cells, 11, 13), LogPage::Compacted { first: 3990 });
 }
 

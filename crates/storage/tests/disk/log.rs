@@ -1,5 +1,3 @@
-use std::time::{Duration, Instant};
-
 use onetrip_protocol::replica::raft::HardState;
 
 use super::*;
@@ -128,11 +126,7 @@ fn the_log_stays_bounded_and_keeps_what_an_idle_shard_needs() {
             save(&disk, 0, Save { entries, compact_log_below: Some(next), ..Save::default() });
             next += 20;
         }
-        let started = Instant::now();
-        while disk.stats().log_bytes > settings().log_bytes {
-            assert!(started.elapsed() < Duration::from_secs(120), "old files were never purged");
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        wait_until_log_is_within_its_bound(&disk);
     };
     churn();
     assert_eq!(disk.load(1).unwrap().unwrap().log.entries(1, 6, u64::MAX), entries(1..=5, 1));
@@ -156,6 +150,33 @@ fn the_log_stays_bounded_and_keeps_what_an_idle_shard_needs() {
     assert_eq!(idle.log.entries(3, 7, u64::MAX), entries(3..=6, 1));
 }
 
+/// What the idle shards keep is copied to files of its own, which count towards the bound too. The
+/// log is looked at after every save, so that it rests at each size on its way.
+#[test]
+fn the_log_stays_bounded_when_its_copies_take_several_files() {
+    const IDLE: std::ops::RangeInclusive<ShardId> = 1..=5;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    let mut firsts = (1..).step_by(20);
+    for shard in IDLE {
+        found(&disk, shard);
+        save(&disk, shard, Save { entries: entries(1..=30, 1), ..Save::default() });
+        // Half as much again as the bound.
+        for first in firsts.by_ref().take(110) {
+            let entries = entries(first..=first + 19, 1);
+            save(&disk, 0, Save { entries, compact_log_below: Some(first), ..Save::default() });
+            wait_until_log_is_within_its_bound(&disk);
+        }
+    }
+    let files = fs::read_dir(dir.path().join("log")).unwrap().map(|file| file.unwrap().path());
+    assert!(files.filter(|path| path.extension() == Some("rewrite".as_ref())).count() > 1);
+    for shard in IDLE {
+        let log = disk.load(shard).unwrap().unwrap().log;
+        assert_eq!(log.entries(1, 31, u64::MAX), entries(1..=30, 1));
+    }
+}
+
 #[test]
 fn a_log_that_is_kept_for_an_absent_member_is_not_copied_and_is_freed_afterwards() {
     let dir = tempfile::tempdir().unwrap();
@@ -174,11 +195,7 @@ fn a_log_that_is_kept_for_an_absent_member_is_not_copied_and_is_freed_afterwards
     );
 
     save(&disk, 0, Save { compact_log_below: Some(4000), ..Save::default() });
-    let started = Instant::now();
-    while disk.stats().log_bytes > settings().log_bytes {
-        assert!(started.elapsed() < Duration::from_secs(120), "old files were never purged");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    wait_until_log_is_within_its_bound(&disk);
 }
 
 #[test]

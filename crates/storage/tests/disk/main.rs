@@ -2,18 +2,22 @@
 
 mod damage;
 mod history;
+mod image;
 mod log;
 mod store;
 
 use std::fs;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::Save;
 use onetrip_protocol::replica::raft::Entry;
 use onetrip_storage::{CellsId, Disk, DiskSettings, NewReplica, ShardSave, StorageError};
+
+use self::image::copy_folder;
 
 /// So small that files rotate and buffers flush within a test.
 fn settings() -> DiskSettings {
@@ -52,21 +56,15 @@ fn save_all(disk: &Disk, saves: Vec<ShardSave>) {
     wait.recv().unwrap();
 }
 
-/// Of an open disk, this is what a killed process would leave.
-fn copy_folder(from: &Path) -> tempfile::TempDir {
-    fn copy(from: &Path, to: &Path) {
-        for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-            let target = to.join(file.file_name());
-            if file.path().is_dir() {
-                fs::create_dir(&target).unwrap();
-                copy(&file.path(), &target);
-            } else if let Err(error) = fs::copy(file.path(), target) {
-                // An open disk may delete a file that it no longer needs at any time.
-                assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{error}");
-            }
-        }
+fn wait_until_log_is_within_its_bound(disk: &Disk) {
+    let started = Instant::now();
+    while let bytes = disk.stats().log_bytes
+        && bytes > settings().log_bytes
+    {
+        assert!(
+            started.elapsed() < Duration::from_secs(120),
+            "old files were never purged: the log has {bytes} bytes"
+        );
+        std::thread::sleep(Duration::from_millis(20));
     }
-    let to = tempfile::tempdir().unwrap();
-    copy(from, to.path());
-    to
 }

@@ -1,5 +1,3 @@
-use std::time::{Duration, Instant};
-
 use onetrip_commands::Cells;
 use onetrip_protocol::replica::{ApplyBatch, Store};
 use onetrip_protocol::state::STATE_CELL;
@@ -173,6 +171,18 @@ fn the_space_of_discarded_cells_comes_back_with_no_further_writes() {
 
     drop((second, last));
     wait_until_store_is_below(&disk, full / 10);
+}
+
+#[test]
+fn the_space_of_discarded_cells_comes_back_from_behind_older_files_that_are_all_live() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let older = stage(&disk, 30_000);
+    let [kept, discarded @ ..] = stage_four(&disk);
+    let full = disk.stats().store_bytes;
+    drop(discarded);
+    wait_until_store_is_below(&disk, full * 65 / 100);
+    assert_eq!([&older, &kept].map(|set| count(&disk, set.id())), [30_001, 15_000]);
 }
 
 #[test]
