@@ -53,12 +53,21 @@ pub struct Node {
 impl Node {
     /// An error that quotes the end of the node's log.
     pub fn failure(&self, what: &str) -> anyhow::Error {
-        let log = std::fs::read(&self.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines: Vec<&str> = log.lines().collect();
-        let tail = lines[lines.len().saturating_sub(8)..].join("\n  ");
-        anyhow::anyhow!("{} {what}. {} ends:\n  {tail}", self.name, self.log.display())
+        anyhow::anyhow!(
+            "{} {what}. {} ends:\n  {}",
+            self.name,
+            self.log.display(),
+            last_lines(&self.log)
+        )
     }
+}
+
+/// The end of a log, to be quoted with an indent of two spaces.
+pub fn last_lines(log: &Path) -> String {
+    let log = std::fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<&str> = log.lines().collect();
+    lines[lines.len().saturating_sub(8)..].join("\n  ")
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

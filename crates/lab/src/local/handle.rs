@@ -20,8 +20,14 @@ pub struct Lab {
 impl Lab {
     /// Starts or resumes a cluster, and returns once every shard serves.
     pub fn start(options: &UpOptions) -> Result<Lab> {
+        Lab::start_with_stderr(options, Stdio::inherit())
+    }
+
+    /// The same, with the supervisor's remarks and errors sent to `stderr`.
+    pub fn start_with_stderr(options: &UpOptions, stderr: Stdio) -> Result<Lab> {
         let mut command = Command::new(process::binary("onetrip-lab")?);
         command.arg("up").arg("--dir").arg(&options.dir).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(stderr);
         command.args(options.topology.iter().map(|file| format!("--topology={}", file.display())));
         command.args(options.nodes_per_region.map(|count| format!("--nodes-per-region={count}")));
         command.args(options.base_port.map(|port| format!("--base-port={port}")));

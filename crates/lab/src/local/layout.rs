@@ -1,23 +1,20 @@
 //! Which nodes a lab has, and on which ports. Saved in its folder, so that it resumes the same.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self, UnixListener};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::ports::{Claim, is_free};
 use crate::cluster::save_json;
 use crate::topology::Topology;
 
 const FILE_NAME: &str = "layout.json";
 const DEFAULT_BASE_PORT: u16 = 7001;
 const PORTS_PER_NODE: usize = 4;
-/// Where `--base-port 0` looks: below the ports that the kernel gives to outgoing connections.
-const FREE_PORTS: Range<u16> = 20_000..32_000;
-const BLOCK_PORTS: u16 = 100;
 /// Ports left free after a range that was picked, for nodes added later.
 const SPARE_PORTS: usize = 10 * PORTS_PER_NODE;
 
@@ -80,6 +77,9 @@ pub(super) struct Layout {
     pub bootstrap_nodes: usize,
     /// The `shards` setting that the cluster was created with, which can never change.
     pub shards: Option<toml::Value>,
+    /// Keeps other labs off the ports, if we picked them.
+    #[serde(skip)]
+    claim: Option<Arc<Claim>>,
 }
 
 impl Layout {
@@ -102,12 +102,11 @@ impl Layout {
             layout.topology.regions.join(", ")
         );
         // A config can give new addresses to the bootstrap nodes, but not to nodes that were added.
-        let ports = layout.regions.len() * PORTS_PER_NODE;
         match options.base_port {
-            Some(0) if claim_range(layout.base_port, ports + SPARE_PORTS) => {}
-            Some(port) if layout.regions.len() == layout.bootstrap_nodes => {
-                layout.base_port = pick_base(port, ports)?
+            Some(0) if let Some(claim) = Claim::at(layout.base_port, layout.ports_to_claim()) => {
+                layout.claim = Some(claim.into())
             }
+            Some(port) if layout.regions.len() == layout.bootstrap_nodes => layout.move_to(port)?,
             Some(port) if port != layout.base_port => {
                 eprintln!("note: this cluster stays at base port {}", layout.base_port)
             }
@@ -121,11 +120,22 @@ impl Layout {
         let bootstrap_nodes =
             usize::from(options.nodes_per_region.unwrap_or(1)) * topology.regions.len();
         let regions = (0..bootstrap_nodes).map(|node| node % topology.regions.len()).collect();
-        let base_port = pick_base(
-            options.base_port.unwrap_or(DEFAULT_BASE_PORT),
-            bootstrap_nodes * PORTS_PER_NODE,
-        )?;
-        Ok(Layout { topology, base_port, regions, bootstrap_nodes, shards: None })
+        let mut layout =
+            Layout { topology, base_port: 0, regions, bootstrap_nodes, shards: None, claim: None };
+        layout.move_to(options.base_port.unwrap_or(DEFAULT_BASE_PORT))?;
+        Ok(layout)
+    }
+
+    /// Takes the ports from `base_port` on, or if that is 0, any that are free.
+    fn move_to(&mut self, base_port: u16) -> Result<()> {
+        let claim = (base_port == 0).then(|| Claim::anywhere(self.ports_to_claim())).transpose()?;
+        self.base_port = claim.as_ref().map_or(base_port, |claim| claim.base);
+        self.claim = claim.map(Arc::new);
+        Ok(())
+    }
+
+    fn ports_to_claim(&self) -> usize {
+        self.regions.len() * PORTS_PER_NODE + SPARE_PORTS
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -167,37 +177,4 @@ impl Layout {
             None => Ok(()),
         }
     }
-}
-
-fn is_free(port: usize) -> bool {
-    u16::try_from(port).is_ok_and(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-}
-
-/// The port that was asked for, or if that is 0, the first of `count` free ones.
-fn pick_base(asked: u16, count: usize) -> Result<u16> {
-    if asked != 0 {
-        return Ok(asked);
-    }
-    (0..200)
-        .map(|_| rand::random_range(FREE_PORTS) / BLOCK_PORTS * BLOCK_PORTS)
-        .find(|&base| claim_range(base, count + SPARE_PORTS))
-        .with_context(|| {
-            format!("found no {count} free ports in a row; choose them with --base-port")
-        })
-}
-
-/// Claims these ports against other labs for as long as we run, if they are free.
-///
-/// A port that is free now may belong to another lab's node that is starting or was killed, so labs
-/// also claim each block of ports by binding an abstract socket named after it.
-fn claim_range(base: u16, count: usize) -> bool {
-    let mut ports = usize::from(base)..usize::from(base) + count;
-    let claim = |port| {
-        UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(format!(
-            "onetrip-lab-{port}"
-        ))?)
-    };
-    let claims =
-        ports.clone().step_by(BLOCK_PORTS.into()).map(claim).collect::<Result<Vec<_>, _>>();
-    claims.ok().filter(|_| ports.all(is_free)).map(std::mem::forget).is_some()
 }

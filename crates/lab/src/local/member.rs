@@ -15,6 +15,9 @@ use crate::cluster::{Node, NodeState};
 use crate::process;
 use crate::proxy::{self, ProxyConfig, ProxyProcess, Rules};
 
+/// What the supervisor prints after the name of a node that has ended unasked.
+pub const ENDED_BY_ITSELF: &str = "ended by itself";
+
 pub(super) struct Member {
     /// What the cluster file says of it.
     pub node: Node,
@@ -147,7 +150,7 @@ impl Member {
         self.node.state = if self.ending { NodeState::Stopped } else { NodeState::Exited };
         if !self.ending {
             eprintln!(
-                "{} ended by itself ({status}); see {}",
+                "{} {ENDED_BY_ITSELF} ({status}); see {}",
                 self.node.name,
                 self.node.log.display()
             );

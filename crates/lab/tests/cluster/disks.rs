@@ -199,7 +199,8 @@ impl BadDisks {
         self.cluster.assert_settles();
     }
 
-    fn assert_nodes_stop_and_say(&self, fault: &str, complaint: &str) {
+    fn assert_nodes_stop_and_say(&mut self, fault: &str, complaint: &str) {
+        self.cluster.expect_to_end(&SPOILED);
         self.spoil_majority(fault);
         self.assert_acknowledges_nothing();
         for name in SPOILED {

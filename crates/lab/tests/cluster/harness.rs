@@ -7,16 +7,13 @@ use onetrip_lab::check::health::{self, Status, Verdict};
 use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, Lab, Node, UpOptions};
-use tempfile::TempDir;
 
-pub struct TestCluster {
-    // Dropped in this order: the processes stop before their folder goes.
-    lab: Lab,
-    dir: TempDir,
-}
+use crate::common::TestLab;
+
+pub struct TestCluster(TestLab);
 
 impl TestCluster {
-    /// Five regions with few shards, since many tests run side by side.
+    /// Five regions.
     pub fn start() -> TestCluster {
         TestCluster::with(|options| options)
     }
@@ -26,11 +23,12 @@ impl TestCluster {
     }
 
     pub fn with(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
-        let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir().unwrap();
-        dir.disable_cleanup(true);
-        let options =
-            UpOptions::new(dir.path()).set("shards", 4).set("workers", 1).set("io_threads", 1);
-        TestCluster { lab: Lab::start(&change(options)).unwrap(), dir }
+        TestCluster(TestLab::start(|options| change(options.set("io_threads", 1))))
+    }
+
+    /// These nodes may end by themselves. Any other that does fails the test.
+    pub fn expect_to_end(&mut self, nodes: &[&str]) {
+        self.0.meant_to_end.extend(nodes.iter().map(|&node| node.into()));
     }
 
     pub fn apply(&self, fault: Fault) {
@@ -90,17 +88,7 @@ impl Deref for TestCluster {
     type Target = Lab;
 
     fn deref(&self) -> &Lab {
-        &self.lab
-    }
-}
-
-impl Drop for TestCluster {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            eprintln!("the logs and data are in {}", self.dir.path().display());
-        } else {
-            self.dir.disable_cleanup(false);
-        }
+        &self.0
     }
 }
 

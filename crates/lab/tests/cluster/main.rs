@@ -4,6 +4,8 @@
 mod backup;
 mod bad_input;
 mod collections;
+#[path = "../common/mod.rs"]
+mod common;
 mod disks;
 mod everyday;
 mod failures;

@@ -161,8 +161,9 @@ fn emptied_bootstrap_nodes_start_no_second_cluster_while_the_members_are_paused(
 
 #[test]
 fn the_folder_of_the_same_node_in_another_cluster_is_refused() {
-    let [ours, theirs] = [(); 2].map(|()| TestCluster::on("three-regions"));
+    let [mut ours, theirs] = [(); 2].map(|()| TestCluster::on("three-regions"));
     let name = &ours.names()[2];
+    ours.expect_to_end(&[name]);
     [&ours, &theirs].iter().for_each(|cluster| cluster.apply(Fault::term([name])));
     let (folder, foreign) = (ours.node(name).data, theirs.node(name).data);
     fs::remove_dir_all(&folder).unwrap();
@@ -179,8 +180,9 @@ fn the_folder_of_the_same_node_in_another_cluster_is_refused() {
 
 #[test]
 fn a_node_alone_keeps_its_damaged_data_where_it_is() {
-    let cluster = TestCluster::on("single-node");
+    let mut cluster = TestCluster::on("single-node");
     let name = &cluster.names()[0];
+    cluster.expect_to_end(&[name]);
     cluster.apply(Fault::term([name]));
     fs::write(cluster.node(name).data.join("node"), "noise").unwrap();
     assert!(

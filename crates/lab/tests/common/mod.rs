@@ -1,0 +1,75 @@
+//! A lab in a temporary folder, which explains itself when its test fails.
+
+use std::fs::{self, File};
+use std::ops::Deref;
+use std::path::Path;
+
+use onetrip_lab::cluster::last_lines;
+use onetrip_lab::local::ENDED_BY_ITSELF;
+use onetrip_lab::{Lab, UpOptions};
+use tempfile::TempDir;
+
+/// What the supervisor says, such as which nodes have ended unasked.
+const LAB_LOG: &str = "lab.log";
+
+pub struct TestLab {
+    // Dropped in this order: the processes stop before their folder goes.
+    lab: Lab,
+    dir: TempDir,
+    /// The test fails if any other node ends by itself.
+    pub meant_to_end: Vec<String>,
+}
+
+impl TestLab {
+    /// Few shards and one worker, since many tests run side by side.
+    pub fn start(change: impl FnOnce(UpOptions) -> UpOptions) -> TestLab {
+        let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir().unwrap();
+        dir.disable_cleanup(true);
+        let options = change(UpOptions::new(dir.path()).set("shards", 4).set("workers", 1));
+        let log = File::create(dir.path().join(LAB_LOG)).unwrap();
+        let lab = Lab::start_with_stderr(&options, log.into())
+            .inspect_err(|_| show_logs(dir.path()))
+            .unwrap();
+        TestLab { lab, dir, meant_to_end: Vec::new() }
+    }
+
+    fn surprises(&self) -> Vec<String> {
+        let said = fs::read_to_string(self.dir.path().join(LAB_LOG)).unwrap_or_default();
+        let ended = said.lines().filter_map(|line| line.split_once(ENDED_BY_ITSELF));
+        let ended = ended.map(|(node, _)| node.trim().to_owned());
+        ended.filter(|node| !self.meant_to_end.contains(node)).collect()
+    }
+}
+
+impl Deref for TestLab {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.lab
+    }
+}
+
+impl Drop for TestLab {
+    /// This runs before the nodes are stopped, so their logs end where the test did.
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            return show_logs(self.dir.path());
+        }
+        let surprises = self.surprises();
+        if !surprises.is_empty() {
+            show_logs(self.dir.path());
+            panic!("{surprises:?} ended, and the test did not mean them to");
+        }
+        self.dir.disable_cleanup(false);
+    }
+}
+
+fn show_logs(dir: &Path) {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
+    let mut logs: Vec<_> = files.filter(|path| path.extension() == Some("log".as_ref())).collect();
+    logs.sort();
+    for log in logs {
+        eprintln!("{} ends:\n  {}", log.display(), last_lines(&log));
+    }
+    eprintln!("the logs and data are in {}", dir.display());
+}
