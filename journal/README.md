@@ -5,6 +5,10 @@ Entries describe the code as it was when they were written. For how it works now
 [docs/protocol.md](../docs/protocol.md) and [ARCHITECTURE.md](../ARCHITECTURE.md). Entries marked
 **Replaced** describe a design that is gone. Older entries use [older words](#older-words).
 
+The work that followed a102b47 reached the main branch as one commit, f3cb5e9. The commits that
+entries name from that time, such as 22cadea and 56c09de, were steps towards it and are not in the
+repository.
+
 ## Writes and witnesses
 
 - [write-paths](write-paths.md): Raft, the paper's CURP and named witnesses, compared on one build.
@@ -85,6 +89,8 @@ Entries describe the code as it was when they were written. For how it works now
 - [model-check](model-check.md): checking the rules exhaustively.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
 - [bugs](bugs.md): each bug that a check found, and its regression test.
+- [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
+  causes.
 - [following-the-guide](following-the-guide.md): the operator's guide, tried on clean machines.
 - [readers](readers.md): what two newcomers could and could not learn from the documents.
 - [load-generator](load-generator.md): a load generator that checks every answer.

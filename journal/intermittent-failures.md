@@ -1,0 +1,1 @@
+# Tests that failed now and then
