@@ -1,1 +1,160 @@
 # Tests that failed now and then
+
+Two submissions were refused by tests that had passed several times before. Issue 21 listed five
+suspects, a to e. Repeating the tests found a sixth. **All the failures were faults of the system
+but one**, which was a fault of a test's helper.
+
+Every count here is from one machine with 32 cores. "8 copies" means eight runs of the test side by
+side. "Before" is commit f3cb5e9. The counts before and after under the same conditions are of builds
+without link-time optimisation. [The last section](#the-final-runs) has the runs of the final code.
+
+## a. The feed lost an absent consumer's changes
+
+`an_absent_consumers_changes_outlive_a_restart_and_a_move_of_every_replica` got `FEEDGAP` for
+changes that were seconds old. The consumer was told of the gap, so no answer was wrong, but the
+changes were lost to it.
+
+A node keeps its log only while the feed is *in use*. Giving out a cursor noted that in memory. A
+thread looked at the note four times a second, held the log, saved the note, and repeated it to the
+other nodes once a second. Nobody waited for any of that, which left three gaps:
+
+| Gap | How we knew | Failures before |
+|---|---|---|
+| The store was flushed, and the log compacted, before the thread had looked. | In a failed run, three shards lacked exactly their first entry after the cursor. A probe with no fault at all then failed too. | 23 of 40, with 2 copies |
+| The node was killed before it had saved the note. | Read in the code, and now `a_cursor_is_good_after_a_crash_that_follows_it_at_once` | 48 of 48, with 8 copies |
+| A new node installed a snapshot with its history before it had heard that the feed was in use, and compacted the history away. | In the same run, the first shard to move lacked everything. Its snapshot arrived 0.55 s after the node had joined. | Most failures of the test named that shard. |
+
+Our first guess was the third gap alone. It did not explain the failures that named later shards, and
+the probe with no fault passed 48 of 48 at first, because a crowded machine wrote too slowly to reach
+a flush in time. **Crowding hides some races.**
+
+| Option | Why not, or why |
+|---|---|
+| Look and announce more often | It narrows the gaps and closes none. |
+| Always keep the log | Every cluster would pay for a feed that most do not read: see [change-feed.md](change-feed.md#retention). |
+| Log the time in each shard, so that it is replicated like any state | It is the tidiest, and would travel in snapshots by itself. But the holds belong to a node's shared log, so each replica would still have to wait for its host before compacting. It changes the protocol, the simulator and the stored format. |
+| **Whoever relies on the log being kept waits until it is** | Built. The first three were only weighed. |
+
+`FEED NOW` and a backup now wait until a majority of each shard's voters have the holds in force and
+the time on disk. A snapshot carries the time, and its receiver saves that before it takes the
+history. A node that hears late keeps all the log that it still has, where it used to keep only what
+came after its last sample. The price is one round trip to the furthest region, about eight times in
+each retention time for each node that serves the feed.
+
+| The test, with | Before | After |
+|---|---|---|
+| 1 copy | 14 of 30 failed | not run |
+| 8 copies | 65 of 100 failed | 0 of 100 |
+
+## b. The operator was told to go on too early
+
+`whole` looked at the leader's list of voters. A joint configuration already lists the new voters,
+but an election still needs a majority of the old ones, and one of those is the emptied replica. So
+two more lost regions left no majority. The same holds after the joint configuration has ended, for
+as long as the followers have not saved that.
+
+We went through every signal:
+
+| Signal | Finding |
+|---|---|
+| `onetrip status --wait` | Too early, as above. It also counted a voter whose disk was hanging, or that was far behind. |
+| `onetrip node remove` and `replace` | Too early in the same way. The operator is told to delete the old node's data, which the shard could still need. |
+| `onetrip node add` | It said "has all its shards" while the last one was in a joint configuration. |
+| SIGTERM | It promises only to avoid an election, and is as safe as a kill. |
+| `/readyz` | It says that a gateway can serve, which is true long before an emptied node has caught up. Making it wait would take working gateways out of their load balancers. The guide now says not to pace restarts by it. |
+| Metrics | None gave the signal, but `onetrip_shard_voter` could be read so. `onetrip_shard_whole` now does. |
+
+The leader now reports the replicas that it *needs*, and whether it is *whole*, and the commands go by
+those.
+
+**Why the simulator had not seen it.** It had its own idea of what `node remove` waits for, which was
+stricter than the real one, and it began lasting faults only once a cluster had settled. It now reads
+the same two fields as the server. `crates/sim/tests/operator.rs` does each job on each node, and cuts
+the power of each minority in the millisecond of the signal. With the list of voters as the signal,
+22 of 50 stories with an empty disk fail, 15 of 50 with a replacement, and 30 of 50 with a hung disk.
+
+**A first fix was too broad.** It had every shard whose members were changing count as needing every
+node. An independent check ran two `node replace` commands at once, and in 5 of 14 runs one of them
+was refused because of the other's moves. `needed` now names the former voters.
+
+| `a_node_with_an_empty_disk_catches_up`, with | Before | After |
+|---|---|---|
+| 60 copies on 32 cores | 0 of 600 failed | not run |
+| 60 copies on 12 cores | 23 of 598 failed | 0 of 600 |
+
+The conditions that the issue gives did not reproduce it on this machine. Fewer cores did.
+
+## c. A test copied a folder that was changing
+
+`copy_folder` stands for a crash. At a102b47 it failed when a file vanished between the listing and
+the copy (29 of 108 runs, by the issue). By f3cb5e9 it skipped such a file, so it no longer failed
+there, but it could make a folder that no crash would leave. **This helper was wrong**, and was
+replaced.
+
+The disk runs in the test's own process, so it cannot be stopped by a signal, and a snapshot of the
+file system needs privileges. The helper now reads the whole folder until two readings in a row
+agree, which gives the folder as it was at one instant. It has a test of its own, which fails if one
+reading is trusted. Somebody who did not write it checked both.
+
+## d. The log stayed above its bound
+
+The issue's guess was right. raft-engine purges when the files that are appended to exceed its
+threshold, and does not count the files into which earlier purges have copied live entries. We had
+left room for one of those, in a bound of 32 files. A log that came to rest at 31 files and two of
+copies stayed there.
+
+The bound that we promise is now stated: *the files in use, copies included, come back within
+`log_mb` once the entries that are still needed take under a tenth of it.* We purge when both kinds
+together exceed the bound, and raft-engine's own threshold is three quarters of it. In the usual case
+a purge comes at the same size as before. raft-engine keeps files for reuse up to one and a half times
+its threshold, which is now 36 files and was 46. We did not time that.
+
+The old test met this state only by chance: 5 of 108 runs by the issue, and none of our 12.
+`the_log_stays_bounded_when_its_copies_take_several_files` walks into it on purpose. Before the fix it
+stuck at 33 files in both of two runs.
+
+## e. The lab could run out of ports
+
+The reading was half right. Each lab is a process of its own, so its ports did come back when it
+ended, and 33 was the number of tests running at once. But there were only 120 blocks, so four copies
+of the suite could take them all, and 200 random draws could miss the last free ones. Blocks are now 60
+ports, which a lab of five nodes just fills, so there are 200. All are tried in turn, and a claim ends
+when it is dropped. We never saw this fail.
+
+## f. Discarded cells kept their space
+
+`the_space_of_discarded_cells_comes_back_with_no_further_writes` failed in 1 of 12 runs beside a busy
+disk. 68% of the store was left, and it allows 65%.
+
+We guessed twice wrongly. The collector was not being switched off halfway: a trace of 600 runs never
+showed that. Nor were compactions starved: under the same load they all ended within 7 s. A probe of
+the final size showed that the collection simply stopped early in 44 of 600 runs, at up to 60%. RocksDB
+starts a collection only if the *oldest quarter* of the blob files has enough garbage. With seven files
+that is one file, and in each run that we looked at it was a tiny one. The probe never got as far as 68%,
+so that this caused the one failure is an inference.
+
+We first called the test wrong, since so little garbage is tolerated by design, and had it flush at
+fixed points. **The independent check rejected that.** It put clean data before the discarded cells,
+and 46 MB of garbage stayed where 13 MB are tolerated. A real store is exposed in the same way. The
+test is back as it was.
+
+| Option | Why not, or why |
+|---|---|
+| Collect from all files, always | It passes, but every compaction would copy every value that it meets. |
+| One full compaction after a discard | It needs room for a second copy of all live values. |
+| **After a discard, take in a further quarter of the files whenever RocksDB is idle** | Built. RocksDB still copies only if 35% of those files is garbage, and a flush puts the cutoff back, so a busy node's compactions copy no more than before. We did not time it. |
+
+## Failures that explain themselves
+
+`./test` now ends with what each failed test printed, and a failed test with real processes prints the
+end of each node's log. The lines "ended by itself" are gone from passing runs. A test names the nodes
+that it means to end, and fails if any other does, which nothing checked before.
+
+`./test soak` is `xargs` over `cargo test`. We weighed cargo-nextest, which can repeat tests too, but it
+would be one more tool to build, and what finds these failures is many copies of one test at once.
+
+One soak of ours had 40 failures, and all were our own doing. We rebuilt the server while it ran, and
+the new `onetrip status` could not read the old nodes' answers. Every failed cluster had started in the
+26 s before the new program appeared.
+
+## The final runs
