@@ -98,6 +98,8 @@ impl Reclaimer {
         // A tombstone may have reached the last level already, beside what a frozen copy then still
         // needed.
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        // The last process may have stopped between compacting some cells and collecting them.
+        collector.note_discarded(db)?;
         while let Some(due) = self.wait_for_enough(db) {
             match due {
                 Due::Discarded(ranges) => {

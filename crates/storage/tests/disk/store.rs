@@ -186,6 +186,26 @@ fn the_space_of_discarded_cells_comes_back_from_behind_older_files_that_are_all_
 }
 
 #[test]
+fn the_space_of_discarded_cells_comes_back_though_a_restart_follows_their_compaction() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let older = stage(&disk, 30_000);
+    let [kept, discarded @ ..] = stage_four(&disk);
+    for (shard, cells) in [(0, older), (1, kept)] {
+        cells.write([(STATE_CELL, &b"snapshot"[..])]).unwrap();
+        cells.make_durable().unwrap();
+        found(&disk, shard);
+        let save = Save { install_snapshot: Some(1), ..Save::default() };
+        save_all(&disk, vec![ShardSave { shard, save, snapshot_cells: Some(cells.keep()) }]);
+    }
+    let full = disk.stats().store_bytes;
+    drop(discarded);
+    wait_until_store_is_below(&disk, full * 95 / 100);
+    drop(disk);
+    wait_until_store_is_below(&open(dir.path()), full * 65 / 100);
+}
+
+#[test]
 fn space_that_had_not_come_back_does_so_after_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let open_with = |memory_bytes| {
