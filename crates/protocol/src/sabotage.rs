@@ -34,6 +34,8 @@ breaks! {
     FastBeforeBarrier,
     /// While a tag's quorum is changing, the new quorum alone is enough.
     NewQuorumAlone,
+    /// While a home's witnesses are changing, the new ones alone are enough.
+    NewWitnessesAlone,
     /// A repeat may take the fast path.
     RepeatIsFast,
     /// A long script may take the fast path, though no successor would replay it.

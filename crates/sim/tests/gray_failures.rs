@@ -5,7 +5,7 @@ use onetrip_protocol::ids::{NodeId, Regions, Term};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::lasting::{Lasting, Outage, RECOVERY_US};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Notice, Slowness, World};
+use onetrip_sim::world::{Filter, Hosts, Kind, Notice, Slowness, World};
 
 const WRITE_EVERY_US: u64 = 100_000;
 /// Longer than any path between healthy regions, and shorter than a client's wait before it sends
@@ -188,4 +188,28 @@ fn a_new_leader_does_not_name_a_dead_voter_as_a_witness_again() {
         }
     }
     assert_ne!(world.leader(0).unwrap().0, 0);
+}
+
+/// A leader cannot know that its log has just stalled, so it may still name other witnesses in
+/// place of a slow one. That change then stays uncommitted for as long as the stall lasts.
+#[test]
+fn writes_stay_fast_when_the_log_stalls_while_a_slow_witness_is_replaced() {
+    let (mut setup, mut writes_during_a_change) = (Setup::calm(5), 0);
+    setup.replica.election_timeout_us = 2_000_000;
+    for stall_after_us in (0..4_000_000).step_by(500_000) {
+        let (mut executor, mut load) = (Executor::default(), Load::default());
+        let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+        world.run_until(15_000_000);
+        load.run(&mut world, 3_000_000);
+        world.slow_down(2, Slowness { cores_us: 0, sync_us: 200_000, link_us: 0 });
+        load.run(&mut world, stall_after_us);
+        world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+        load.run(&mut world, 5_000_000);
+        let sent = load.writes.len();
+        load.run(&mut world, 2_000_000);
+        let waiting = load.writes[..sent].iter().filter(|(.., done_us)| done_us.is_none());
+        assert_eq!(waiting.count(), 0, "with the stall after {stall_after_us} us");
+        writes_during_a_change += world.leader(0).unwrap().1.counters.slow_quorum_changing;
+    }
+    assert!(writes_during_a_change > 100, "no change of witnesses was caught by the stall");
 }

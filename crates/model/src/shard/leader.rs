@@ -65,13 +65,9 @@ impl Shard {
         // A successor's log ends at the commit index or anywhere after it.
         let shortest =
             if is_hasty { leader.log.len() } else { leader.log.len() - leader.tail().len() };
-        let possible_logs = || (shortest..=leader.log.len()).map(|length| &leader.log[..length]);
-        let is_renaming = !is_hasty
-            && changes_in(leader.tail()).any(|change| {
-                possible_logs().any(|log| self.renames_witnesses(log, change, request))
-            });
-        if self.allows_fast_path(leader) && !is_renaming {
-            let quorums = possible_logs().map(|log| self.quorum(log, request));
+        if self.allows_fast_path(leader) {
+            let possible_logs = (shortest..=leader.log.len()).map(|length| &leader.log[..length]);
+            let quorums = possible_logs.map(|log| self.quorum(log, request));
             leader.commit_rules[write] =
                 quorums.reduce(Quorum::and).map(|quorum| (quorum, conflict.unwrap_or(0)));
         }

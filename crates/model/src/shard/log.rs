@@ -180,18 +180,4 @@ impl Shard {
         }
         quorum
     }
-
-    /// Whether `change` renames the witnesses of a home that one of the request's tags has in
-    /// `log`.
-    pub fn renames_witnesses(&self, log: &[Entry], change: Change, request: Request) -> bool {
-        members(request.keys).map(|key| self.tag_of_key[key]).any(|own| match change {
-            Change::Witnesses { home, .. } => self.home(log, own) == Some(home),
-            Change::Home { .. } => false,
-            Change::IncomingVoter
-            | Change::EnterJoint
-            | Change::LeaveJoint
-            | Change::Alone
-            | Change::Handoff => false,
-        })
-    }
 }

@@ -400,7 +400,7 @@ pub struct Counters {
     pub held_for_followers: u64,
     /// Why the leader denied a write the fast path.
     pub slow_conflict: u64,
-    /// Writes denied the fast path because their witnesses were changing.
+    /// Writes that needed their old witnesses as well as their new ones.
     pub slow_quorum_changing: u64,
     /// Writes denied the fast path because the leader's barrier was not committed yet.
     pub slow_new_leader: u64,

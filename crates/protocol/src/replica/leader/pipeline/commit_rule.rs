@@ -50,14 +50,16 @@ pub fn for_write(
         || tokens::depend_on_uncommitted_drop(core, &shard.tail, keys)
     {
         core.counters.slow_conflict += 1;
-    } else if shard.views.are_witnesses_changing(homes.regions(), committed)
-        && !broken(Break::NewQuorumAlone)
-    {
-        // A successor might go by the old witnesses or the new. The client could wait for both
-        // sets, but the usual reason for a change is that one of the old ones is dead.
-        core.counters.slow_quorum_changing += 1;
     } else if matches!(write_path, WritePath::Textbook | WritePath::Best) {
-        let quorum = homes.quorum(shard.tail.state());
+        let mut quorum = homes.quorum(shard.tail.state());
+        // A successor might go by the old witnesses or the new, so both must have the write. If an
+        // old one is dead, the ordered path completes it. But if one is only slow, and the log has
+        // stalled before the change could commit, nothing else would.
+        let former = shard.views.former_witnesses(homes.regions(), committed);
+        if !former.is_empty() && !broken(Break::NewWitnessesAlone) {
+            quorum.named = quorum.named.union(former);
+            core.counters.slow_quorum_changing += 1;
+        }
         core.counters.slow_conflict += u64::from(conflict.is_some());
         // Once the entry that it conflicts with is committed, a successor finds the same values.
         return conflict

@@ -59,7 +59,8 @@ impl Rebalancer {
     /// Gives other witnesses to each home that needs them. Returns whether none did, and every
     /// earlier change is committed.
     pub fn rebalance_witnesses(&self, core: &mut Core, cx: &Context, group: &mut Group) -> bool {
-        // A change closes the fast path until it commits, which a lagging log would not do soon.
+        // Until a change commits, writes need the old witnesses and the new, and a lagging log
+        // would make that long.
         if group.tail.is_lagging(core, cx.now) || self.ability.awaits_news(core, cx.now) {
             return false;
         }
@@ -78,7 +79,7 @@ impl Rebalancer {
                 group.change_view(core, cx.now, Op::NameWitnesses { home, witnesses });
             }
         }
-        !group.views.are_witnesses_changing(homes, core.committed.index)
+        group.views.former_witnesses(homes, core.committed.index).is_empty()
     }
 
     /// Says whether the lead should move now, and where to.

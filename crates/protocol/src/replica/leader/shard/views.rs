@@ -16,8 +16,9 @@ use crate::state::State;
 pub struct Views {
     current: Arc<View>,
     must_announce: bool,
-    /// By home region: the entry in which this leader last changed its witnesses.
-    witnesses_changed_at: [Option<Index>; MAX_REGIONS],
+    /// By home region: the entry in which this leader last changed its witnesses, and all that it
+    /// has had since a change was last committed. Only those beyond the commit index mean anything.
+    former_witnesses: [(Index, Regions); MAX_REGIONS],
 }
 
 impl Views {
@@ -25,7 +26,7 @@ impl Views {
     /// clients send their requests again at once, and those wait here for recovery to end.
     pub fn new(core: &Core, state: &State) -> Views {
         let current = view_of(core, state, ViewVersion { term: core.term(), index: None });
-        Views { current, must_announce: true, witnesses_changed_at: [None; MAX_REGIONS] }
+        Views { current, must_announce: true, former_witnesses: [(0, Regions::NONE); MAX_REGIONS] }
     }
 
     /// The view at the end of the log.
@@ -45,7 +46,9 @@ impl Views {
         let version = ViewVersion { term: core.term(), index: Some(index) };
         assert!(version > self.version(), "clients keep the view with the highest version");
         if let Op::NameWitnesses { home, .. } = op {
-            self.witnesses_changed_at[usize::from(home)] = Some(index);
+            let earlier = self.former_witnesses(Regions::NONE.with(home), core.committed.index);
+            let former = earlier.union(tail.state().witnesses[usize::from(home)]);
+            self.former_witnesses[usize::from(home)] = (index, former);
         }
         tail.log(core, op);
         tail.close(core, now);
@@ -53,9 +56,12 @@ impl Views {
         index
     }
 
-    /// Whether the witnesses of one of `homes` were changed in an entry beyond `committed`.
-    pub fn are_witnesses_changing(&self, homes: Regions, committed: Index) -> bool {
-        homes.iter().any(|home| self.witnesses_changed_at[usize::from(home)] > Some(committed))
+    /// The witnesses that `homes` had before the changes that lie beyond `committed`. A successor
+    /// may lack those changes. It is empty if there are none.
+    pub fn former_witnesses(&self, homes: Regions, committed: Index) -> Regions {
+        let changes = homes.iter().map(|home| self.former_witnesses[usize::from(home)]);
+        let uncommitted = changes.filter(|&(index, _)| index > committed);
+        uncommitted.fold(Regions::NONE, |all, (_, former)| all.union(former))
     }
 
     /// Sends the view to a client that `has` another.
@@ -89,15 +95,17 @@ mod tests {
     use crate::replica::leader::testing::{Host, at};
 
     #[test]
-    fn a_change_of_witnesses_concerns_one_home_until_it_is_committed() {
+    fn a_home_keeps_all_its_former_witnesses_until_their_change_is_committed() {
         let core = &mut Host::new().core;
         let mut tail = Tail::inherit(core, at(0));
-        let (mut views, witnesses) = (Views::new(core, tail.state()), Regions(0b11010));
-        let index =
-            views.log_change(core, at(0), &mut tail, Op::NameWitnesses { home: 1, witnesses });
-        assert_eq!((views.version().index, views.current().witnesses[1]), (Some(index), witnesses));
-        assert!(views.are_witnesses_changing(Regions::all(2), index - 1));
-        assert!(!views.are_witnesses_changing(Regions::all(1), index - 1));
-        assert!(!views.are_witnesses_changing(Regions::all(2), index));
+        let (mut views, first) = (Views::new(core, tail.state()), tail.state().witnesses[1]);
+        let (second, third) = (Regions(0b11010), Regions(0b10011));
+        let [_, index] = [second, third].map(|witnesses| {
+            views.log_change(core, at(0), &mut tail, Op::NameWitnesses { home: 1, witnesses })
+        });
+        assert_eq!((views.version().index, views.current().witnesses[1]), (Some(index), third));
+        assert_eq!(views.former_witnesses(Regions::all(2), index - 2), first.union(second));
+        assert_eq!(views.former_witnesses(Regions::all(1), index - 2), Regions::NONE);
+        assert_eq!(views.former_witnesses(Regions::all(2), index), Regions::NONE);
     }
 }
