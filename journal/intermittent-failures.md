@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 Two submissions were refused by tests that had passed several times before. Issue 21 listed five
-suspects, a to e. Repeating the tests found a sixth. **All the failures were faults of the system
+suspects, a to e. Repeating the tests found two more, f and g. **All the failures were faults of the system
 but one**, which was a fault of a test's helper.
 
 Every count here is from one machine with 32 cores. "8 copies" means eight runs of the test side by
@@ -143,6 +143,40 @@ test is back as it was.
 | Collect from all files, always | It passes, but every compaction would copy every value that it meets. |
 | One full compaction after a discard | It needs room for a second copy of all live values. |
 | **After a discard, take in a further quarter of the files whenever RocksDB is idle** | Built. RocksDB still copies only if 35% of those files is garbage, and a flush puts the cutoff back, so a busy node's compactions copy no more than before. We did not time it. |
+
+A second check found that a restart between the compaction and the collection still stranded the
+space, so a store now looks for discarded cells at every start. One limit remains by design: garbage
+that is under 35% of every run of oldest files stays until the store is written to.
+
+## g. A change of witnesses closed the fast path for a whole stall
+
+With four copies of the suite and other load beside them, two tests failed in the same second, in 1
+round of 30. Both stall the log and expect writes to go on, and both got an error after ten seconds.
+In each cluster one follower had just reported itself slow, since the machine's disk was busy.
+
+The leader names another witness in place of a slow one, unless its log is lagging. But it takes an
+election timeout to notice a stall. A change that it logged in that time could not commit, and a home
+whose witnesses were changing had the ordered path only. So a slow witness and a stall, each of which
+the fast path survives, together stopped that home's writes.
+
+| Option | Why not, or why |
+|---|---|
+| Have the tests wait until no node is slow | It hides a real weakness, and a node can turn slow at any time. |
+| Notice a stall sooner | A change that is logged just before the stall is caught all the same. |
+| **Require the old witnesses and the new** | Built. Homes that move already work so, and the model lost a special case. It had been left out because an old witness is usually dead, but the ordered path then completes the write just as before. |
+
+Real processes did not repeat it on demand: 331 runs passed before the fix, with 30 copies on 8 cores,
+and 330 after. The simulator does. `writes_stay_fast_when_the_log_stalls_while_a_slow_witness_is_replaced`
+left 33 writes waiting before the fix and none after. The scenario `changing_witnesses_needs_both_sets`
+loses a write under the new break `NewWitnessesAlone`. An independent check then had writes
+acknowledged during such a change in 13 runs with real processes, killed the leader and another
+region, and found every one.
+
+**A like weakness remains.** If the *leader* is the slow one, it may hand off just as the log stalls,
+and the shard then waits for the whole stall. The check produced that by hand. No test has failed by
+it, but the tests that stall the log could, on a machine whose disk is very busy. A leader could
+narrow the window by handing off only when its last commit is under a round trip old. It cannot
+close it.
 
 ## Failures that explain themselves
 
