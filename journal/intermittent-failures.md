@@ -192,3 +192,25 @@ the new `onetrip status` could not read the old nodes' answers. Every failed clu
 26 s before the new program appeared.
 
 ## The final runs
+
+These are of the code at 75ab589. None failed. Most ran beside one another, so the machine was more
+crowded than the number of copies says.
+
+| What | Copies | Runs | Link-time optimisation |
+|---|---|---|---|
+| The two tests of a | 24 | 500 each | no |
+| The tests of b, for an empty and an old disk | 25 of each | 500 each | no |
+| The tests of c, d, e and f | 60 | 500 each | no |
+| The two tests that failed in g | 50 | 500 each | no |
+| All 511 tests | 4 | 20 rounds | yes |
+| All 511 tests | 2 | 10 rounds | yes |
+| The 66 cluster tests, on two cores | 1 | 1 round | yes |
+| `./test` on a clean clone, in 616 s | 1 | 1 | yes |
+
+Thirty clean rounds rule out, at 95%, only a test that fails in more than one round of ten. The rare
+failure of g shows that there may be others.
+
+The independent checks had one failure that was their own. After two nodes were replaced at once, their
+script sometimes read the feed at a node that had just been removed, and got `TRYAGAIN`. In 16 runs that
+recorded the node, the two that read at a removed one failed, and the other 14 did not. That error
+should say that the node was removed.
