@@ -18,15 +18,14 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
 use crate::frame::{self, HEADER_BYTES};
-use crate::link::Frames;
+use crate::link::{Frames, Writer};
+use crate::turns::Flow;
 use crate::{BufferBudget, Error, Frame, Link, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
-/// The most that a kernel hands to its network at once. Gathering more than this saves no packets.
-const FULL_PACKET_BYTES: usize = 64 << 10;
-/// A link is congested once the kernel has held unsent bytes at this many looks in a row. That
+/// A connection is congested once the kernel has held unsent bytes at this many looks in a row. That
 /// takes 50 ms or more, which is about what a write loses by taking the ordered path.
 const CONGESTED_AFTER_LOOKS: u32 = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -35,14 +34,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 pub(crate) async fn run(
     stream: Stream,
     lane: Lane,
-    link: &Link,
+    writer: &Writer,
     mut receive: impl FnMut(Frame) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut connection = Connection {
         stream,
         output: Frames::default(),
         written: 0,
-        written_at: std::time::Instant::now(),
         looked_at: std::time::Instant::now(),
         looks_with_unsent: 0,
         read_bytes: MIN_READ_BYTES,
@@ -56,12 +54,16 @@ pub(crate) async fn run(
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
     poll_fn(|cx| {
         connection.read(cx, &mut receive)?;
-        connection.watch_for_congestion(link);
-        if !connection.write(cx, link)? {
+        connection.watch_for_congestion(writer);
+        if !connection.write(cx, writer)? {
             return Poll::Ready(Ok(()));
         }
         connection.keep_alive(cx, timer.as_mut())?;
-        connection.account(link)?;
+        // A full socket may leave this task asleep for long, and it must not keep its turn then.
+        if !connection.output.bytes.is_empty() && connection.looks_with_unsent == 0 {
+            connection.note_look(writer, true);
+        }
+        connection.account(&writer.link)?;
         Poll::Pending
     })
     .await
@@ -69,11 +71,11 @@ pub(crate) async fn run(
 
 /// Joins two ends inside one process. The queue between them still gathers batches, and spares each
 /// end from running under the other's locks.
-pub(crate) async fn run_local(link: Link, receive: impl Fn(Frame)) {
-    link.mark_connected();
+pub(crate) async fn run_local(writer: Writer, receive: impl Fn(Frame)) {
+    writer.link.mark_connected();
     let mut frames = Frames::default();
     poll_fn(|cx| {
-        if !link.take(cx, &mut frames) {
+        if !writer.take(cx, &mut frames) {
             return Poll::Ready(());
         }
         for payload in frames.payloads() {
@@ -101,8 +103,6 @@ struct Connection {
     stream: Stream,
     output: Frames,
     written: usize,
-    /// When messages were last taken from the link.
-    written_at: std::time::Instant,
     /// When the kernel was last asked for unsent bytes, and how many times in a row it has had
     /// some.
     looked_at: std::time::Instant,
@@ -157,30 +157,30 @@ impl Connection {
         }
     }
 
-    fn watch_for_congestion(&mut self, link: &Link) {
+    fn watch_for_congestion(&mut self, writer: &Writer) {
         if self.looked_at.elapsed() >= LOOK_EVERY {
-            let has_unsent = self.stream.socket.unsent_bytes() > 0;
-            self.looks_with_unsent =
-                if has_unsent { self.looks_with_unsent.saturating_add(1) } else { 0 };
-            self.looked_at = std::time::Instant::now();
-            link.set_congested(self.looks_with_unsent >= CONGESTED_AFTER_LOOKS);
+            self.note_look(writer, self.stream.socket.unsent_bytes() > 0);
         }
     }
 
+    fn note_look(&mut self, writer: &Writer, has_unsent: bool) {
+        self.looks_with_unsent =
+            if has_unsent { self.looks_with_unsent.saturating_add(1) } else { 0 };
+        self.looked_at = std::time::Instant::now();
+        writer.set_flow(match self.looks_with_unsent {
+            0 => Flow::Clear,
+            1..CONGESTED_AFTER_LOOKS => Flow::Backlogged,
+            _ => Flow::Congested,
+        });
+    }
+
     /// False once the link is closed.
-    fn write(&mut self, cx: &mut Context, link: &Link) -> Result<bool, Error> {
+    fn write(&mut self, cx: &mut Context, writer: &Writer) -> Result<bool, Error> {
         if !self.write_output(cx)? {
-            return Ok(!link.is_closed());
+            return Ok(!writer.link.is_closed());
         }
-        let is_small = (1..FULL_PACKET_BYTES).contains(&link.queued_bytes());
-        if is_small && link.thread().postpones_write(self.written_at, cx.waker()) {
-            return Ok(true);
-        }
-        if !link.take(cx, &mut self.output) {
+        if !writer.take(cx, &mut self.output) {
             return Ok(false);
-        }
-        if !self.output.bytes.is_empty() {
-            self.written_at = std::time::Instant::now();
         }
         self.output.write_headers();
         self.write_output(cx)?;

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
+use crate::link::Writer;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     ClientKey, ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Secret, Security, Socket,
@@ -72,7 +73,7 @@ impl Dialer {
     ) -> Dialer {
         let credentials = Credentials::Member { node, secret: security.cluster_secret.clone() };
         Dialer {
-            hello: Hello { cluster, target: None, credentials, client: None },
+            hello: Hello::new(cluster, credentials),
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             traffic: Arc::default(),
@@ -93,7 +94,7 @@ impl Dialer {
         let credentials = login.map_or(Credentials::Anonymous, |(name, password)| {
             Credentials::User { name, password }
         });
-        let hello = Hello { cluster: None, target: None, credentials, client: None };
+        let hello = Hello::new(None, credentials);
         Dialer {
             hello,
             region: None,
@@ -112,6 +113,12 @@ impl Dialer {
     /// Needed for the client lane.
     pub fn with_client_key(mut self, key: ClientKey) -> Dialer {
         self.hello.client = Some(key);
+        self
+    }
+
+    /// For a further connection of a [pair](crate::pair) that is connected already.
+    pub(crate) fn joining_pair(mut self) -> Dialer {
+        self.hello.joins_pair = true;
         self
     }
 
@@ -181,21 +188,26 @@ impl Dialer {
         pool: &IoPool,
         events: Option<Arc<dyn LinkEvents>>,
     ) -> Link {
-        let link = Link::new(pool.pick().clone(), self.queue_bound_bytes(route.lane));
-        link.thread().spawn(self.clone().keep_connected(route, link.clone(), events));
+        let (link, thread) = (Link::new(self.queue_bound_bytes(route.lane)), pool.pick());
+        thread.spawn(self.clone().keep_connected(route, link.add_writer(thread.clone()), events));
         link
     }
 
-    async fn keep_connected(self, route: Route, link: Link, events: Option<Arc<dyn LinkEvents>>) {
+    async fn keep_connected(
+        self,
+        route: Route,
+        writer: Writer,
+        events: Option<Arc<dyn LinkEvents>>,
+    ) {
         let Route { node, address, lane, eager } = route;
-        let mut backoff = Backoff::new();
-        while !link.is_closed() && (eager || poll_fn(|cx| link.poll_queued(cx)).await) {
+        let (link, mut backoff) = (&writer.link, Backoff::new());
+        while !link.is_closed() && (eager || poll_fn(|cx| writer.poll_queued(cx)).await) {
             let outcome = async {
                 let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
                 backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));
-                connection::run(stream, lane, &link, |frame| {
+                connection::run(stream, lane, &writer, |frame| {
                     if let Some(events) = &events {
                         events.frame(node, frame);
                     }

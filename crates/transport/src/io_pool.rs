@@ -123,14 +123,14 @@ impl IoThread {
         self.writers.as_ref().is_none_or(|writers| Arc::as_ptr(writers) == WRITING.get())
     }
 
-    /// Puts off the calling task's write until the next round, if the thread is busy and the task
-    /// has just written.
+    /// Puts off the calling task's write until the next round, if the thread is busy and the link
+    /// has just been written. Call it only while the thread [is writing](Self::is_writing).
     ///
     /// A node of a large cluster has a dozen busy links, and a packet costs its network as much as
     /// several requests do. Writing each link every second round halves the packets, and delays no
     /// reading.
     pub(crate) fn postpones_write(&self, written_at: Instant, task: &Waker) -> bool {
-        let is_recent = || self.is_writing() && written_at.elapsed() < LINK_INTERVAL.get();
+        let is_recent = || written_at.elapsed() < LINK_INTERVAL.get();
         let writers = self.writers.as_ref().filter(|_| is_recent());
         writers.inspect(|writers| writers.lock().tasks.push(task.clone())).is_some()
     }

@@ -70,7 +70,7 @@ async fn receive_control_link(
         .send(&codec::encode(&Answer::Ok(Welcome { from, access: Access::Member, client: 0 })))
         .await?;
     stream.limit = MAX_FRAME_BYTES;
-    let nothing_to_say = Link::new(IoPool::current().pick().clone(), 0);
+    let nothing_to_say = Link::new(0).add_writer(IoPool::current().pick().clone());
     connection::run(stream, Lane::Control, &nothing_to_say, |frame| {
         frame
             .slices()

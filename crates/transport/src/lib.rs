@@ -35,6 +35,7 @@ mod security;
 mod socket;
 mod stream;
 mod traffic;
+mod turns;
 mod unauthenticated;
 mod validate;
 

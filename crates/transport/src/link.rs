@@ -1,13 +1,17 @@
-//! The queue between any number of senders and the one task that writes to a connection.
+//! The queue between any number of senders and the tasks that write to the link's connections.
 //!
-//! Senders append to one buffer under a short lock, and the writer swaps that for an empty one once
+//! Senders append to one buffer under a short lock, and a writer swaps that for an empty one once
 //! in each round of its thread. So all that was sent during a round leaves in one system call. The
 //! queue outlives its connection, but its contents do not: the protocol sends again whatever
 //! mattered.
+//!
+//! Most links have one connection, and so keep their messages in order. If there are several, their
+//! writers take [turns](crate::turns), and messages may overtake each other.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
+use std::time::Instant;
 
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
@@ -15,10 +19,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::frame::{self, HEADER_BYTES};
+use crate::turns::{Flow, Turns, WriterId};
 use crate::{Addressee, Batch, IoThread};
 
 /// A frame is closed at this size, so that the receiver can start on it while the next arrives.
 pub(crate) const FRAME_TARGET_BYTES: usize = 128 << 10;
+/// The most that a kernel hands to its network at once. Gathering more than this saves no packets.
+const FULL_PACKET_BYTES: usize = 64 << 10;
 /// A buffer that grew beyond this in a burst is given back.
 const KEPT_BUFFER_BYTES: usize = 2 << 20;
 
@@ -29,14 +36,15 @@ pub struct Link(Arc<Shared>);
 struct Shared {
     queue: Mutex<Queue>,
     bound_bytes: usize,
-    thread: IoThread,
     is_congested: AtomicBool,
 }
 
 #[derive(Default)]
 struct Queue {
     frames: Frames,
-    writer: Option<Waker>,
+    /// When a writer last took some frames.
+    taken_at: Option<Instant>,
+    turns: Turns,
     connected: bool,
     closed: bool,
 }
@@ -80,13 +88,14 @@ impl Frames {
 }
 
 impl Link {
-    pub(crate) fn new(thread: IoThread, bound_bytes: usize) -> Link {
-        Link(Arc::new(Shared {
-            queue: Mutex::default(),
-            bound_bytes,
-            thread,
-            is_congested: false.into(),
-        }))
+    pub(crate) fn new(bound_bytes: usize) -> Link {
+        Link(Arc::new(Shared { queue: Mutex::default(), bound_bytes, is_congested: false.into() }))
+    }
+
+    /// For a task on `thread` that will write to one of the link's connections.
+    pub(crate) fn add_writer(&self, thread: IoThread) -> Writer {
+        let id = self.0.queue.lock().turns.add(thread.clone());
+        Writer { link: self.clone(), thread, id }
     }
 
     /// False if `batch` was dropped, or the end of a long one.
@@ -130,10 +139,10 @@ impl Link {
             queue.frames.bytes.truncate(start);
             return false;
         }
-        let writer = queue.writer.take();
+        let writer = queue.turns.take_waker();
         drop(queue);
-        if let Some(writer) = writer {
-            self.0.thread.wake(writer);
+        if let Some((thread, task)) = writer {
+            thread.wake(task);
         }
         true
     }
@@ -144,23 +153,17 @@ impl Link {
         self.0.queue.lock().connected
     }
 
-    /// Whether TCP is carrying less than it is given. Whatever is sent then lengthens the wait of
-    /// all behind it.
+    /// Whether TCP is carrying less than it is given, on all of the link's connections. Whatever is
+    /// sent then lengthens the wait of all behind it.
     pub fn is_congested(&self) -> bool {
         self.0.is_congested.load(Relaxed)
     }
 
-    pub(crate) fn set_congested(&self, is_congested: bool) {
-        self.0.is_congested.store(is_congested, Relaxed);
-    }
-
-    /// Ends the link's connection and its task, and drops what is queued.
+    /// Ends the link's connections and their tasks, and drops what is queued.
     pub fn close(&self) {
         let mut queue = self.0.queue.lock();
         (queue.closed, queue.connected, queue.frames) = (true, false, Frames::default());
-        if let Some(writer) = queue.writer.take() {
-            writer.wake();
-        }
+        queue.turns.wake_all();
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -180,10 +183,6 @@ impl Link {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    pub(crate) fn thread(&self) -> &IoThread {
-        &self.0.thread
-    }
-
     pub(crate) fn mark_connected(&self) {
         self.0.queue.lock().connected = true;
     }
@@ -193,30 +192,54 @@ impl Link {
         let mut queue = self.0.queue.lock();
         (queue.connected, queue.frames) = (false, Frames::default());
     }
+}
 
+/// One connection's end of a link.
+pub(crate) struct Writer {
+    pub link: Link,
+    pub thread: IoThread,
+    id: WriterId,
+}
+
+impl Writer {
     /// Waits for something to be queued. False once the link is closed.
-    pub(crate) fn poll_queued(&self, cx: &Context) -> Poll<bool> {
-        let mut queue = self.0.queue.lock();
+    pub fn poll_queued(&self, cx: &Context) -> Poll<bool> {
+        let mut queue = self.link.0.queue.lock();
         if queue.closed || !queue.frames.bytes.is_empty() {
             return Poll::Ready(!queue.closed);
         }
-        queue.writer.get_or_insert_with(|| cx.waker().clone());
+        queue.turns.wait(self.id, cx.waker());
         Poll::Pending
     }
 
-    /// Swaps everything queued for `empty` if it is time to write, and asks to be woken for more.
-    /// False once the link is closed.
-    pub(crate) fn take(&self, cx: &Context, empty: &mut Frames) -> bool {
+    /// Says how well this writer's connection keeps up.
+    pub fn set_flow(&self, flow: Flow) {
+        let turns = &mut self.link.0.queue.lock().turns;
+        turns.set_flow(self.id, flow);
+        self.link.0.is_congested.store(turns.best_flow() == Flow::Congested, Relaxed);
+    }
+
+    /// Swaps everything queued for `empty` if it is this writer's turn and time to write, and asks
+    /// to be woken for more. False once the link is closed.
+    pub fn take(&self, cx: &Context, empty: &mut Frames) -> bool {
         assert!(empty.bytes.is_empty(), "frames that are swapped back would be sent out of order");
-        let mut queue = self.0.queue.lock();
-        if self.0.thread.is_writing() {
+        let mut queue = self.link.0.queue.lock();
+        let queued_bytes = queue.frames.bytes.len();
+        if queued_bytes > 0 && queue.turns.is_turn_of(self.id) {
+            let may_gather = queue.taken_at.filter(|_| queued_bytes < FULL_PACKET_BYTES);
+            if !self.thread.is_writing() {
+                self.thread.wake(cx.waker().clone());
+                return !queue.closed;
+            }
+            if may_gather.is_some_and(|taken_at| self.thread.postpones_write(taken_at, cx.waker()))
+            {
+                return !queue.closed;
+            }
             std::mem::swap(&mut queue.frames, empty);
+            queue.taken_at = Some(Instant::now());
+            queue.turns.pass();
         }
-        if queue.frames.bytes.is_empty() {
-            queue.writer.get_or_insert_with(|| cx.waker().clone());
-        } else {
-            self.0.thread.wake(cx.waker().clone());
-        }
+        queue.turns.wait(self.id, cx.waker());
         !queue.closed
     }
 }
@@ -224,12 +247,11 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Frame, IoPool};
+    use crate::Frame;
 
     #[test]
     fn a_short_answer_gets_through_among_long_ones_that_are_dropped() {
-        let pool = IoPool::start(1, Default::default()).expect("a thread starts");
-        let (link, mut batch) = (Link::new(pool.pick().clone(), 4 << 20), Batch::default());
+        let (link, mut batch) = (Link::new(4 << 20), Batch::default());
         for shard in 0..21 {
             batch.push(shard, &"x".repeat(if shard == 10 { 1 } else { 1 << 20 }));
         }

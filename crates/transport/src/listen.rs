@@ -33,7 +33,7 @@ const MAX_USER_FRAME_BYTES: usize = 16 << 20;
 enum Purpose {
     Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
     Snapshot { node: NodeId, boot: u64 },
-    Pair(NodeId, ClientId),
+    Pair { node: NodeId, client: ClientId, joins: bool },
     Client(ClientId, Access),
     Call(Access),
 }
@@ -41,7 +41,9 @@ enum Purpose {
 impl Purpose {
     fn access(&self) -> Access {
         match *self {
-            Purpose::Peer { .. } | Purpose::Snapshot { .. } | Purpose::Pair(..) => Access::Member,
+            Purpose::Peer { .. } | Purpose::Snapshot { .. } | Purpose::Pair { .. } => {
+                Access::Member
+            }
             Purpose::Client(_, access) | Purpose::Call(access) => access,
         }
     }
@@ -173,7 +175,9 @@ async fn admit(
         (Some(Lane::Client), Some(_), Some(_)) if endpoint.0.own_client.get().is_none() => {
             Err(Refusal::Starting)
         }
-        (Some(Lane::Client), Some((node, _)), Some(key)) => Ok(Purpose::Pair(node, key.id())),
+        (Some(Lane::Client), Some((node, _)), Some(key)) => {
+            Ok(Purpose::Pair { node, client: key.id(), joins: hello.joins_pair })
+        }
         (Some(Lane::Client), _, Some(_))
             if access < Access::Member
                 && endpoint.client_count() >= SocketLimits::of_this_process().native_clients =>
@@ -211,7 +215,7 @@ async fn serve(
     stream.limit = MAX_FRAME_BYTES;
     match purpose {
         Purpose::Peer { node, boot, cluster, lane } => {
-            let nothing_to_say = Link::new(thread, 0);
+            let nothing_to_say = Link::new(0).add_writer(thread);
             let outcome = connection::run(stream, lane, &nothing_to_say, |frame| {
                 // We may have learned our cluster since the hello.
                 check_cluster(endpoint, cluster)?;
@@ -238,23 +242,35 @@ async fn serve(
             }
             Ok(())
         }
-        Purpose::Pair(node, client) => endpoint.run_pair(node, client, thread, stream).await,
+        Purpose::Pair { node, client, joins } => {
+            let pair = if joins {
+                endpoint.find_pair(node, client).ok_or(Error::Closed)?
+            } else {
+                endpoint.begin_pair(node, client)
+            };
+            pair.run(thread, stream).await
+        }
         Purpose::Client(client, access) => {
             if access < Access::Member {
                 stream.limit = MAX_USER_FRAME_BYTES;
                 stream.share = Some(endpoint.0.client_buffers.share());
             }
-            let link = Link::new(thread, endpoint.0.dialer.queue_bound_bytes(Lane::Client));
+            let link = Link::new(endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
-            let outcome = connection::run(stream, Lane::Client, &link, |frame| {
-                if access < Access::Member {
-                    Validator { client, access, shards: endpoint.0.shards.load(Ordering::Relaxed) }
+            let outcome =
+                connection::run(stream, Lane::Client, &link.add_writer(thread), |frame| {
+                    if access < Access::Member {
+                        Validator {
+                            client,
+                            access,
+                            shards: endpoint.0.shards.load(Ordering::Relaxed),
+                        }
                         .check(&frame)?;
-                }
-                handler.client_frame(client, frame);
-                Ok(())
-            })
-            .await;
+                    }
+                    handler.client_frame(client, frame);
+                    Ok(())
+                })
+                .await;
             endpoint.remove_client(client, &link);
             outcome
         }

@@ -1,9 +1,14 @@
-//! The one connection between two nodes' clients and replicas.
+//! The one link between two nodes' clients and replicas.
 //!
-//! Every node is both a client of the others and their server. All of that traffic shares one
-//! connection for each pair of nodes, so that a node's requests, its answers and TCP's
-//! acknowledgements travel in the same packets. The node with the lower id dials. Each item says
-//! whom it is for (see [`Addressee`]).
+//! Every node is both a client of the others and their server. All of that traffic shares one link
+//! for each pair of nodes, so that a node's requests, its answers and TCP's acknowledgements travel
+//! in the same packets. The node with the lower id dials. Each item says whom it is for (see
+//! [`Addressee`]).
+//!
+//! Between regions the link has several connections, which take [turns](crate::turns). Within a
+//! region it has one: a lost packet is soon sent again there, and forwarded requests that overtook
+//! each other would be turned away. The link ends when any of its connections does, so that both
+//! clients learn that messages may have been lost.
 
 use std::sync::Arc;
 
@@ -14,8 +19,11 @@ use tokio::task::AbortHandle;
 
 use crate::dial::Backoff;
 use crate::{
-    Addressee, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL, Stream, connection,
+    Addressee, Dialer, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL, Stream,
+    connection,
 };
+
+const CONNECTIONS_BETWEEN_REGIONS: usize = 4;
 
 impl Endpoint {
     /// The id of this node's own client. It differs each time the node starts.
@@ -28,11 +36,10 @@ impl Endpoint {
     pub fn host_client(&self, events: Arc<dyn LinkEvents>) {
         assert!(self.0.own_client.set(events).is_ok(), "a node has one client");
         // A queue even to ourselves, so that neither end runs under the other's locks.
-        let link =
-            Link::new(self.0.pool.pick().clone(), self.0.dialer.queue_bound_bytes(Lane::Client));
+        let (link, thread) = (self.new_pair_link(), self.0.pool.pick());
         let (endpoint, node, client) = (self.clone(), self.identity().node, self.client_id());
         let receive = move |frame| endpoint.pair_frame(node, client, frame);
-        link.thread().spawn(connection::run_local(link.clone(), receive));
+        thread.spawn(connection::run_local(link.add_writer(thread.clone()), receive));
         self.add_pair(node, client, link);
     }
 
@@ -53,7 +60,13 @@ impl Endpoint {
                     let (stream, welcome) =
                         dialer.open(&address, Some(node), Lane::Client as u8).await?;
                     backoff.note_connected();
-                    endpoint.run_pair(node, welcome.client, thread.clone(), stream).await
+                    let pair = endpoint.begin_pair(node, welcome.client);
+                    if welcome.from.region != endpoint.identity().region {
+                        (1..std::env::var("K")
+                            .map_or(CONNECTIONS_BETWEEN_REGIONS, |k| k.parse().unwrap()))
+                            .for_each(|_| pair.widen(&dialer, &address));
+                    }
+                    pair.run(thread.clone(), stream).await
                 };
                 let error = outcome.await.err().unwrap_or(Error::Closed);
                 backoff.pause(node, &address, Lane::Client, &error).await;
@@ -62,23 +75,22 @@ impl Endpoint {
         Some(dialing_thread.spawn(dial).abort_handle())
     }
 
-    /// Serves one connection, whichever end dialed it. Each has a new link, so that nothing that
-    /// was queued for one process of the other node reaches the next.
-    pub(crate) async fn run_pair(
-        &self,
-        node: NodeId,
-        client: ClientId,
-        thread: IoThread,
-        stream: Stream,
-    ) -> Result<(), Error> {
-        let link = Link::new(thread, self.0.dialer.queue_bound_bytes(Lane::Client));
+    /// Call when a pair's first connection is up, whichever end dialed it. It gets a new link, so
+    /// that nothing that was queued for one process of the other node reaches the next.
+    pub(crate) fn begin_pair(&self, node: NodeId, client: ClientId) -> Pair {
+        let link = self.new_pair_link();
         self.add_pair(node, client, link.clone());
-        let _paired = Paired { endpoint: self, node, link: &link };
-        let receive = |frame| {
-            self.pair_frame(node, client, frame);
-            Ok(())
-        };
-        connection::run(stream, Lane::Client, &link, receive).await
+        Pair { endpoint: self.clone(), node, client, link }
+    }
+
+    /// The pair that a further connection from this process of `node` belongs to.
+    pub(crate) fn find_pair(&self, node: NodeId, client: ClientId) -> Option<Pair> {
+        let (known, link) = self.0.clients.read().by_node.get(&node)?.clone();
+        (known == client).then(|| Pair { endpoint: self.clone(), node, client, link })
+    }
+
+    fn new_pair_link(&self) -> Link {
+        Link::new(self.0.dialer.queue_bound_bytes(Lane::Client))
     }
 
     /// Whether the connection with `node` is up now.
@@ -163,15 +175,46 @@ impl Endpoint {
     }
 }
 
-/// Forgets the link when its connection ends, or its task is aborted.
-struct Paired<'a> {
-    endpoint: &'a Endpoint,
+/// What one connection holds of its pair. Dropping it ends the link and all its connections, be it
+/// because this one has failed or because its task was aborted.
+#[derive(Clone)]
+pub(crate) struct Pair {
+    endpoint: Endpoint,
     node: NodeId,
-    link: &'a Link,
+    client: ClientId,
+    link: Link,
 }
 
-impl Drop for Paired<'_> {
+impl Pair {
+    /// Serves one connection. The calling task must be on `thread`.
+    pub async fn run(self, thread: IoThread, stream: Stream) -> Result<(), Error> {
+        let receive = |frame| {
+            self.endpoint.pair_frame(self.node, self.client, frame);
+            Ok(())
+        };
+        connection::run(stream, Lane::Client, &self.link.add_writer(thread), receive).await
+    }
+
+    /// Dials one more connection, and serves it on the next thread.
+    fn widen(&self, dialer: &Dialer, address: &str) {
+        let (pair, dialer, address) =
+            (self.clone(), dialer.clone().joining_pair(), address.to_owned());
+        let thread = self.endpoint.0.pool.pick().clone();
+        thread.clone().spawn(async move {
+            let (stream, welcome) =
+                dialer.open(&address, Some(pair.node), Lane::Client as u8).await?;
+            // The node may have restarted since the first connection was made.
+            if welcome.client != pair.client {
+                return Err(Error::Closed);
+            }
+            pair.run(thread, stream).await
+        });
+    }
+}
+
+impl Drop for Pair {
     fn drop(&mut self) {
-        self.endpoint.remove_pair(self.node, self.link);
+        self.endpoint.remove_pair(self.node, &self.link);
+        self.link.close();
     }
 }

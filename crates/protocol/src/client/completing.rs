@@ -124,7 +124,8 @@ impl<T> ShardClient<T> {
             .values_mut()
             .for_each(|pending| pending.confirmed = view.reindex(&old, pending.confirmed));
         self.recount_matched(out);
-        if view.voters.iter().any(|&voter| old.voter_index(voter).is_none()) {
+        let has_new_voter = view.voters.iter().any(|&voter| old.voter_index(voter).is_none());
+        if std::mem::take(&mut self.has_dropped_read_value) || has_new_voter {
             self.send_again(now, out, |id, _| matches!(id, Id::Read(_)));
         }
     }
@@ -171,6 +172,7 @@ impl<T> ShardClient<T> {
         // if a voter has ceased to count since, this entry was committed first.
         if position.view > view.version {
             if position.index.is_none() {
+                self.has_dropped_read_value = true;
                 return;
             }
             position.commit_rule = CommitRule::LeaderOnly;

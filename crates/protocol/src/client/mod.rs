@@ -91,6 +91,9 @@ pub struct ShardClient<T> {
     /// The newest view heard of. Nothing is sent until there is one.
     view: Option<Arc<View>>,
     ask_for_view_at_us: u64,
+    /// A read's value overtook the view that it belongs to. The read is sent again once a newer
+    /// view has come, or it would wait for its timer.
+    has_dropped_read_value: bool,
     session: Session,
     /// Numbers run on across sessions, so one alone names a pending write.
     next_seq: Seq,
@@ -134,6 +137,7 @@ impl<T> ShardClient<T> {
             owners,
             view: None,
             ask_for_view_at_us: 0,
+            has_dropped_read_value: false,
             session: Session::new(client, role),
             next_seq: 1,
             next_ticket: role.first_ticket(),
