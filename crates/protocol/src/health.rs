@@ -62,6 +62,8 @@ pub struct NodeHealth {
     pub wants_leaders_together: bool,
     /// While it is slow: how much later it answers than its distance explains.
     pub slow_by_us: u64,
+    /// It is slow, but only because its disk takes long to sync.
+    pub is_slow_only_to_sync: bool,
     /// The peers with which it should exchange heartbeats and does not, in one direction or both.
     pub unreachable: Vec<NodeId>,
 }
@@ -73,6 +75,7 @@ impl NodeHealth {
         load: Load::Light,
         wants_leaders_together: false,
         slow_by_us: 0,
+        is_slow_only_to_sync: false,
         unreachable: Vec::new(),
     };
 }
@@ -100,6 +103,13 @@ impl Health {
     /// Whether its replicas can be expected to answer. If not, it should neither lead nor witness.
     pub fn can_work(&self, node: NodeId) -> bool {
         self.condition(node) < Condition::Stalled
+    }
+
+    /// Whether its region's gateways should [forward](crate::forwarding) to it. An owner's work
+    /// needs no disk, and going round an owner costs conflicts and packets.
+    pub fn can_own(&self, node: NodeId) -> bool {
+        let health = self.of(node);
+        health.condition < Condition::Slow || self.can_work(node) && health.is_slow_only_to_sync
     }
 
     /// Whether messages pass both ways, for all that either has said.

@@ -95,6 +95,15 @@ impl Lag {
     }
 }
 
+/// What a slow node is short of.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Want {
+    /// Quick syncs, and nothing else.
+    Syncs,
+    /// Cores or network, or it has stalled.
+    Other,
+}
+
 /// The peers that are up and can work.
 pub(super) struct Peers {
     /// Of those that are not slow.
@@ -126,6 +135,8 @@ pub(super) struct LoadTracker {
     /// The samples in a row at which it was behind its peers.
     behind_for: u32,
     slow_until_us: u64,
+    /// Throughout its last spell of being slow.
+    wants_only_syncs: bool,
     /// How long its last spell of being slow was to last. `None` if it has never been slow.
     hold_us: Option<u64>,
     /// While it is slow, its lag in coarse steps, which fall only gradually: witnesses are chosen
@@ -150,12 +161,15 @@ impl LoadTracker {
         self.lag = Lag::ranked(self.samples.iter().map(|sample| sample.1), WINDOW / 2);
 
         self.watch_for_more_work(now_us, sample, peers);
-        self.behind_for =
-            if self.is_behind(now_us, peers) { self.behind_for.saturating_add(1) } else { 0 };
-        if self.behind_for >= SAMPLES_TO_CONFIRM {
-            self.count_as_slow(now_us);
+        let want = self.compare_with_peers(now_us, peers);
+        self.behind_for = if want.is_some() { self.behind_for.saturating_add(1) } else { 0 };
+        if let Some(want) = want.filter(|_| self.behind_for >= SAMPLES_TO_CONFIRM) {
+            self.count_as_slow(now_us, want);
         }
-        let lag_us = self.lag.cores_us.max(self.lag.stop_us) + self.lag.sync_us + self.lag.links_us;
+        // A record waits for the sync that is under way, and then for its own. Replies come in
+        // order, so the unlucky ones set the latency of all.
+        let disk_us = 2 * self.lag.sync_us;
+        let lag_us = self.lag.cores_us.max(self.lag.stop_us) + disk_us + self.lag.links_us;
         self.slow_by_us = match self.slow_by_us {
             _ if !self.is_slow(now_us) => 0,
             said_us if lag_us > said_us + said_us / 4 => lag_us,
@@ -165,7 +179,9 @@ impl LoadTracker {
     }
 
     /// Begins or prolongs a spell of being slow.
-    pub fn count_as_slow(&mut self, now_us: u64) {
+    pub fn count_as_slow(&mut self, now_us: u64, want: Want) {
+        self.wants_only_syncs =
+            want == Want::Syncs && (self.wants_only_syncs || !self.is_slow(now_us));
         let hold_us = match self.hold_us {
             Some(hold_us) if self.is_slow(now_us) => hold_us,
             Some(hold_us) if self.is_unforgiven(now_us) => (2 * hold_us).min(LONGEST_HOLD_US),
@@ -185,6 +201,10 @@ impl LoadTracker {
 
     pub fn is_slow(&self, now_us: u64) -> bool {
         now_us < self.slow_until_us
+    }
+
+    pub fn is_slow_only_to_sync(&self, now_us: u64) -> bool {
+        self.is_slow(now_us) && self.wants_only_syncs
     }
 
     /// Spreading puts a wide-area hop between the leaders of every second trade, and into the time
@@ -212,9 +232,10 @@ impl LoadTracker {
         }
     }
 
-    fn is_behind(&mut self, now_us: u64, peers: &Peers) -> bool {
+    /// Why it is behind its peers, if it is.
+    fn compare_with_peers(&mut self, now_us: u64, peers: &Peers) -> Option<Want> {
         if peers.lags.is_empty() {
-            return false;
+            return None;
         }
         let theirs = Lag::ranked(peers.lags.iter().copied(), peers.lags.len() * 3 / 4);
         let (queue_margin_us, margin_us) = match self.load {
@@ -237,7 +258,8 @@ impl LoadTracker {
         let is_spreading = self.load > Load::Light && now_us < self.busy_from_us + SPREADING_US;
         let is_rare = peers.slow * NODES_PER_SLOW_NODE <= peers.lags.len() + peers.slow;
         let has_queues = (lacks_cores || lacks_network) && now_us >= self.excused_until_us;
-        lacks_disk || (is_stopped || has_queues) && is_rare && !is_spreading
+        let lacks_other = (is_stopped || has_queues) && is_rare && !is_spreading;
+        lacks_other.then_some(Want::Other).or(lacks_disk.then_some(Want::Syncs))
     }
 
     fn judge_load(&mut self, now_us: u64, latest: Sample) {

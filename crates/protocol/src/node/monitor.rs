@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::disks::BootId;
 use super::io::{Sample, Vitals};
-use super::load::{FORGIVEN_AFTER_US, LoadTracker, Peers};
+use super::load::{FORGIVEN_AFTER_US, LoadTracker, Peers, Want};
 use crate::health::{Condition, NodeHealth, STALLED_AFTER_US};
 use crate::ids::NodeId;
 
@@ -105,7 +105,7 @@ impl Monitor {
             // A disk that stalls again and again would otherwise get its shards back each time.
             let is_relapse = |last_us| (last_us..last_us + FORGIVEN_AFTER_US).contains(&now_us);
             if self.stalled_until_us.is_some_and(is_relapse) {
-                self.load_tracker.count_as_slow(now_us);
+                self.load_tracker.count_as_slow(now_us, Want::Other);
             }
             self.stalled_until_us = Some(now_us + HOLD_DOWN_US);
             self.returning_until_us = Some(now_us + 2 * HOLD_DOWN_US);
@@ -141,6 +141,7 @@ impl Monitor {
             load: self.load_tracker.load,
             wants_leaders_together: self.load_tracker.wants_leaders_together(now_us),
             slow_by_us: self.load_tracker.slow_by_us,
+            is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_protocol::geography::Geography;
-use onetrip_protocol::health::{Condition, Health};
+use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
 use onetrip_protocol::node::{ClusterMap, Phase};
 
@@ -24,7 +24,7 @@ impl NodeState {
     /// The nodes that gateways should not forward to.
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
-        nodes.filter(|&node| self.health.condition(node) >= Condition::Slow).collect()
+        nodes.filter(|&node| !self.health.can_own(node)).collect()
     }
 
     pub fn longest_round_trip(&self) -> Duration {

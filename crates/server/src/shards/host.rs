@@ -17,6 +17,7 @@ use super::feed_use::FeedUse;
 use super::history::History;
 use super::inbox::{self, Inbox, Source};
 use super::status::Report;
+use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
 use super::transfers::Snapshots;
 use super::warm::Warmers;
@@ -49,6 +50,13 @@ pub enum Stop {
 
 pub type OnStop = Arc<dyn Fn(Stop) + Send + Sync>;
 
+/// A count of replicas.
+#[derive(Clone, Copy, Default)]
+pub struct Roles {
+    pub leaders: usize,
+    pub followers: usize,
+}
+
 /// What the workers and their helpers share.
 pub struct Host {
     pub disk: Arc<Disk>,
@@ -60,6 +68,8 @@ pub struct Host {
     pub inboxes: Vec<Arc<Inbox>>,
     /// By worker.
     pub reports: Vec<Mutex<Report>>,
+    /// Over all workers, as of their last ticks.
+    pub roles: Mutex<Roles>,
     pub malformed: AtomicU64,
     pub is_stopping: AtomicBool,
     pub warmers: Warmers,
@@ -73,8 +83,16 @@ pub struct Host {
 }
 
 impl Host {
+    /// How many threads run the workers, not counting extra ones.
+    pub fn threads(&self) -> usize {
+        self.inboxes.len() / WORKERS_A_THREAD
+    }
+
+    /// Shards come to a thread in pairs, of which it usually leads one. The two get different
+    /// workers, so that they can be parted when it leads both.
     pub fn worker_of(&self, shard: ShardId) -> usize {
-        assignment::thread(shard, self.settings.own_shards, self.inboxes.len())
+        let thread = assignment::thread(shard, self.settings.own_shards, self.threads());
+        thread * WORKERS_A_THREAD + usize::from(shard) % WORKERS_A_THREAD
     }
 
     pub fn inbox(&self, shard: ShardId) -> &Arc<Inbox> {

@@ -6,17 +6,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::thread::{self, Thread};
+use std::time::Instant;
 
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_transport::{Addressee, Frame};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Mutex, MutexGuard};
 
 use super::event::Event;
 use super::status::ShardsStats;
 
-pub const MAX_WORKERS: usize = 64;
+pub const MAX_WORKERS: usize = 128;
 
 /// Witnesses' records share each fsync with log entries. When a stalled log arrives all at once,
 /// they must not wait behind the whole of it.
@@ -90,6 +91,8 @@ struct Waiting {
     control: Queue,
     log: Queue,
     clients: Queue,
+    /// The worker's thread, if it has found nothing to do.
+    sleeper: Option<Thread>,
 }
 
 impl Waiting {
@@ -102,8 +105,6 @@ impl Waiting {
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
-    /// Costs a sender nothing unless the worker is idle.
-    filled: Condvar,
 }
 
 impl Inbox {
@@ -112,15 +113,14 @@ impl Inbox {
         // costs more.
         let [control, log, clients] =
             [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
-        Inbox {
-            waiting: Mutex::new(Waiting { events: Vec::new(), control, log, clients }),
-            filled: Condvar::new(),
-        }
+        let waiting = Waiting { events: Vec::new(), control, log, clients, sleeper: None };
+        Inbox { waiting: Mutex::new(waiting) }
     }
 
     pub fn tell(&self, event: Event) {
-        self.waiting.lock().events.push(event);
-        self.filled.notify_one();
+        let mut waiting = self.waiting.lock();
+        waiting.events.push(event);
+        wake(waiting);
     }
 
     fn push(&self, arrival: Arrival) {
@@ -130,17 +130,19 @@ impl Inbox {
             Source::Peer(..) => waiting.log.push(arrival),
             Source::Client(_) => waiting.clients.push(arrival),
         }
-        drop(waiting);
-        self.filled.notify_one();
+        wake(waiting);
     }
 
-    /// Fills `round`, waiting up to `timeout` if there is nothing. True if messages were left
-    /// behind.
-    pub fn take(&self, timeout: Duration, round: &mut RoundInput) -> bool {
+    /// Whether there is nothing for `round`. If so, the next input unparks the calling thread.
+    pub fn awaits_input(&self, round: &RoundInput) -> bool {
         let mut waiting = self.waiting.lock();
-        if waiting.has_nothing_for(round) && !timeout.is_zero() {
-            self.filled.wait_for(&mut waiting, timeout);
-        }
+        waiting.sleeper = waiting.has_nothing_for(round).then(thread::current);
+        waiting.sleeper.is_some()
+    }
+
+    /// Fills `round`. True if messages were left behind.
+    pub fn take(&self, round: &mut RoundInput) -> bool {
+        let mut waiting = self.waiting.lock();
         round.events.append(&mut waiting.events);
         waiting.control.take(usize::MAX, &mut round.arrivals);
         if round.is_control_only {
@@ -158,6 +160,12 @@ impl Inbox {
         stats.dropped_client_batches += waiting.clients.dropped;
         stats.dropped_peer_batches += waiting.control.dropped + waiting.log.dropped;
     }
+}
+
+fn wake(mut waiting: MutexGuard<Waiting>) {
+    let sleeper = waiting.sleeper.take();
+    drop(waiting);
+    sleeper.iter().for_each(Thread::unpark);
 }
 
 /// Gives `frame` to each worker that has a message in it.
@@ -193,7 +201,7 @@ mod tests {
         deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
 
         let (mut round, mut stats) = (RoundInput::default(), ShardsStats::default());
-        assert!(inboxes[0].take(Duration::ZERO, &mut round));
+        assert!(inboxes[0].take(&mut round));
         assert!(matches!(round.arrivals[0].source, Source::Peer(1, Lane::Control)));
         assert!(round.arrivals.len() < 200);
         inboxes[0].count_drops(&mut stats);

@@ -8,11 +8,11 @@
 //!                             └──────────────────── events ─────────────────────┘
 //! ```
 //!
-//! A shard belongs to one worker ([`onetrip_protocol::assignment::thread`]), and only that worker's
-//! thread touches its replica.
+//! A shard belongs to one worker, and only the thread that runs that worker touches its replica.
 //!
-//! - [`worker`]: a worker's loop. [`inbox`] and [`event`] are its input, and [`outgoing`] its
+//! - [`worker`]: a worker's round. [`inbox`] and [`event`] are its input, and [`outgoing`] its
 //!   output.
+//! - [`threads`] and [`lending`]: which thread runs which workers.
 //! - [`hosted`]: one replica, and how each of its tasks is carried out.
 //! - [`host`]: what all workers share.
 //! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
@@ -31,6 +31,7 @@ mod history;
 mod host;
 mod hosted;
 mod inbox;
+mod lending;
 mod milestones;
 mod outgoing;
 mod pool;
@@ -39,6 +40,7 @@ mod snapshot;
 mod status;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod throttle;
 mod transfers;
 mod warm;
@@ -72,17 +74,18 @@ use self::host::Host;
 pub use self::host::{OnStop, ShardsSettings, Stop};
 use self::inbox::{Inbox, Source};
 pub use self::pool::Pool;
+use self::status::Report;
 pub use self::status::{ReplicaStatus, ShardsStats};
+use self::threads::WORKERS_A_THREAD;
 use self::throttle::Throttle;
 use self::transfers::Snapshots;
 use self::warm::Warmers;
-use self::worker::Worker;
 pub use self::worker_time::WorkerTime;
 
 /// The node's handle on its replicas. No call blocks unless it says so.
 pub struct Shards {
     host: Arc<Host>,
-    workers: Mutex<Vec<JoinHandle<()>>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
     /// Held from seeing that a shard has no replica until its new one runs.
     creating: Mutex<()>,
 }
@@ -95,7 +98,9 @@ impl Shards {
         endpoint: Endpoint,
         on_stop: OnStop,
     ) -> Arc<Shards> {
-        let count = settings.workers.clamp(1, usize::from(settings.shards).min(inbox::MAX_WORKERS));
+        let most_threads = usize::from(settings.shards).min(inbox::MAX_WORKERS / WORKERS_A_THREAD);
+        let threads = settings.workers.clamp(1, most_threads);
+        let count = threads * WORKERS_A_THREAD;
         let host = Arc::new(Host {
             disk,
             endpoint,
@@ -105,9 +110,10 @@ impl Shards {
                 .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count)))
                 .collect(),
             reports: (0..count).map(|_| Mutex::default()).collect(),
+            roles: Mutex::default(),
             malformed: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
-            warmers: Warmers::new(count),
+            warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
             backups: Backups::default(),
             feed_use: FeedUse::default(),
@@ -116,15 +122,9 @@ impl Shards {
             throttle: Throttle::new(settings.snapshot_bytes_per_s),
             settings,
         });
-        let start = |number| {
-            let worker = Worker::new(host.clone(), number);
-            // Scripts recurse on the thread's own stack.
-            let builder =
-                thread::Builder::new().name(format!("shard-{number}")).stack_size(8 << 20);
-            builder.spawn(move || worker.run()).expect("the system can start threads")
-        };
-        let workers = Mutex::new((0..count).map(start).collect());
-        Arc::new(Shards { workers, host, creating: Mutex::default() })
+        let threads =
+            Mutex::new((0..threads).map(|number| threads::start(&host, number)).collect());
+        Arc::new(Shards { threads, host, creating: Mutex::default() })
     }
 
     /// Starts every replica on the disk. Call it once, before making any. Blocks.
@@ -136,7 +136,7 @@ impl Shards {
         self.host.disk.prefetch();
         let saved = self.host.disk.replicas();
         let threads =
-            thread::available_parallelism().map_or(1, usize::from).max(self.host.inboxes.len());
+            thread::available_parallelism().map_or(1, usize::from).max(self.host.threads());
         let loaded: Vec<_> = thread::scope(|scope| {
             let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
                 share.iter().map(|&(shard, _)| self.load(shard)).collect()
@@ -193,13 +193,15 @@ impl Shards {
         all
     }
 
-    /// By worker: its effort so far, and the longest that a client's message waited for it during
-    /// the last tick.
+    /// By thread: its workers' effort so far, and the longest that a client's message waited for
+    /// either during the last tick.
     pub fn worker_times(&self) -> Vec<(WorkerTime, Duration)> {
-        let reports = self.host.reports.iter().map(|report| report.lock());
-        reports
-            .map(|report| (report.time_spent, Duration::from_micros(report.queue_delay_us)))
-            .collect()
+        let add = |(time, delay): (WorkerTime, Duration), report: &Mutex<Report>| {
+            let report = report.lock();
+            (time + report.time_spent, delay.max(Duration::from_micros(report.queue_delay_us)))
+        };
+        let threads = self.host.reports.chunks(WORKERS_A_THREAD);
+        threads.map(|reports| reports.iter().fold(Default::default(), add)).collect()
     }
 
     /// How long ago the worker that is furthest behind last ticked.
@@ -231,10 +233,10 @@ impl Shards {
     /// Stops the workers and flushes the store, so that the next start replays little. Blocks.
     pub fn stop(&self) {
         self.host.is_stopping.store(true, Ordering::Relaxed);
-        self.workers
+        self.threads
             .lock()
             .drain(..)
-            .for_each(|worker| worker.join().expect("a panic ends the process"));
+            .for_each(|thread| thread.join().expect("a panic ends the process"));
         // A failure has been reported through the disk's alarm, and the log has everything anyway.
         let _ = self.host.disk.flush();
     }

@@ -1,15 +1,14 @@
-//! One thread, and its share of the replicas.
+//! A share of the replicas, which one [thread](super::threads) runs at a time.
 //!
 //! It works in rounds: take what is waiting, step the replicas, flush those that were touched, then
-//! hand over one batch for each destination and one for the log. Under load the rounds are spaced
-//! out by a [`Pacer`], so that many requests share a wake-up and an fsync.
+//! hand over one batch for each destination and one for the log. Under load its thread spaces the
+//! rounds out, so that many requests share a wake-up and an fsync.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use onetrip_commands::Executor;
-use onetrip_pacing::Pacer;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
 use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient};
@@ -18,7 +17,7 @@ use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
 
 use super::event::{ClusterInfo, Event};
-use super::host::Host;
+use super::host::{Host, Roles};
 use super::hosted::{HostedReplica, Step};
 use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
@@ -34,6 +33,7 @@ pub struct Worker {
     number: usize,
     /// By shard. Other workers' shards stay empty.
     replicas: Vec<Option<Box<HostedReplica>>>,
+    round: RoundInput,
     outgoing: Outgoing,
     cluster: Arc<ClusterInfo>,
     now: Now,
@@ -42,6 +42,8 @@ pub struct Worker {
     /// When [`RoundInput::log_bytes`] was last set to zero.
     log_taken_from_us: u64,
     time_spent: WorkerTime,
+    /// Its part of [`Host::roles`].
+    counted_roles: Roles,
     /// The most that a client's message has waited since the last tick.
     queue_delay_us: u64,
 }
@@ -50,6 +52,7 @@ impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
         Worker {
             replicas: (0..host.settings.shards).map(|_| None).collect(),
+            round: RoundInput::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             cluster: Arc::default(),
             now: host.now(),
@@ -57,13 +60,15 @@ impl Worker {
             saves_in_flight: 0,
             log_taken_from_us: 0,
             time_spent: WorkerTime::default(),
+            counted_roles: Roles::default(),
             queue_delay_us: 0,
             number,
             host,
         }
     }
 
-    fn due_us(&self) -> u64 {
+    /// When it next has something to do, if no input comes before.
+    pub fn due_us(&self) -> u64 {
         self.replicas
             .iter()
             .flatten()
@@ -71,23 +76,28 @@ impl Worker {
             .fold(self.next_tick_us, u64::min)
     }
 
-    /// Returns once the host is stopping.
-    pub fn run(mut self) {
-        let (mut executor, mut round) = (Executor::paced(), RoundInput::default());
-        let mut pacer = Pacer::new(self.host.settings.batch_interval);
-        while !self.host.is_stopping.load(Ordering::Relaxed) {
-            let timeout =
-                Duration::from_micros(self.due_us().saturating_sub(self.host.now().mono_us));
-            round.is_control_only = self.host.disk.is_log_behind();
-            let is_behind = self.host.inboxes[self.number].take(timeout, &mut round);
-            self.now = self.host.now();
+    /// Whether it has no input. If so, the next input unparks the calling thread.
+    pub fn awaits_input(&mut self) -> bool {
+        self.round.is_control_only = self.host.disk.is_log_behind();
+        self.host.inboxes[self.number].awaits_input(&self.round)
+    }
+
+    /// Runs a round, if there is anything to do. True if another should follow at once.
+    pub fn work(&mut self, executor: &mut Executor) -> bool {
+        let mut round = std::mem::take(&mut self.round);
+        round.is_control_only = self.host.disk.is_log_behind();
+        let is_behind = self.host.inboxes[self.number].take(&mut round);
+        self.now = self.host.now();
+        // It is a round's end that makes room for more log traffic.
+        let has_input =
+            !round.events.is_empty() || !round.arrivals.is_empty() || round.log_bytes > 0;
+        if has_input || self.due_us() <= self.now.mono_us {
             let clock = RoundTimer::start();
-            self.run_round(&mut round, &mut executor);
+            self.run_round(&mut round, executor);
             clock.stop(&mut self.time_spent);
-            if !is_behind && self.due_us() > self.now.mono_us {
-                pacer.end_round();
-            }
         }
+        self.round = round;
+        is_behind || self.due_us() <= self.now.mono_us
     }
 
     fn run_round(&mut self, round: &mut RoundInput, executor: &mut Executor) {
@@ -236,12 +246,16 @@ impl Worker {
         }
     }
 
-    /// Each leader's part of the cache memory that this thread's followers do not use.
-    fn spare_cache_bytes(&self) -> usize {
+    /// Each leader's part of the cache memory that this node's followers do not use.
+    fn spare_cache_bytes(&mut self) -> usize {
         let replicas = || self.replicas.iter().flatten();
         let leaders = replicas().filter(|hosted| hosted.is_leader()).count();
-        let unused_bytes = (replicas().count() - leaders) * self.host.settings.replica.cache_bytes;
-        unused_bytes / leaders.max(1)
+        let own = Roles { leaders, followers: replicas().count() - leaders };
+        let counted = std::mem::replace(&mut self.counted_roles, own);
+        let mut all = self.host.roles.lock();
+        all.leaders = all.leaders + own.leaders - counted.leaders;
+        all.followers = all.followers + own.followers - counted.followers;
+        all.followers * self.host.settings.replica.cache_bytes / all.leaders.max(1)
     }
 
     fn publish(&mut self) {

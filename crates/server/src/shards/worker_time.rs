@@ -1,5 +1,6 @@
 //! Measures how busy a worker is, and how much of that time it really had a core.
 
+use std::ops::Add;
 use std::time::{Duration, Instant};
 
 use onetrip_pacing::thread_cpu_time;
@@ -12,6 +13,14 @@ pub struct WorkerTime {
     /// The part of that which it spent on a core. The rest went to other threads, or to the
     /// machine's host.
     pub running: Duration,
+}
+
+impl Add for WorkerTime {
+    type Output = WorkerTime;
+
+    fn add(self, other: WorkerTime) -> WorkerTime {
+        WorkerTime { busy: self.busy + other.busy, running: self.running + other.running }
+    }
 }
 
 /// The start of one round.
