@@ -78,6 +78,14 @@ impl NodeHealth {
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),
     };
+
+    /// How much later than its distance explains its witnesses answer.
+    ///
+    /// On a slow disk a record waits for the sync that is under way, and then for its own. Replies
+    /// come in order, so the records that wait longest set the latency of all.
+    pub fn witness_delay_us(&self) -> u64 {
+        self.slow_by_us * if self.is_slow_only_to_sync { 2 } else { 1 }
+    }
 }
 
 /// What every node last said of itself. One that has said nothing is taken to be well.

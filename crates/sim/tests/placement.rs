@@ -362,12 +362,13 @@ fn a_slow_witness_is_renamed_only_where_another_is_quicker() {
             (0..5).filter(|&home| view.witnesses[usize::from(home)].contains(US_EAST)).collect()
         };
         let slow = world.map.owners(0)[usize::from(US_EAST)];
-        world.slow_down(slow, Slowness { sync_us: 40_000, ..Slowness::default() });
+        // A record may wait for two syncs, so this costs its clients 40 ms.
+        world.slow_down(slow, Slowness { sync_us: 20_000, ..Slowness::default() });
         run(world, 5);
         assert_eq!(homes_witnessed(world), Regions::all(5));
         // Only us-east's own clients, and eu's (90 + 100 ms against 200), have nobody quicker to
         // ask.
-        world.slow_down(slow, Slowness { sync_us: 100_000, ..Slowness::default() });
+        world.slow_down(slow, Slowness { sync_us: 50_000, ..Slowness::default() });
         run(world, 5);
         assert_eq!(homes_witnessed(world), Regions::NONE.with(0).with(2));
     });

@@ -214,9 +214,9 @@ impl Writer {
 
     /// Says how well this writer's connection keeps up.
     pub fn set_flow(&self, flow: Flow) {
-        let turns = &mut self.link.0.queue.lock().turns;
-        turns.set_flow(self.id, flow);
-        self.link.0.is_congested.store(turns.best_flow() == Flow::Congested, Relaxed);
+        let mut queue = self.link.0.queue.lock();
+        let best_flow = queue.turns.set_flow(self.id, flow);
+        self.link.0.is_congested.store(best_flow == Flow::Congested, Relaxed);
     }
 
     /// Swaps everything queued for `empty` if it is this writer's turn and time to write, and asks
@@ -237,7 +237,6 @@ impl Writer {
             }
             std::mem::swap(&mut queue.frames, empty);
             queue.taken_at = Some(Instant::now());
-            queue.turns.pass();
         }
         queue.turns.wait(self.id, cx.waker());
         !queue.closed

@@ -62,8 +62,7 @@ impl Endpoint {
                     backoff.note_connected();
                     let pair = endpoint.begin_pair(node, welcome.client);
                     if welcome.from.region != endpoint.identity().region {
-                        (1..std::env::var("K")
-                            .map_or(CONNECTIONS_BETWEEN_REGIONS, |k| k.parse().unwrap()))
+                        (1..CONNECTIONS_BETWEEN_REGIONS)
                             .for_each(|_| pair.widen(&dialer, &address));
                     }
                     pair.run(thread.clone(), stream).await

@@ -1,10 +1,10 @@
-//! Whose turn it is to write, among the connections of one link.
+//! Which of a link's connections carries the next batch.
 //!
-//! When TCP loses a packet, all that follows on that connection waits a round trip for it, and the
-//! connection slows down for many more. A link between regions therefore deals its batches to
-//! several connections in turn. A loss then delays only that connection's share of them, and a
-//! connection that has slowed down is passed over. Dealing whole batches adds no packets, as
-//! dividing each batch by shard would. `journal/lossy-links.md` has the measurements.
+//! TCP's rate falls with the square root of its losses, and a machine whose host is busy loses
+//! packets. One connection between two regions can then carry less than players send, and queues
+//! for seconds. So such a link has spare connections, which take the batches while those before
+//! them are backlogged. A healthy link uses only its first, and so keeps its messages in order.
+//! `journal/lossy-links.md` has the measurements.
 
 use std::task::Waker;
 
@@ -24,10 +24,11 @@ pub enum Flow {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WriterId(usize);
 
+/// The writers of one link, one for each of its connections.
 #[derive(Default)]
 pub struct Turns {
     writers: Vec<WriterState>,
-    /// Invariant: no writer has a better flow than this one.
+    /// Invariant: it is the first of the writers with the best flow.
     current: usize,
 }
 
@@ -64,23 +65,15 @@ impl Turns {
         self.writers.iter_mut().filter_map(|writer| writer.waker.take()).for_each(Waker::wake);
     }
 
-    /// Gives the turn to the next of the writers that keep up best. It does not wake that one.
-    pub fn pass(&mut self) {
-        let count = self.writers.len();
-        let others_first = (1..=count).map(|step| (self.current + step) % count);
-        self.current = others_first.min_by_key(|&it| self.writers[it].flow).expect("a writer");
-    }
-
-    pub fn set_flow(&mut self, id: WriterId, flow: Flow) {
+    /// Returns the best flow among all the writers.
+    pub fn set_flow(&mut self, id: WriterId, flow: Flow) -> Flow {
         self.writers[id.0].flow = flow;
-        if self.writers[self.current].flow > self.best_flow() {
-            self.pass();
-            // Senders wake only the writer whose turn it was, and something may be queued.
+        let flows = self.writers.iter().map(|writer| writer.flow);
+        let (best_flow, best) = flows.zip(0..).min().expect("that writer is one");
+        if std::mem::replace(&mut self.current, best) != best {
+            // Senders wake only the writer whose turn it is, and something may be queued already.
             self.take_waker().into_iter().for_each(|(thread, task)| thread.wake(task));
         }
-    }
-
-    pub fn best_flow(&self) -> Flow {
-        self.writers.iter().map(|writer| writer.flow).min().unwrap_or(Flow::Clear)
+        best_flow
     }
 }

@@ -26,6 +26,8 @@ const ANSWERS_BETWEEN_GROUPS: u32 = 4;
 pub struct OwnerWatch {
     shard: ShardId,
     node: Option<NodeId>,
+    /// The last node that was named, even if none is now.
+    last_node: Option<NodeId>,
     silent_ticks: u32,
     /// While it is suspected: how many more checks it must answer.
     answers_needed: Option<u32>,
@@ -33,12 +35,20 @@ pub struct OwnerWatch {
 
 impl OwnerWatch {
     pub fn new(shard: ShardId) -> OwnerWatch {
-        OwnerWatch { shard, node: None, silent_ticks: 0, answers_needed: None }
+        OwnerWatch { shard, node: None, last_node: None, silent_ticks: 0, answers_needed: None }
     }
 
-    /// A new owner is trusted at once.
+    /// A new owner is trusted at once. One that comes back, after its connection had ended or it
+    /// had been avoided, has probably restarted.
     pub fn set_node(&mut self, node: Option<NodeId>) {
-        *self = OwnerWatch { node, ..OwnerWatch::new(self.shard) };
+        let is_back = node.is_some() && node == self.last_node;
+        let (last_node, answers_needed) =
+            (node.or(self.last_node), is_back.then(|| self.answers_after_restart()));
+        *self = OwnerWatch { node, last_node, answers_needed, ..OwnerWatch::new(self.shard) };
+    }
+
+    fn answers_after_restart(&self) -> u32 {
+        ANSWERS_TO_TRUST + u32::from(self.shard % RETURN_GROUPS) * ANSWERS_BETWEEN_GROUPS
     }
 
     pub fn node(&self) -> Option<NodeId> {
@@ -64,8 +74,8 @@ impl OwnerWatch {
         self.silent_ticks = if expects_answer { self.silent_ticks.saturating_add(1) } else { 0 };
         if self.silent_ticks >= SUSPECT_AFTER_TICKS {
             let has_restarted = self.silent_ticks >= RESTARTED_AFTER_TICKS;
-            let group = if has_restarted { u32::from(self.shard % RETURN_GROUPS) } else { 0 };
-            let needed = ANSWERS_TO_TRUST + group * ANSWERS_BETWEEN_GROUPS;
+            let needed =
+                if has_restarted { self.answers_after_restart() } else { ANSWERS_TO_TRUST };
             self.answers_needed = self.answers_needed.max(Some(needed));
         }
         self.silent_ticks >= CHECK_AFTER_TICKS
@@ -95,10 +105,14 @@ mod tests {
 
     #[test]
     fn the_shards_of_an_owner_that_was_long_away_come_back_one_after_another() {
-        let answers_until_trusted = |shard| {
+        let answers_until_trusted = |shard, has_hung_up| {
             let mut watch = OwnerWatch::new(shard);
             watch.set_node(Some(7));
-            (0..RESTARTED_AFTER_TICKS).for_each(|_| _ = watch.tick(true));
+            if has_hung_up {
+                [None, Some(7)].into_iter().for_each(|node| watch.set_node(node));
+            } else {
+                (0..RESTARTED_AFTER_TICKS).for_each(|_| _ = watch.tick(true));
+            }
             let mut answers = 0;
             while watch.trusted().is_none() {
                 while !watch.tick(false) {}
@@ -107,6 +121,9 @@ mod tests {
             }
             answers
         };
-        assert_eq!([0, 1, 7, 8].map(answers_until_trusted), [5, 9, 33, 5]);
+        for has_hung_up in [false, true] {
+            let answers = [0, 1, 7, 8].map(|shard| answers_until_trusted(shard, has_hung_up));
+            assert_eq!(answers, [5, 9, 33, 5]);
+        }
     }
 }

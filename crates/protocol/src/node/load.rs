@@ -166,10 +166,7 @@ impl LoadTracker {
         if let Some(want) = want.filter(|_| self.behind_for >= SAMPLES_TO_CONFIRM) {
             self.count_as_slow(now_us, want);
         }
-        // A record waits for the sync that is under way, and then for its own. Replies come in
-        // order, so the unlucky ones set the latency of all.
-        let disk_us = 2 * self.lag.sync_us;
-        let lag_us = self.lag.cores_us.max(self.lag.stop_us) + disk_us + self.lag.links_us;
+        let lag_us = self.lag.cores_us.max(self.lag.stop_us) + self.lag.sync_us + self.lag.links_us;
         self.slow_by_us = match self.slow_by_us {
             _ if !self.is_slow(now_us) => 0,
             said_us if lag_us > said_us + said_us / 4 => lag_us,

@@ -157,8 +157,9 @@ pub fn better_witnesses(
     (up, ready): (Regions, Regions),
 ) -> Option<Regions> {
     let quorum = majority(core.settings.regions);
-    let answer_us =
-        |region| geography.distance_us(home, region) + health_of(core, cx, region).slow_by_us;
+    let answer_us = |region| {
+        geography.distance_us(home, region) + health_of(core, cx, region).witness_delay_us()
+    };
     let last_answer_us = |regions: Regions| regions.iter().map(answer_us).max().unwrap_or(0);
     let mut candidates: Vec<Region> = up.iter().collect();
     // A voter that is behind may have no room for records, but it is better than one that `home`
@@ -169,7 +170,10 @@ pub fn better_witnesses(
     });
     let best: Regions = candidates.into_iter().take(quorum).collect();
     let is_quicker = last_answer_us(best) + WITNESS_GAIN_US < last_answer_us(current);
-    (best.len() == quorum && (!up.covers(current) || is_quicker)).then_some(best)
+    // However slow a witness is, it is better than one that `home` cannot reach.
+    let is_reached = |regions: Regions| regions.iter().all(|it| geography.reaches(home, it));
+    let is_better = is_quicker || is_reached(best) && !is_reached(current);
+    (best.len() == quorum && (!up.covers(current) || is_better)).then_some(best)
 }
 
 #[cfg(test)]

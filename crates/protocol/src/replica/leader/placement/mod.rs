@@ -34,6 +34,11 @@ const COLD_NODE_SPAN: f64 = 8.0;
 /// The time over which a slow node's shards leave it. It is long enough for a node that fills up
 /// with them to say so, which takes 0.4 s.
 const SHEDDING_SPAN: f64 = 2.0;
+/// In place of that if it cannot keep up. Each moment then adds to the backlog that the next leader
+/// must work off with a cold cache.
+const URGENT_SHEDDING_SPAN: f64 = 0.5;
+/// A node's queues are this long only if they are growing.
+const SWAMPED_FROM_US: u64 = 150_000;
 
 /// Watches where the lead and the witnesses are, and moves them.
 #[derive(Default)]
@@ -126,7 +131,8 @@ impl Rebalancer {
             group.may_take_over(core, transferee) && (!is_lagging || !self.ability.can_commit());
         // But under an overload the log never stops lagging, and moving is the cure. So is it for a
         // region that cannot write at all.
-        let is_worth_a_pause = (alive != up || has_waited(delay + 1.0) && needs_relief(core, cx))
+        let is_pressed = is_swamped(core, cx) || has_waited(delay + 1.0) && needs_relief(core, cx);
+        let is_worth_a_pause = (alive != up || is_pressed)
             && followers.is_log_moving(core)
             && group.may_take_over_soon(core, transferee);
         let is_due = (must_leave || has_waited(delay)) && !self.ability.awaits_news(core, cx.now);
@@ -181,6 +187,12 @@ fn needs_relief(core: &Core, cx: &Context) -> bool {
     own.condition == Condition::Slow || own.load > Load::Light
 }
 
+/// Whether this node is so short of cores or network that it cannot keep up.
+fn is_swamped(core: &Core, cx: &Context) -> bool {
+    let own = costs::health_of(core, cx, core.id.region());
+    own.slow_by_us >= SWAMPED_FROM_US && !own.is_slow_only_to_sync
+}
+
 /// For how many placement delays the lead must have been better off in `to` before it moves there.
 ///
 /// Under load a node's shards move one after another. Each new leader starts with a cold cache, and
@@ -196,7 +208,9 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
     let (first, span) = match own {
         // A node is slow only after more than a second of evidence, so there is nothing to wait
         // for.
-        Condition::Slow => (0.0, if is_busy { SHEDDING_SPAN } else { 0.0 }),
+        Condition::Slow if !is_busy => (0.0, 0.0),
+        Condition::Slow if is_swamped(core, cx) => (0.0, URGENT_SHEDDING_SPAN),
+        Condition::Slow => (0.0, SHEDDING_SPAN),
         // Nodes hear of a death at different times, and for a moment it looks like a link that is
         // down.
         _ if alive != up || !is_busy => (1.0, 0.0),
