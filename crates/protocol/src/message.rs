@@ -24,6 +24,7 @@ use onetrip_commands::Command;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::client::Role;
 use crate::ids::{
     ClientId, Index, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
 };
@@ -156,9 +157,9 @@ pub enum ToReplica {
         /// The view that the client has. The leader sends its own first if that differs.
         view: ViewVersion,
     },
-    /// Asks for the receiver's term, to confirm a read.
+    /// Asks for the receiver's term, to confirm the reads that have begun.
     Probe {
-        /// The read's ticket, which comes back in the answer.
+        /// The ticket of the session's newest read, which comes back in the answer.
         ticket: u64,
     },
     /// Asks who leads. The leader also says how far it has committed.
@@ -169,6 +170,13 @@ impl ToReplica {
     /// Whether it is a witness's copy of a write. Dropping one costs only the fast path.
     pub fn is_only_for_witness(&self) -> bool {
         matches!(self, ToReplica::Write { execute: None, .. })
+    }
+
+    /// The series that it belongs to, if any. Among one client's messages to one replica, each of a
+    /// series makes the earlier ones needless, so a host may drop those that it has yet to send.
+    pub fn series(&self) -> Option<u8> {
+        let ToReplica::Probe { ticket } = *self else { return None };
+        Some(Role::of_ticket(ticket) as u8)
     }
 }
 
@@ -216,12 +224,14 @@ pub enum ClientBody {
         /// the read may have seen a write that was pipelined behind it.
         logged_up_to: Seq,
     },
-    /// From a witness: the record is on its disk. A refusal is silence; the ordered path needs no
-    /// hint.
+    /// From a witness: these records are on its disk. A refusal is silence; the ordered path needs
+    /// no hint.
     Recorded {
-        /// Which write.
+        /// The first write.
         id: OwnWrite,
-        /// The witness's term when it accepted the record.
+        /// How many writes, with consecutive numbers in that one's session.
+        count: u16,
+        /// The witness's term when it accepted the records.
         term: Term,
     },
     /// From any replica: its disk matches the log of `term`'s leader up to `index`.
@@ -239,9 +249,10 @@ pub enum ClientBody {
         index: Index,
     },
     /// From any replica: the answer to a probe. If a majority is still in the leader's term after
-    /// the read began, no later leader can have completed a write before it.
+    /// a read began, no later leader can have completed a write before it.
     Probed {
-        /// Which read.
+        /// This read had begun when the sender looked at its term, and so had the session's reads
+        /// with lower tickets.
         ticket: u64,
         /// The sender's current term.
         term: Term,

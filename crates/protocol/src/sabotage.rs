@@ -109,6 +109,10 @@ breaks! {
     ReadWithoutQuorum,
     /// A read is confirmed by replicas of any term.
     ProbeAnyTerm,
+    /// The answer to a probe confirms reads that began after the probe was sent.
+    ProbeConfirmsLaterReads,
+    /// A witness's answer for a run of writes takes in those between that it has not recorded.
+    RecordedRunSpansGaps,
     /// A read returns an uncommitted write at once.
     ReadUncommitted,
     /// The leader runs a logged request again.

@@ -47,6 +47,7 @@ pub use hello::{ClientKey, NodeIdentity, Preamble, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
+pub use pair::Pairs;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,

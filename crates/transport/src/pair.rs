@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 
-use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
+use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
-use serde::Serialize;
+use parking_lot::RwLockReadGuard;
 use tokio::task::AbortHandle;
 
 use crate::dial::Backoff;
+use crate::endpoint::ClientLinks;
 use crate::{
     Addressee, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL, Stream, connection,
 };
@@ -86,39 +87,9 @@ impl Endpoint {
         self.0.clients.read().by_node.contains_key(&node)
     }
 
-    /// See [`Link::is_congested`].
-    pub fn is_congested_to(&self, node: NodeId) -> bool {
-        self.0.clients.read().by_node.get(&node).is_some_and(|(_, link)| link.is_congested())
-    }
-
-    /// False if it was dropped, as it is while there is no connection.
-    pub fn send_to_node<T: Serialize>(
-        &self,
-        node: NodeId,
-        to: Addressee,
-        shard: ShardId,
-        message: &T,
-    ) -> bool {
-        self.0
-            .clients
-            .read()
-            .by_node
-            .get(&node)
-            .is_some_and(|(_, link)| link.send_one(to, shard, message))
-    }
-
-    /// As [`Endpoint::send_to_node`], but it never reaches a later process of that node.
-    pub fn send_to_gateway<T: Serialize>(
-        &self,
-        gateway: ClientId,
-        shard: ShardId,
-        message: &T,
-    ) -> bool {
-        let links = self.0.clients.read();
-        links
-            .by_client
-            .get(&gateway)
-            .is_some_and(|link| link.send_one(Addressee::Forwarding, shard, message))
+    /// The links that are up now. No connection can begin or end while the result is held.
+    pub fn pairs(&self) -> Pairs<'_> {
+        Pairs(self.0.clients.read())
     }
 
     /// Call about once a second. A connection is found dead only by sending on it, and until the
@@ -160,6 +131,22 @@ impl Endpoint {
 
     fn own_client(&self) -> &dyn LinkEvents {
         &**self.0.own_client.get().expect("no node is paired with before that")
+    }
+}
+
+/// The links to other nodes' clients and replicas. All of a node's threads share the lock on them,
+/// so a sender takes it once for all its messages.
+pub struct Pairs<'a>(RwLockReadGuard<'a, ClientLinks>);
+
+impl Pairs<'_> {
+    /// `None` while there is no connection.
+    pub fn to_node(&self, node: NodeId) -> Option<&Link> {
+        self.0.by_node.get(&node).map(|(_, link)| link)
+    }
+
+    /// As [`Pairs::to_node`], but it never leads to a later process of that node.
+    pub fn to_gateway(&self, gateway: ClientId) -> Option<&Link> {
+        self.0.by_client.get(&gateway)
     }
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use onetrip_protocol::client::Outbox;
 use onetrip_protocol::forwarding::Forwarding;
-use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
+use onetrip_protocol::ids::{ClientId, Region, ShardId};
+use onetrip_protocol::message::ToReplica;
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_transport::{Access, Addressee, ClientKey, Dialer, Endpoint, IoPool, Link, LinkEvents};
 use parking_lot::RwLock;
@@ -115,33 +116,40 @@ impl Links {
     }
 
     /// Queues all of a shard's messages. Any may be lost.
-    ///
-    /// A congested link is spared the copies for witnesses. They are most of its bytes, and a write
-    /// completes by the ordered path without them, whereas the answers and leaders' requests behind
-    /// them have no other way.
     pub fn send<T>(&self, shard: ShardId, out: &mut Outbox<T>) {
+        if out.to_nodes.is_empty() && out.to_owners.is_empty() && out.to_gateways.is_empty() {
+            return;
+        }
         let Some(host) = self.network.host() else {
             let dialed = self.dialed.read();
-            let link_to = |node: NodeId| dialed.get(usize::from(node))?.as_ref();
             for (node, message) in out.to_nodes.drain(..) {
-                if let Some((_, Connection::Own(link))) = link_to(node)
-                    && !(message.is_only_for_witness() && link.is_congested())
-                {
-                    link.send_one(Addressee::Node, shard, &message);
+                if let Some(Some((_, Connection::Own(link)))) = dialed.get(usize::from(node)) {
+                    send_to_replica(link, shard, &message);
                 }
             }
             return;
         };
+        let pairs = host.pairs();
         for (node, message) in out.to_nodes.drain(..) {
-            if !(message.is_only_for_witness() && host.is_congested_to(node)) {
-                host.send_to_node(node, Addressee::Node, shard, &message);
-            }
+            pairs.to_node(node).inspect(|link| send_to_replica(link, shard, &message));
         }
+        let forward = |link: Option<&Link>, message| {
+            link.inspect(|link| _ = link.send_one(Addressee::Forwarding, shard, &message));
+        };
         for (node, message) in out.to_owners.drain(..) {
-            host.send_to_node(node, Addressee::Forwarding, shard, &Forwarding::ToOwner(message));
+            forward(pairs.to_node(node), Forwarding::ToOwner(message));
         }
         for (gateway, message) in out.to_gateways.drain(..) {
-            host.send_to_gateway(gateway, shard, &Forwarding::ToGateway(message));
+            forward(pairs.to_gateway(gateway), Forwarding::ToGateway(message));
         }
+    }
+}
+
+/// A congested link is spared the copies for witnesses. They are most of its bytes, and a write
+/// completes by the ordered path without them, whereas the answers and leaders' requests behind
+/// them have no other way.
+fn send_to_replica(link: &Link, shard: ShardId, message: &ToReplica) {
+    if !(message.is_only_for_witness() && link.is_congested()) {
+        link.send_latest(Addressee::Node, shard, message.series(), message);
     }
 }

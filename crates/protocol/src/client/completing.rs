@@ -10,7 +10,7 @@ use super::pending::{Id, Kind, Waiter};
 use super::voters::ByVoter;
 use super::{Completion, Failure, Outbox, Path, ShardClient};
 use crate::forwarding::Ending;
-use crate::ids::{Index, Now, ReplicaId, Term};
+use crate::ids::{Index, Now, ReplicaId, Seq, Term};
 use crate::message::{ClientBody, CommitRule, FastPath, Position, ToClient, View, WriteResult};
 use crate::sabotage::{Break, broken};
 
@@ -68,13 +68,15 @@ impl<T> ShardClient<T> {
                     self.confirm(Id::Read(ticket), from, position.view.term, out);
                 }
             }
-            ClientBody::Recorded { id, term } => {
+            ClientBody::Recorded { id, count, term } => {
                 let term = if broken(Break::MixTerms) { self.term() } else { term };
-                self.confirm(Id::Write(id.seq), from, term, out);
+                for seq in (id.seq..=Seq::MAX).take(count.into()) {
+                    self.confirm(Id::Write(seq), from, term, out);
+                }
             }
             ClientBody::Probed { ticket, term } => {
                 let term = if broken(Break::ProbeAnyTerm) { self.term() } else { term };
-                self.confirm(Id::Read(ticket), from, term, out);
+                self.confirm_reads(ticket, from, term, out);
             }
             ClientBody::Matched { term, index } => {
                 let term = if broken(Break::DirectAckAnyTerm) { self.term() } else { term };
@@ -120,6 +122,7 @@ impl<T> ShardClient<T> {
             self.admission.note_new_leader();
         }
         self.progress.matched = view.reindex(&old, self.progress.matched);
+        self.probed = view.reindex(&old, self.probed);
         self.pending
             .values_mut()
             .for_each(|pending| pending.confirmed = view.reindex(&old, pending.confirmed));
@@ -139,6 +142,7 @@ impl<T> ShardClient<T> {
             self.pending.values_mut().for_each(|pending| pending.confirmed = Default::default());
         }
         self.progress.by_leader = 0;
+        self.probed = Default::default();
         self.awaiting_order.clear();
         self.held_reply_bytes = 0;
         self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream()));
@@ -204,6 +208,22 @@ impl<T> ShardClient<T> {
         {
             pending.confirmed[voter] = true;
             self.try_complete(id, out);
+        }
+    }
+
+    /// Notes that a voter was in `term` after the read `through` had begun. Tickets are given out
+    /// in order, so the earlier reads had begun too. A later read may have begun after the voter
+    /// answered, when a new leader had completed a write, so the answer says nothing about it.
+    fn confirm_reads(&mut self, through: u64, from: ReplicaId, term: Term, out: &mut Outbox<T>) {
+        let Some(voter) = self.voter_index(from, term) else { return };
+        let newest = self.next_ticket - 1;
+        let through =
+            if broken(Break::ProbeConfirmsLaterReads) { newest } else { through.min(newest) };
+        let confirmed = self.probed[voter];
+        self.probed[voter] = confirmed.max(through);
+        let Some((Id::Read(oldest), _)) = self.pending.reads().next() else { return };
+        for ticket in oldest.max(confirmed + 1)..=through {
+            self.confirm(Id::Read(ticket), from, term, out);
         }
     }
 

@@ -49,6 +49,7 @@ pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
+use self::voters::ByVoter;
 use crate::codec;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
@@ -107,6 +108,9 @@ pub struct ShardClient<T> {
     /// Answered requests, by the index that completes them.
     awaiting_order: BTreeSet<(Index, Id)>,
     progress: Progress,
+    /// The highest ticket that each voter has confirmed in the view's term. Invariant: every
+    /// pending read up to it has that voter in its `confirmed`.
+    probed: ByVoter<u64>,
     hints: Hints,
     admission: Admission,
     answers: Answers,
@@ -144,6 +148,7 @@ impl<T> ShardClient<T> {
             open_reads: HashMap::default(),
             awaiting_order: BTreeSet::new(),
             progress: Progress::default(),
+            probed: Default::default(),
             admission: Admission::default(),
             answers: Answers::default(),
             leader_heard_us: 0,

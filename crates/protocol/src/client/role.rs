@@ -30,13 +30,17 @@ impl Role {
                 Some(Role::of_birth(id.born_ms))
             }
             ClientBody::ReadValue { ticket, .. } | ClientBody::Probed { ticket, .. } => {
-                Some(if ticket < FIRST_STEP_TICKET { Role::Plain } else { Role::Steps })
+                Some(Role::of_ticket(ticket))
             }
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
             | ClientBody::Full => None,
         }
+    }
+
+    pub(crate) fn of_ticket(ticket: u64) -> Role {
+        if ticket < FIRST_STEP_TICKET { Role::Plain } else { Role::Steps }
     }
 
     /// The roles take alternate milliseconds.

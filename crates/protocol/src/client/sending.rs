@@ -59,9 +59,9 @@ impl<T> ShardClient<T> {
                 let voters = view
                     .counted()
                     .filter(|&voter| voter != view.leader || pending.answer.is_some());
-                out.to_nodes.extend(
-                    voters.map(|voter| (voter.node(), ToReplica::Probe { ticket: read.ticket })),
-                );
+                // A probe may take the place of an earlier one, so even a repeat names the newest.
+                let probe = ToReplica::Probe { ticket: self.next_ticket - 1 };
+                out.to_nodes.extend(voters.map(|voter| (voter.node(), probe.clone())));
             }
         }
     }

@@ -32,7 +32,7 @@ pub use self::io::*;
 use self::leader::Leader;
 use self::raft::{Log, Raft, Role};
 use self::retention::Retention;
-use self::saving::{Reply, Saves};
+use self::saving::Saves;
 use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
 use crate::codec;
@@ -230,12 +230,12 @@ impl Replica {
         match core.witness.record(term, request, bytes) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;
-                let accepted = ClientBody::Recorded { id: id.into(), term };
                 if is_hasty || broken(Break::AcceptBeforeSync) {
+                    let accepted = ClientBody::Recorded { id: id.into(), count: 1, term };
                     return core.tell_client(cx, id.session.client, accepted);
                 }
                 // A repeat waits too: its first copy may not be on disk yet.
-                self.saves.send_when_synced(Reply::Client(id.session.client, accepted));
+                self.saves.accept_when_synced(id, term);
             }
             Err(witness::Refusal::Conflict) => core.counters.witness_conflicts += 1,
             Err(witness::Refusal::Full) => core.counters.witness_full += 1,

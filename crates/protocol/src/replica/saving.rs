@@ -6,15 +6,16 @@ use std::collections::VecDeque;
 use super::raft::{Entry, Message, MessageType, Raft, Ready, Role};
 use super::{Context, Core, Replica, Save, Task, vote_piggyback};
 use crate::entry::{self, Op};
-use crate::ids::{ClientId, Index, ReplicaId, Term};
+use crate::ids::{ClientId, Index, ReplicaId, RequestId, Term};
 use crate::message::{ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
 /// A message that may have to wait for the disk.
-pub enum Reply {
+enum Reply {
     Client(ClientId, ClientBody),
-    Peer(ReplicaId, PeerBody),
+    /// Boxed, because it is several times as large as the other kind, and far rarer.
+    Peer(ReplicaId, Box<PeerBody>),
 }
 
 /// The saves that the host has been given, and the replies that wait for them.
@@ -45,9 +46,27 @@ impl Saves {
         Saves { last_number: 0, synced_term, unsaved: Vec::new(), in_flight: VecDeque::new() }
     }
 
-    /// Sends `reply` once all that the replica has done so far is on disk.
-    pub fn send_when_synced(&mut self, reply: Reply) {
-        self.unsaved.push(reply);
+    /// Sends `body` once all that the replica has done so far is on disk.
+    pub fn send_when_synced(&mut self, to: ReplicaId, body: PeerBody) {
+        self.unsaved.push(Reply::Peer(to, Box::new(body)));
+    }
+
+    /// Tells a client, once that is so, that the record of its write is on disk. A session's writes
+    /// mostly arrive in runs, and one answer serves a whole run.
+    pub fn accept_when_synced(&mut self, write: RequestId, in_term: Term) {
+        if let Some(Reply::Client(client, ClientBody::Recorded { id, count, term })) =
+            self.unsaved.last_mut()
+            && (id.of(*client).session, *term) == (write.session, in_term)
+            && let Some(distance) = write.seq.checked_sub(id.seq)
+            && (distance == u64::from(*count)
+                || distance > u64::from(*count) && broken(Break::RecordedRunSpansGaps))
+            && let Ok(longer) = u16::try_from(distance.saturating_add(1))
+        {
+            *count = longer;
+            return;
+        }
+        let accepted = ClientBody::Recorded { id: write.into(), count: 1, term: in_term };
+        self.unsaved.push(Reply::Client(write.session.client, accepted));
     }
 
     /// The term that a restart would find on disk.
@@ -159,7 +178,7 @@ impl Replica {
                 let (to, question) =
                     (ReplicaId(message.to), vote_piggyback::early_question(core, &message));
                 self.saves.unsaved.push(to_peer(message));
-                self.saves.unsaved.extend(question.map(|question| Reply::Peer(to, question)));
+                question.into_iter().for_each(|question| self.saves.send_when_synced(to, question));
             }
         }
         if let Some((term, index)) = matched
@@ -192,17 +211,17 @@ impl Replica {
 }
 
 fn to_peer(message: Message) -> Reply {
-    Reply::Peer(ReplicaId(message.to), PeerBody::Raft(message))
+    Reply::Peer(ReplicaId(message.to), Box::new(PeerBody::Raft(message)))
 }
 
 fn send(core: &Core, cx: &mut Context, reply: Reply) {
     match reply {
         Reply::Client(client, body) => core.tell_client(cx, client, body),
-        Reply::Peer(to, PeerBody::Raft(message))
-            if message.msg_type == MessageType::MsgSnapshot =>
-        {
-            cx.out.tasks.push(Task::SendSnapshot { to, term: message.term });
-        }
-        Reply::Peer(to, body) => core.tell_peer(cx, to, body),
+        Reply::Peer(to, body) => match *body {
+            PeerBody::Raft(message) if message.msg_type == MessageType::MsgSnapshot => {
+                cx.out.tasks.push(Task::SendSnapshot { to, term: message.term });
+            }
+            body => core.tell_peer(cx, to, body),
+        },
     }
 }

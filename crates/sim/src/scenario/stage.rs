@@ -44,6 +44,7 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.forwards = true;
                 setup.gateways.push(words.number(&value[1..]) as u8);
             }
+            ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,

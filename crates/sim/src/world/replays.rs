@@ -44,8 +44,11 @@ impl Replays {
 
     pub fn note_answer(&mut self, shard: ShardId, client: ClientId, answer: &ToClient) {
         match answer.body {
-            ClientBody::Recorded { id, term } => {
-                _ = self.recorded.insert(((shard, id.of(client), term), answer.from))
+            ClientBody::Recorded { id, count, term } => {
+                for seq in (id.seq..=u64::MAX).take(count.into()) {
+                    let id = RequestId { seq, ..id.of(client) };
+                    self.recorded.insert(((shard, id, term), answer.from));
+                }
             }
             ClientBody::Committed { term, index } => {
                 let known = self.committed.entry((shard, term)).or_default();
