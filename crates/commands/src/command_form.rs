@@ -92,8 +92,40 @@ impl Serialize for KeysOf<'_> {
     }
 }
 
+/// A decoded [`Command`] whose program is still in the message. A witness looks only at the keys,
+/// and need not pay for a copy of the rest.
+pub struct CommandRef<'a> {
+    pub keys: Vec<Key>,
+    read_only: bool,
+    program: &'a [u8],
+}
+
+impl From<CommandRef<'_>> for Command {
+    fn from(CommandRef { keys, read_only, program }: CommandRef) -> Command {
+        Command { keys, read_only, program: Bytes::copy_from_slice(program) }
+    }
+}
+
+impl AsRef<[Key]> for CommandRef<'_> {
+    fn as_ref(&self) -> &[Key] {
+        &self.keys
+    }
+}
+
+impl AsRef<[Key]> for Command {
+    fn as_ref(&self) -> &[Key] {
+        &self.keys
+    }
+}
+
 impl<'de> Deserialize<'de> for Command {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Command, D::Error> {
+        CommandRef::deserialize(deserializer).map(Command::from)
+    }
+}
+
+impl<'de> Deserialize<'de> for CommandRef<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CommandRef<'de>, D::Error> {
         deserializer.deserialize_tuple(3, Parts)
     }
 }
@@ -101,18 +133,18 @@ impl<'de> Deserialize<'de> for Command {
 struct Parts;
 
 impl<'de> Visitor<'de> for Parts {
-    type Value = Command;
+    type Value = CommandRef<'de>;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a command")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Command, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<CommandRef<'de>, A::Error> {
         let missing = || A::Error::custom("a part of the command is missing");
         let read_only = parts.next_element()?.ok_or_else(missing)?;
-        let program: Bytes = parts.next_element()?.ok_or_else(missing)?;
-        let keys = parts.next_element_seed(KeysBeside(&program))?.ok_or_else(missing)?;
-        Ok(Command { keys, read_only, program })
+        let program: &[u8] = parts.next_element()?.ok_or_else(missing)?;
+        let keys = parts.next_element_seed(KeysBeside(program))?.ok_or_else(missing)?;
+        Ok(CommandRef { keys, read_only, program })
     }
 }
 

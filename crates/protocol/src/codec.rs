@@ -5,8 +5,8 @@
 //! variant only at the end.
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use postcard::ser_flavors::Flavor;
+use serde::{Deserialize, Serialize};
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -18,7 +18,35 @@ pub struct Malformed {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Append(buffer)).expect("writing to memory cannot fail");
+}
+
+/// Most of what is encoded is varints, and a call to copy so few bytes costs more than they do.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        const LONGEST_VARINT_BYTES: usize = 10;
+        if bytes.len() <= LONGEST_VARINT_BYTES {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Encodes `value`.
@@ -31,12 +59,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 }
 
 /// Decodes one value from the front of `bytes`, and returns what follows it.
-pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed { what: std::any::type_name::<T>() })
 }
 
 /// Decodes a value that must fill `bytes` exactly.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),
         _ => Err(Malformed { what: std::any::type_name::<T>() }),

@@ -28,6 +28,7 @@ use smallvec::SmallVec;
 
 use crate::codec::{self, put_varint, take_varint};
 use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
+use crate::inline_bytes::InlineBytes;
 use crate::replica::raft;
 use crate::state::IncomingVoter;
 use crate::tokens::TokenOp;
@@ -45,7 +46,7 @@ pub enum Op {
         /// Its client has had the replies to all the session's writes below this.
         completed_below: Seq,
         /// The encoded reply, which a repeat of the request gets too.
-        reply: Bytes,
+        reply: InlineBytes,
     },
     /// Every write completed in an earlier term is in the log before this.
     Barrier,
@@ -289,7 +290,7 @@ pub fn ops(data: &[u8]) -> impl Iterator<Item = Op> {
             kept if kept & 1 == 1 => &all[kept_until - (kept >> 1)..kept_until],
             own => rest.split_off(..own >> 1).expect("a whole reply"),
         };
-        Some(Op::Write { id, completed_below, reply: Bytes::copy_from_slice(reply) })
+        Some(Op::Write { id, completed_below, reply: reply.into() })
     })
 }
 
@@ -326,12 +327,12 @@ mod tests {
                     seq: turn,
                 },
                 completed_below: [0, turn, u64::MAX][turn as usize % 3],
-                reply: vec![7; turn as usize].into(),
+                reply: vec![7; turn as usize][..].into(),
             };
             let keep = |turn| {
                 Op::Token(TokenOp::Keep {
                     id: TokenId::of(&Key::user(b"k")),
-                    header: vec![7; turn as usize % 9 * 50].into(),
+                    header: vec![7; turn as usize % 9 * 50][..].into(),
                 })
             };
             let logged: Vec<Op> =

@@ -41,6 +41,7 @@ pub mod forwarding;
 pub mod geography;
 pub mod health;
 pub mod ids;
+pub mod inline_bytes;
 pub mod message;
 pub mod node;
 mod peer_form;

@@ -19,12 +19,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::Command;
+use onetrip_commands::{Command, CommandRef, Key};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::client::Role;
+use crate::codec;
 use crate::ids::{
     ClientId, Index, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
 };
@@ -34,7 +35,7 @@ use crate::state::IncomingVoter;
 
 /// A write. Its bytes never change on a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
+pub struct Request<C = Command> {
     /// Names the write for good, so that a repeat is recognised.
     pub id: RequestId,
     /// Every write of the session below this has completed, so its stored reply can go.
@@ -47,7 +48,7 @@ pub struct Request {
     /// Set if a gateway forwarded it.
     pub origin: Option<Origin>,
     /// What to run. Its keys are sorted, and are all that a witness looks at.
-    pub command: Command,
+    pub command: C,
 }
 
 /// A forwarded request's identity at its gateway, which outlives the session that carries it.
@@ -73,9 +74,34 @@ impl Origin {
 }
 
 impl Request {
+    /// As [`codec::encode`], but it guesses the size. Counting would search the program for the
+    /// keys a second time.
+    pub fn encode(&self) -> Bytes {
+        const USUAL_OTHER_BYTES: usize = 96;
+        let mut buffer = Vec::with_capacity(self.command.program.len() + USUAL_OTHER_BYTES);
+        codec::encode_into(self, &mut buffer);
+        // A guess that was too low has doubled the buffer, and only its length is ever charged.
+        buffer.shrink_to(buffer.len() + USUAL_OTHER_BYTES);
+        buffer.into()
+    }
+}
+
+impl From<Request<CommandRef<'_>>> for Request {
+    fn from(request: Request<CommandRef>) -> Request {
+        let Request { id, completed_below, follows, region, origin, command } = request;
+        Request { id, completed_below, follows, region, origin, command: command.into() }
+    }
+}
+
+impl<C: AsRef<[Key]>> Request<C> {
+    /// Its command's keys.
+    pub fn keys(&self) -> &[Key] {
+        self.command.as_ref()
+    }
+
     /// Whether an honest client could have made it. Replicas ignore any other.
     pub fn is_well_formed(&self, regions: usize) -> bool {
-        let keys = &self.command.keys;
+        let keys = self.keys();
         usize::from(self.region) < regions
             && self.completed_below <= self.id.seq
             && self.id.session.born_ms < u64::MAX
@@ -137,14 +163,14 @@ pub struct View {
     pub witnesses: Vec<Regions>,
 }
 
-/// From a client to a replica.
+/// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToReplica {
+pub enum ToReplica<B = Bytes> {
     /// Asks the receiver to record a write, to run it, or both.
     Write {
         /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it
         /// is.
-        request: Bytes,
+        request: B,
         /// Set if the receiver should record it as a witness.
         record: bool,
         /// Set if the client takes the receiver for the leader.

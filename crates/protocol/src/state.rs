@@ -13,13 +13,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
-
 use serde::{Deserialize, Serialize};
 
 use crate::by_seq::BySeq;
 use crate::entry::Op;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
+use crate::inline_bytes::InlineBytes;
 use crate::message::WriteResult;
 use crate::sabotage::{Break, broken};
 use crate::seq_set::SeqSet;
@@ -89,7 +88,7 @@ struct Session {
     /// Every write below this has completed, and so is in this log.
     completed_below: Seq,
     /// Invariant: each logged write from `completed_below` on is either here or in `stored`.
-    replies: BySeq<Bytes>,
+    replies: BySeq<InlineBytes>,
     /// The [`reply_cost`] of `replies`.
     reply_bytes: usize,
     /// The writes whose replies are in cells.
@@ -99,7 +98,7 @@ struct Session {
 }
 
 /// About what a reply in the state takes of memory.
-pub fn reply_cost(reply: &Bytes) -> usize {
+pub fn reply_cost(reply: &[u8]) -> usize {
     32 + reply.len()
 }
 
@@ -219,7 +218,7 @@ impl State {
             return DedupStatus::New;
         };
         match session.replies.get(id.seq) {
-            Some(reply) => DedupStatus::Decided(WriteResult::Reply(reply.clone())),
+            Some(reply) => DedupStatus::Decided(WriteResult::Reply(reply.into())),
             None if id.seq < session.completed_below => DedupStatus::Completed,
             None if session.stored.contains(id.seq) => DedupStatus::Stored,
             None if session.closed => DedupStatus::Decided(WriteResult::SessionClosed),
@@ -268,7 +267,7 @@ impl State {
     }
 
     /// Those in the state itself, in order.
-    pub fn replies_of(&self, id: SessionId) -> impl Iterator<Item = (Seq, &Bytes)> {
+    pub fn replies_of(&self, id: SessionId) -> impl Iterator<Item = (Seq, &InlineBytes)> {
         self.sessions.get(&id).into_iter().flat_map(|session| session.replies.iter(None))
     }
 

@@ -50,10 +50,10 @@ impl Validator {
             require(earlier_bytes <= 2 * FRAME_TARGET_BYTES, "a frame that should have been cut")?;
             earlier_bytes += MIN_ITEM_HEADER_BYTES + message.len();
             require(shard < self.shards, "a message for a shard that does not exist")?;
-            match codec::decode(message)? {
+            match codec::decode::<ToReplica<&[u8]>>(message)? {
                 ToReplica::Write { request, .. } => {
                     let Request { id, completed_below, follows, region, origin, command } =
-                        codec::decode(&request)?;
+                        codec::decode(request)?;
                     require(origin.is_none(), FORWARDED)?;
                     require(
                         completed_below <= id.seq && usize::from(region) < MAX_REGIONS,

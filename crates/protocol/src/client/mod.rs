@@ -50,7 +50,6 @@ use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 use self::voters::ByVoter;
-use crate::codec;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
 use crate::message::{Origin, Read, Request, ToReplica, View};
@@ -286,7 +285,7 @@ impl<T> ShardClient<T> {
         let needs_other_shards = Step::needs_other_shards(&command);
         let request =
             Request { id, completed_below, follows, region: self.region, origin, command };
-        let encoded = codec::encode(&request);
+        let encoded = request.encode();
         let (bytes, is_read) = (encoded.len(), request.command.read_only);
         let is_unwitnessed = Step::is_unwitnessed(&request.command);
         let keys = request.command.keys;

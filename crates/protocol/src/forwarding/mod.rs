@@ -14,6 +14,7 @@
 //! Invariant: a write is sent to an owner at most once, as its first copy. So if the owner refuses
 //! it before it has been taken back, it will never run.
 
+mod by_key;
 mod message;
 mod table;
 mod watch;

@@ -1,10 +1,9 @@
 //! A gateway's incomplete forwarded requests to one shard, by number and by stream and key.
 
-use std::collections::BTreeSet;
-
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
+use super::by_key::ByKey;
 use crate::client::{Numbered, stream_key};
 use crate::ids::{Seq, SessionId};
 
@@ -37,7 +36,7 @@ impl<T> Entry<T> {
 pub struct Table<T> {
     entries: Numbered<Entry<T>>,
     /// Each entry, under a hash of its stream with each of its keys.
-    by_key: BTreeSet<(u64, Seq)>,
+    by_key: ByKey,
     bytes: usize,
 }
 
@@ -49,16 +48,16 @@ fn ordered_keys(command: &Command) -> impl Iterator<Item = &Key> {
 
 impl<T> Default for Table<T> {
     fn default() -> Table<T> {
-        Table { entries: Numbered::default(), by_key: BTreeSet::new(), bytes: 0 }
+        Table { entries: Numbered::default(), by_key: ByKey::default(), bytes: 0 }
     }
 }
 
 impl<T> Table<T> {
     /// `number` must be one more than the last.
     pub fn insert(&mut self, number: Seq, entry: Entry<T>) {
-        self.by_key.extend(
-            ordered_keys(&entry.command).map(|key| (stream_key(entry.stream, key), number)),
-        );
+        for key in ordered_keys(&entry.command) {
+            self.by_key.insert(stream_key(entry.stream, key), number);
+        }
         self.bytes += entry.bytes();
         self.entries.insert(number, entry);
     }
@@ -66,7 +65,7 @@ impl<T> Table<T> {
     pub fn remove(&mut self, number: Seq) -> Option<Box<Entry<T>>> {
         let entry = self.entries.remove(number)?;
         for key in ordered_keys(&entry.command) {
-            self.by_key.remove(&(stream_key(entry.stream, key), number));
+            self.by_key.remove(stream_key(entry.stream, key), number);
         }
         self.bytes -= entry.bytes();
         Some(entry)
@@ -103,11 +102,7 @@ impl<T> Table<T> {
             let entry = self.get(earlier).expect("only entries are indexed");
             entry.stream == stream && entry.command.keys.binary_search(key).is_ok()
         };
-        self.by_key
-            .range((hash, 0)..(hash, number))
-            .rev()
-            .map(|&(_, earlier)| earlier)
-            .find(is_on_key)
+        self.by_key.below(hash, number).find(is_on_key)
     }
 
     /// The entries that a command of `stream` with this number comes right behind, in order.

@@ -25,6 +25,9 @@ mod witness;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use onetrip_commands::CommandRef;
+
 use self::applying::Applier;
 use self::election::Election;
 use self::handoff::Handoff;
@@ -172,31 +175,37 @@ impl Replica {
     }
 
     /// Acts on a client's message. One that is malformed, or speaks for another client, is dropped.
-    pub fn handle_client(&mut self, cx: &mut Context, from: ClientId, message: ToReplica) {
+    pub fn handle_client(
+        &mut self,
+        cx: &mut Context,
+        from: ClientId,
+        message: ToReplica<impl AsRef<[u8]>>,
+    ) {
         let core = &mut self.core;
         if !core.has_state() {
             return;
         }
         match message {
             ToReplica::Write { request: bytes, record, execute } => {
-                let Ok(request) = codec::decode::<Request>(&bytes) else { return };
+                let bytes = bytes.as_ref();
+                let Ok(request) = codec::decode::<Request<CommandRef>>(bytes) else { return };
                 if request.id.session.client != from
                     || !request.is_well_formed(core.settings.regions)
                 {
                     return;
                 }
                 if record {
-                    self.record(cx, &request, &bytes);
+                    self.record(cx, &request, bytes);
                 }
                 match (execute, &mut self.leader) {
                     (Some(execute), Some(leader)) => {
-                        leader.handle_write(&mut self.core, cx, request, execute)
+                        leader.handle_write(&mut self.core, cx, request.into(), execute)
                     }
-                    (Some(_), None) => self.forward_to_transferee(
-                        cx,
-                        from,
-                        ToReplica::Write { request: bytes, record: false, execute },
-                    ),
+                    (Some(_), None) => {
+                        let request = Bytes::copy_from_slice(bytes);
+                        let write = ToReplica::Write { request, record: false, execute };
+                        self.forward_to_transferee(cx, from, write)
+                    }
                     (None, _) => {}
                 }
             }
@@ -218,7 +227,7 @@ impl Replica {
 
     /// The witness's part in a write. A refusal is not sent: the write then completes by the
     /// ordered path, for which the client is waiting anyway.
-    fn record(&mut self, cx: &mut Context, request: &Request, bytes: &[u8]) {
+    fn record(&mut self, cx: &mut Context, request: &Request<CommandRef>, bytes: &[u8]) {
         let core = &mut self.core;
         let (id, term) = (request.id, core.term());
         // Nothing would ever drop the record of a request that is already committed.
@@ -227,7 +236,7 @@ impl Replica {
         }
         let is_hasty =
             broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
-        match core.witness.record(term, request, bytes) {
+        match core.witness.record(term, id, request.keys(), bytes) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;
                 if is_hasty || broken(Break::AcceptBeforeSync) {

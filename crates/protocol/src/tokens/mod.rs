@@ -23,13 +23,13 @@ mod packs;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use bytes::Bytes;
 use onetrip_commands::token::TokenId;
 use serde::{Deserialize, Serialize};
 
 pub use self::index::Index;
 pub use self::packs::SavedTokens;
 pub(crate) use self::packs::{Packs, Tokens};
+use crate::inline_bytes::InlineBytes;
 
 /// Loose tokens are counted in this many groups, which bounds what they add to the state.
 const LOOSE_GROUPS: u16 = 4_096;
@@ -44,7 +44,7 @@ pub enum TokenOp {
         /// Which token.
         id: TokenId,
         /// What is kept with it, which ends with the first reply.
-        header: Bytes,
+        header: InlineBytes,
     },
     /// Closes the open pack, which must have records, and opens the next.
     SealPack,

@@ -134,7 +134,7 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 fn probe(shards: &Shards, ticket: u64) {
     shards.client_frame(
         shards.host.endpoint.client_id(),
-        Batch::of(0, &ToReplica::Probe { ticket }).into(),
+        Batch::of(0, &ToReplica::<Bytes>::Probe { ticket }).into(),
     );
 }
 
@@ -142,7 +142,7 @@ fn probe(shards: &Shards, ticket: u64) {
 fn messages_that_do_not_decode_or_name_no_shard_are_dropped() {
     let dir = tempfile::tempdir().unwrap();
     let (shards, probed) = start(dir.path());
-    let mut batch = Batch::of(9, &ToReplica::Probe { ticket: 1 });
+    let mut batch = Batch::of(9, &ToReplica::<Bytes>::Probe { ticket: 1 });
     [&b""[..], b"\xff\xff\xff", b"\x01\x02"]
         .iter()
         .for_each(|garbage| batch.push_encoded(0, garbage));

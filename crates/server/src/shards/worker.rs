@@ -12,7 +12,7 @@ use onetrip_commands::Executor;
 use onetrip_pacing::Pacer;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
-use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient};
+use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
@@ -208,9 +208,13 @@ impl Worker {
         for (shard, bytes) in arrival.frame.slices_for(Addressee::Node) {
             let Some(hosted) = of_shard(&mut self.replicas, shard) else { continue };
             let handled = match arrival.source {
-                Source::Client(client) => codec::decode(bytes).ok().map(|message| {
-                    hosted.step(&mut step, |replica, cx| replica.handle_client(cx, client, message))
-                }),
+                Source::Client(client) => {
+                    codec::decode::<ToReplica<&[u8]>>(bytes).ok().map(|message| {
+                        hosted.step(&mut step, |replica, cx| {
+                            replica.handle_client(cx, client, message)
+                        })
+                    })
+                }
                 Source::Peer(node, _) => codec::decode::<PeerMessage>(bytes)
                     .ok()
                     .filter(|message| message.from.node() == node)

@@ -63,7 +63,7 @@ async fn native_clients_share_one_budget_for_their_buffers() {
 async fn a_frame_of_countless_messages_reaches_no_shard() {
     let mut node = TestNode::start(0, Security::default());
     let (mut hog, mut batch) = (client(&node).await, Batch::default());
-    (0..200_000).for_each(|_| batch.push(0, &ToReplica::AskView));
+    (0..200_000).for_each(|_| batch.push(0, &ToReplica::<&[u8]>::AskView));
     hog.write_all(&frame(batch.as_bytes())).await.unwrap();
     tokio::select! {
         _ = node.next() => panic!("it was passed on"),

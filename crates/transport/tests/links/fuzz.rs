@@ -71,8 +71,8 @@ fn fuzzed_frames_and_messages_never_panic() {
     for (_, message) in Frame::from(batch).slices() {
         for seed in 0..50_000 {
             let bytes = mutate(message, &mut StdRng::seed_from_u64(seed));
-            if let Ok(ToReplica::Write { request, .. }) = codec::decode(&bytes) {
-                decoded += usize::from(codec::decode::<Request>(&request).is_ok());
+            if let Ok(ToReplica::<&[u8]>::Write { request, .. }) = codec::decode(&bytes) {
+                decoded += usize::from(codec::decode::<Request>(request).is_ok());
             }
             decoded += usize::from(codec::decode::<PeerMessage>(&bytes).is_ok());
             decoded += usize::from(codec::decode::<ToClient>(&bytes).is_ok());

@@ -20,6 +20,7 @@ mod pool;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use onetrip_commands::{CommandRef, Key};
 
 use self::arena::Arena;
 use self::pool::{Pool, Record};
@@ -34,6 +35,8 @@ use crate::state::State;
 /// What a record is charged beyond its body, for its place in the maps.
 const RECORD_OVERHEAD: usize = 128;
 const ORPHANS_PER_OFFER: usize = 256;
+/// What the open batch keeps of the room that a burst has given it.
+const KEPT_BATCH_BYTES: usize = 64 << 10;
 
 /// Why a write was not recorded. Its client is told nothing, and waits for the ordered path.
 pub enum Refusal {
@@ -98,9 +101,9 @@ impl Witness {
             }
             let mut rest = &batch[..];
             while !rest.is_empty() {
-                let (term, body): (Term, Bytes);
+                let (term, body): (Term, &[u8]);
                 ((term, body), rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
-                let request: Request = codec::decode(&body).map_err(|_| damaged())?;
+                let request: Request<CommandRef> = codec::decode(body).map_err(|_| damaged())?;
                 let is_repeat =
                     witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
                 if term >= state.barrier_term
@@ -108,7 +111,7 @@ impl Witness {
                     && !is_repeat
                     && !broken(Break::DropOnRestart)
                 {
-                    witness.insert(term, &request, &body);
+                    witness.insert(term, request.id, request.keys(), body);
                 }
             }
             witness.close_batch(now);
@@ -129,12 +132,19 @@ impl Witness {
     /// Records a write, whose encoding is `body`. The client may finish on our answer, so the
     /// caller may say "accepted" only once the next save is synced. That holds for a repeat too,
     /// since its first copy may not be on disk yet.
-    pub fn record(&mut self, term: Term, request: &Request, body: &[u8]) -> Result<(), Refusal> {
+    pub fn record(
+        &mut self,
+        term: Term,
+        id: RequestId,
+        keys: &[Key],
+        body: &[u8],
+    ) -> Result<(), Refusal> {
         if let Some(pool) = self.pools.get(&term) {
-            if pool.get(request.id).is_some() {
+            if pool.get(id).is_some() {
                 return Ok(());
             }
-            if pool.conflicts_with(&self.arena, request) && !broken(Break::WitnessIgnoresConflicts)
+            if pool.conflicts_with(&self.arena, id.session, keys)
+                && !broken(Break::WitnessIgnoresConflicts)
             {
                 return Err(Refusal::Conflict);
             }
@@ -147,7 +157,7 @@ impl Witness {
         }
         codec::encode_into(&(term, body.len()), &mut self.unsaved);
         self.unsaved.extend_from_slice(body);
-        self.insert(term, request, body);
+        self.insert(term, id, keys, body);
         Ok(())
     }
 
@@ -160,10 +170,10 @@ impl Witness {
         self.batches.push_back(Batch::default());
     }
 
-    fn insert(&mut self, term: Term, request: &Request, body: &[u8]) {
+    fn insert(&mut self, term: Term, id: RequestId, keys: &[Key], body: &[u8]) {
         let record = Record::new(self.arena.put(body), self.open_batch() as u32);
         let pool = self.pools.entry(term).or_insert_with(|| Pool::new(self.key_hashes));
-        pool.insert(&self.arena, request, record);
+        pool.insert(&self.arena, id, keys, record);
         self.batches.back_mut().expect("one is always open").live += 1;
         self.records += 1;
     }
@@ -173,7 +183,11 @@ impl Witness {
         (!self.unsaved.is_empty()).then(|| {
             let number = self.open_batch();
             self.close_batch(now);
-            (number, std::mem::take(&mut self.unsaved).into())
+            // One copy of the right size costs less than growing a new buffer in every round.
+            let batch = Bytes::copy_from_slice(&self.unsaved);
+            self.unsaved.clear();
+            self.unsaved.shrink_to(KEPT_BATCH_BYTES);
+            (number, batch)
         })
     }
 

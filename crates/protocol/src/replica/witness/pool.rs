@@ -6,7 +6,7 @@ use std::ops::Bound;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use onetrip_commands::Key;
+use onetrip_commands::{CommandRef, Key};
 use smallvec::SmallVec;
 
 use super::arena::{Arena, Span};
@@ -41,10 +41,8 @@ impl Record {
     }
 
     fn keys(&self, arena: &Arena) -> Vec<Key> {
-        codec::decode::<Request>(arena.get(self.body))
-            .expect("it was decoded before it was recorded")
-            .command
-            .keys
+        let request = codec::decode::<Request<CommandRef>>(arena.get(self.body));
+        request.expect("it was decoded before it was recorded").command.keys
     }
 }
 
@@ -87,10 +85,10 @@ impl Pool {
         self.sessions[self.numbers.get(&id.session)?].get(id.seq)
     }
 
-    /// Whether another session has a record on one of the request's keys.
-    pub fn conflicts_with(&self, arena: &Arena, request: &Request) -> bool {
-        let (own, mut checker) = (self.numbers.get(&request.id.session), Checker::default());
-        request.command.keys.iter().any(|key| {
+    /// Whether another session has a record on one of the keys.
+    pub fn conflicts_with(&self, arena: &Arena, session: SessionId, keys: &[Key]) -> bool {
+        let (own, mut checker) = (self.numbers.get(&session), Checker::default());
+        keys.iter().any(|key| {
             let hash = self.hash(key);
             let is_rival = |claim: &Claim| {
                 claim.hash == hash
@@ -102,17 +100,16 @@ impl Pool {
     }
 
     /// Adds the record of a request that has none here, and claims its keys.
-    pub fn insert(&mut self, arena: &Arena, request: &Request, mut record: Record) {
-        let seq = request.id.seq;
-        let session = *self.numbers.entry(request.id.session).or_insert_with(|| {
+    pub fn insert(&mut self, arena: &Arena, id: RequestId, keys: &[Key], mut record: Record) {
+        let seq = id.seq;
+        let session = *self.numbers.entry(id.session).or_insert_with(|| {
             while self.sessions.contains_key(&self.last_number) {
                 self.last_number = self.last_number.wrapping_add(1);
             }
             self.last_number
         });
         let mut checker = Checker::default();
-        let mut hashes: SmallVec<[_; 4]> =
-            request.command.keys.iter().map(|key| (self.hash(key), key)).collect();
+        let mut hashes: SmallVec<[_; 4]> = keys.iter().map(|key| (self.hash(key), key)).collect();
         hashes.sort_unstable_by_key(|&(hash, _)| hash);
         if (1..=INLINE_HASHES).contains(&hashes.len()) {
             record.hashes = Some(std::array::from_fn(|at| hashes[at.min(hashes.len() - 1)].0));
@@ -225,7 +222,11 @@ mod tests {
 
     fn record(pool: &mut Pool, arena: &mut Arena, request: Request) {
         let body = arena.put(&codec::encode(&request));
-        pool.insert(arena, &request, Record::new(body, 0));
+        pool.insert(arena, request.id, request.keys(), Record::new(body, 0));
+    }
+
+    fn conflicts(pool: &Pool, arena: &Arena, request: Request) -> bool {
+        pool.conflicts_with(arena, request.id.session, request.keys())
     }
 
     fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
@@ -240,8 +241,8 @@ mod tests {
         let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
         let (a, b) = keys_with_one_hash(&pool);
         record(&mut pool, &mut arena, request(1, 1, &[&a]));
-        assert!(pool.conflicts_with(&arena, &request(2, 1, &[&a])));
-        assert!(!pool.conflicts_with(&arena, &request(2, 1, &[&b])));
+        assert!(conflicts(&pool, &arena, request(2, 1, &[&a])));
+        assert!(!conflicts(&pool, &arena, request(2, 1, &[&b])));
     }
 
     #[test]
@@ -251,7 +252,7 @@ mod tests {
         record(&mut pool, &mut arena, request(1, 1, &[&a, &b]));
         record(&mut pool, &mut arena, request(1, 2, &[&a]));
         record(&mut pool, &mut arena, request(1, 3, &[&a]));
-        assert!(pool.conflicts_with(&arena, &request(2, 1, &[&b])));
+        assert!(conflicts(&pool, &arena, request(2, 1, &[&b])));
         for seq in 1..=3 {
             pool.remove(&arena, request(1, seq, &[]).id);
         }

@@ -49,7 +49,7 @@ impl IdleReplies {
             }
             let mut through = None;
             for (seq, reply) in state.replies_of(session).take(CELLS_PER_TICK - effects.len()) {
-                effects.push((replies::cell(RequestId { session, seq }), Some(reply.clone())));
+                effects.push((replies::cell(RequestId { session, seq }), Some(reply.into())));
                 through = Some(seq);
             }
             let Some(through) = through else { break };

@@ -161,7 +161,8 @@ impl Shard {
     /// A copy is logged without a reply, since the one under its origin is the one that counts.
     fn log_copy(&mut self, core: &Core, request: &Request, watermarks: Watermarks) {
         let completed_below = watermarks.session;
-        self.tail.log(core, Op::Write { id: request.id, completed_below, reply: Bytes::new() });
+        self.tail
+            .log(core, Op::Write { id: request.id, completed_below, reply: Default::default() });
     }
 
     /// Logs the expiry of `overdue`, which a request on `keys` has met. It fails only through a bug

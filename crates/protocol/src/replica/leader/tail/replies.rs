@@ -42,9 +42,9 @@ fn has_room(core: &Core, state: &State, session: SessionId, reply: &Bytes) -> bo
 /// Logs that write `id` ran, with its reply in the state or else in a cell.
 pub fn log(core: &Core, tail: &mut Tail, id: RequestId, completed_below: Seq, reply: Bytes) {
     if has_room(core, tail.state(), id.session, &reply) {
-        tail.log(core, Op::Write { id, completed_below, reply });
+        tail.log(core, Op::Write { id, completed_below, reply: reply.into() });
     } else {
-        tail.log(core, Op::Write { id, completed_below, reply: Bytes::new() });
+        tail.log(core, Op::Write { id, completed_below, reply: Default::default() });
         // A replay can come after a later write that declared it complete, and needs no reply then.
         if tail.state().holds_reply(id) {
             tail.log(core, Op::StoreReplies { session: id.session, seqs: id.seq..=id.seq });

@@ -146,7 +146,7 @@ fn pack(core: &mut Core, now: Now, tail: &mut Tail, id: TokenId, life_ms: u64, h
         seal_pack(core, tail);
     }
     core.tokens.index.insert(id, tail.state.tokens.open_pack);
-    tail.log(core, Op::Token(TokenOp::Keep { id, header }));
+    tail.log(core, Op::Token(TokenOp::Keep { id, header: header.into() }));
     if tail.packs.open.len() >= pack_bytes {
         seal_pack(core, tail);
     }
