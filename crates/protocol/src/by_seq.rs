@@ -63,7 +63,9 @@ impl<T> BySeq<T> {
     }
 
     pub fn remove(&mut self, seq: Seq) -> Option<T> {
-        let (_, value) = self.0.remove(self.find(seq).ok()?)?;
+        // It is usually the oldest, and one gap behind that would make `find` search for it.
+        let at = if self.0.front()?.0 == seq { 0 } else { self.find(seq).ok()? };
+        let (_, value) = self.0.remove(at)?;
         self.give_back_room();
         Some(value)
     }

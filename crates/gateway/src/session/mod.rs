@@ -114,7 +114,8 @@ impl Session {
                 about.name
             )));
         }
-        let args = words.split_off(1);
+        words.remove(0);
+        let args = words;
         let reply = match verb {
             Verb::Auth => return self.auth(args),
             Verb::Hello => return self.hello(args),
