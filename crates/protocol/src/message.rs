@@ -19,11 +19,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::Command;
+use onetrip_commands::{Command, CommandRef, Key};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::client::Role;
+use crate::codec;
 use crate::ids::{
     ClientId, Index, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
 };
@@ -33,7 +35,7 @@ use crate::state::IncomingVoter;
 
 /// A write. Its bytes never change on a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
+pub struct Request<C = Command> {
     /// Names the write for good, so that a repeat is recognised.
     pub id: RequestId,
     /// Every write of the session below this has completed, so its stored reply can go.
@@ -46,7 +48,7 @@ pub struct Request {
     /// Set if a gateway forwarded it.
     pub origin: Option<Origin>,
     /// What to run. Its keys are sorted, and are all that a witness looks at.
-    pub command: Command,
+    pub command: C,
 }
 
 /// A forwarded request's identity at its gateway, which outlives the session that carries it.
@@ -72,9 +74,34 @@ impl Origin {
 }
 
 impl Request {
+    /// As [`codec::encode`], but it guesses the size. Counting would search the program for the
+    /// keys a second time.
+    pub fn encode(&self) -> Bytes {
+        const USUAL_OTHER_BYTES: usize = 96;
+        let mut buffer = Vec::with_capacity(self.command.program.len() + USUAL_OTHER_BYTES);
+        codec::encode_into(self, &mut buffer);
+        // A guess that was too low has doubled the buffer, and only its length is ever charged.
+        buffer.shrink_to(buffer.len() + USUAL_OTHER_BYTES);
+        buffer.into()
+    }
+}
+
+impl From<Request<CommandRef<'_>>> for Request {
+    fn from(request: Request<CommandRef>) -> Request {
+        let Request { id, completed_below, follows, region, origin, command } = request;
+        Request { id, completed_below, follows, region, origin, command: command.into() }
+    }
+}
+
+impl<C: AsRef<[Key]>> Request<C> {
+    /// Its command's keys.
+    pub fn keys(&self) -> &[Key] {
+        self.command.as_ref()
+    }
+
     /// Whether an honest client could have made it. Replicas ignore any other.
     pub fn is_well_formed(&self, regions: usize) -> bool {
-        let keys = &self.command.keys;
+        let keys = self.keys();
         usize::from(self.region) < regions
             && self.completed_below <= self.id.seq
             && self.id.session.born_ms < u64::MAX
@@ -136,14 +163,14 @@ pub struct View {
     pub witnesses: Vec<Regions>,
 }
 
-/// From a client to a replica.
+/// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToReplica {
+pub enum ToReplica<B = Bytes> {
     /// Asks the receiver to record a write, to run it, or both.
     Write {
         /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it
         /// is.
-        request: Bytes,
+        request: B,
         /// Set if the receiver should record it as a witness.
         record: bool,
         /// Set if the client takes the receiver for the leader.
@@ -156,9 +183,9 @@ pub enum ToReplica {
         /// The view that the client has. The leader sends its own first if that differs.
         view: ViewVersion,
     },
-    /// Asks for the receiver's term, to confirm a read.
+    /// Asks for the receiver's term, to confirm the reads that have begun.
     Probe {
-        /// The read's ticket, which comes back in the answer.
+        /// The ticket of the session's newest read, which comes back in the answer.
         ticket: u64,
     },
     /// Asks who leads. The leader also says how far it has committed.
@@ -169,6 +196,13 @@ impl ToReplica {
     /// Whether it is a witness's copy of a write. Dropping one costs only the fast path.
     pub fn is_only_for_witness(&self) -> bool {
         matches!(self, ToReplica::Write { execute: None, .. })
+    }
+
+    /// The series that it belongs to, if any. Among one client's messages to one replica, each of a
+    /// series makes the earlier ones needless, so a host may drop those that it has yet to send.
+    pub fn series(&self) -> Option<u8> {
+        let ToReplica::Probe { ticket } = *self else { return None };
+        Some(Role::of_ticket(ticket) as u8)
     }
 }
 
@@ -216,12 +250,14 @@ pub enum ClientBody {
         /// the read may have seen a write that was pipelined behind it.
         logged_up_to: Seq,
     },
-    /// From a witness: the record is on its disk. A refusal is silence; the ordered path needs no
-    /// hint.
+    /// From a witness: these records are on its disk. A refusal is silence; the ordered path needs
+    /// no hint.
     Recorded {
-        /// Which write.
+        /// The first write.
         id: OwnWrite,
-        /// The witness's term when it accepted the record.
+        /// How many writes, with consecutive numbers in that one's session.
+        count: u16,
+        /// The witness's term when it accepted the records.
         term: Term,
     },
     /// From any replica: its disk matches the log of `term`'s leader up to `index`.
@@ -239,9 +275,10 @@ pub enum ClientBody {
         index: Index,
     },
     /// From any replica: the answer to a probe. If a majority is still in the leader's term after
-    /// the read began, no later leader can have completed a write before it.
+    /// a read began, no later leader can have completed a write before it.
     Probed {
-        /// Which read.
+        /// This read had begun when the sender looked at its term, and so had the session's reads
+        /// with lower tickets.
         ticket: u64,
         /// The sender's current term.
         term: Term,

@@ -49,7 +49,7 @@ pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
-use crate::codec;
+use self::voters::ByVoter;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
 use crate::message::{Origin, Read, Request, ToReplica, View};
@@ -110,6 +110,9 @@ pub struct ShardClient<T> {
     /// Answered requests, by the index that completes them.
     awaiting_order: BTreeSet<(Index, Id)>,
     progress: Progress,
+    /// The highest ticket that each voter has confirmed in the view's term. Invariant: every
+    /// pending read up to it has that voter in its `confirmed`.
+    probed: ByVoter<u64>,
     hints: Hints,
     admission: Admission,
     answers: Answers,
@@ -148,6 +151,7 @@ impl<T> ShardClient<T> {
             open_reads: HashMap::default(),
             awaiting_order: BTreeSet::new(),
             progress: Progress::default(),
+            probed: Default::default(),
             admission: Admission::default(),
             answers: Answers::default(),
             leader_heard_us: 0,
@@ -285,7 +289,7 @@ impl<T> ShardClient<T> {
         let needs_other_shards = Step::needs_other_shards(&command);
         let request =
             Request { id, completed_below, follows, region: self.region, origin, command };
-        let encoded = codec::encode(&request);
+        let encoded = request.encode();
         let (bytes, is_read) = (encoded.len(), request.command.read_only);
         let is_unwitnessed = Step::is_unwitnessed(&request.command);
         let keys = request.command.keys;
