@@ -60,8 +60,8 @@ pub struct Surroundings {
     pub owners_by_shard: Arc<[Vec<NodeId>]>,
     /// Which nodes can work, and which reach each other.
     pub health: Arc<Health>,
-    /// Only a leader keeps a cache of cells, so the host's followers leave their memory for one
-    /// unused. This is how much of that this replica may add to its own, if it leads.
+    /// How much of the memory that the host is not using this replica may add to its own cache of
+    /// cells, if it leads.
     pub spare_cache_bytes: usize,
 }
 
@@ -367,6 +367,9 @@ pub struct Status {
     pub witness_bytes: usize,
     /// The memory that its index of ONCE tokens takes.
     pub token_index_bytes: usize,
+    /// The memory that this leader's cache of cells takes. Only its own node needs to know.
+    #[serde(skip)]
+    pub cache_bytes: usize,
     /// A user's key that was found hot in the last few seconds, lossily as text.
     pub hot_key: Option<String>,
     /// What it has done since it was opened.

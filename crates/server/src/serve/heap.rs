@@ -3,6 +3,7 @@
 const GIB: usize = 1 << 30;
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const DEFAULT_PURGE_DELAY_MS: libc::c_long = 1000;
 
 pub fn fit_to(memory_bytes: usize) {
     if memory_bytes < GIB {
@@ -29,6 +30,13 @@ fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
+/// Undoes [`keep_freed_memory`] for good. A process that has used up its budget must shrink when
+/// its caches do.
+pub fn return_freed_memory() {
+    // SAFETY: it only sets a number, which other threads find to be the old one or the new.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, DEFAULT_PURGE_DELAY_MS) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -36,6 +44,6 @@ mod tests {
     #[test]
     fn the_number_still_names_the_purge_delay() {
         // SAFETY: it only reads a number. No other option has this default.
-        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, 1000);
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, DEFAULT_PURGE_DELAY_MS);
     }
 }

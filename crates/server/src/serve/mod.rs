@@ -12,7 +12,7 @@ mod dispatcher;
 mod driver;
 mod fail_stop;
 mod folder;
-mod heap;
+pub(crate) mod heap;
 mod joining;
 mod node_file;
 mod process;
@@ -258,6 +258,7 @@ fn start_shards(
         own_shards: resources.own_shards,
         batch_interval: config.batch_interval(),
         replica: config.replica_settings(resources),
+        memory_bytes: resources.memory_bytes,
         inbox_bytes: resources.inbox_bytes,
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };

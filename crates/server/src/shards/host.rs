@@ -12,6 +12,7 @@ use onetrip_transport::{Endpoint, Frame};
 use parking_lot::Mutex;
 
 use super::backups::Backups;
+use super::cache_budget::{CacheBudget, MemoryUse};
 use super::digest::Digests;
 use super::feed_use::FeedUse;
 use super::history::History;
@@ -20,6 +21,8 @@ use super::status::Report;
 use super::throttle::Throttle;
 use super::transfers::Snapshots;
 use super::warm::Warmers;
+use crate::node::Usage;
+use crate::serve::heap;
 
 #[derive(Clone, Debug)]
 pub struct ShardsSettings {
@@ -32,6 +35,8 @@ pub struct ShardsSettings {
     /// See [`onetrip_pacing::Pacer`].
     pub batch_interval: Duration,
     pub replica: ReplicaSettings,
+    /// The budget of the whole process.
+    pub memory_bytes: usize,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,
     /// Bound on what all outgoing snapshots send together.
@@ -63,6 +68,7 @@ pub struct Host {
     pub malformed: AtomicU64,
     pub is_stopping: AtomicBool,
     pub warmers: Warmers,
+    pub cache_budget: CacheBudget,
     pub digests: Arc<Digests>,
     pub backups: Backups,
     pub feed_use: FeedUse,
@@ -83,6 +89,21 @@ impl Host {
 
     pub fn deliver(&self, source: Source, frame: &Frame) {
         inbox::deliver(&self.inboxes, |shard| self.worker_of(shard), source, frame);
+    }
+
+    /// Gives the leaders' caches the memory that is free now, or takes back what is lacking.
+    pub fn revise_cache_budget(&self) {
+        let process_bytes = Usage::now().rss_bytes as usize;
+        let mut in_use = MemoryUse { process_bytes, cache_bytes: 0, leaders: 0 };
+        for report in &self.reports {
+            for replica in &report.lock().replicas {
+                in_use.cache_bytes += replica.status.cache_bytes;
+                in_use.leaders += usize::from(replica.status.is_leader);
+            }
+        }
+        if self.cache_budget.revise(&in_use) {
+            heap::return_freed_memory();
+        }
     }
 
     pub fn now(&self) -> Now {

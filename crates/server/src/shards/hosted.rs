@@ -123,10 +123,6 @@ impl HostedReplica {
         self.replica.view()
     }
 
-    pub fn is_leader(&self) -> bool {
-        self.replica.leader_epoch().is_some()
-    }
-
     pub fn flush_due_us(&self) -> Option<u64> {
         self.replica.flush_due_us()
     }

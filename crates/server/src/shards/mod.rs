@@ -22,6 +22,7 @@
 
 mod backup;
 mod backups;
+mod cache_budget;
 pub mod chunks;
 mod digest;
 mod event;
@@ -63,6 +64,7 @@ use parking_lot::Mutex;
 pub use self::backup::{BackupAnswer, BackupQuestion, Page, ReadPage};
 pub use self::backups::BACKUP_LEASE;
 use self::backups::Backups;
+use self::cache_budget::CacheBudget;
 pub use self::digest::Digest;
 use self::digest::Digests;
 use self::event::{ClusterInfo, Event};
@@ -98,6 +100,10 @@ impl Shards {
         let count = settings.workers.clamp(1, usize::from(settings.shards).min(inbox::MAX_WORKERS));
         let host = Arc::new(Host {
             disk,
+            cache_budget: CacheBudget::new(
+                settings.memory_bytes,
+                settings.own_shards * settings.replica.cache_bytes,
+            ),
             endpoint,
             on_stop,
             started: Instant::now(),

@@ -17,6 +17,7 @@ use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
 
+use super::cache_budget;
 use super::event::{ClusterInfo, Event};
 use super::host::Host;
 use super::hosted::{HostedReplica, Step};
@@ -38,6 +39,8 @@ pub struct Worker {
     cluster: Arc<ClusterInfo>,
     now: Now,
     next_tick_us: u64,
+    /// The first worker revises the caches' budget for all.
+    next_revision_us: u64,
     saves_in_flight: usize,
     /// When [`RoundInput::log_bytes`] was last set to zero.
     log_taken_from_us: u64,
@@ -54,6 +57,7 @@ impl Worker {
             cluster: Arc::default(),
             now: host.now(),
             next_tick_us: 0,
+            next_revision_us: 0,
             saves_in_flight: 0,
             log_taken_from_us: 0,
             time_spent: WorkerTime::default(),
@@ -228,20 +232,17 @@ impl Worker {
         // On a common grid, so that all workers' heartbeats share packets. Missed ticks are
         // skipped.
         self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
-        let spare_cache_bytes = self.spare_cache_bytes();
+        if self.number == 0 && self.now.mono_us >= self.next_revision_us {
+            self.next_revision_us = self.now.mono_us + cache_budget::REVISE_EVERY_US;
+            self.host.revise_cache_budget();
+        }
+        let own_bytes = self.host.settings.replica.cache_bytes;
+        let spare_cache_bytes = self.host.cache_budget.per_leader_bytes().saturating_sub(own_bytes);
         let mut step = Step { host: &self.host, now: self.now, executor };
         for hosted in self.replicas.iter_mut().flatten() {
             hosted.surroundings.spare_cache_bytes = spare_cache_bytes;
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
-    }
-
-    /// Each leader's part of the cache memory that this thread's followers do not use.
-    fn spare_cache_bytes(&self) -> usize {
-        let replicas = || self.replicas.iter().flatten();
-        let leaders = replicas().filter(|hosted| hosted.is_leader()).count();
-        let unused_bytes = (replicas().count() - leaders) * self.host.settings.replica.cache_bytes;
-        unused_bytes / leaders.max(1)
     }
 
     fn publish(&mut self) {

@@ -358,6 +358,7 @@ impl Leader {
         status.needed = self.membership.needed(core);
         status.is_whole = status.serving && self.voters_are_fit && status.needed == status.voters;
         status.unordered_writes = self.shard.tail.unordered_writes();
+        status.cache_bytes = self.shard.tail.cache_bytes();
         let hot_key = self.shard.conflicts.hot_key().and_then(|key| key.user_name());
         status.hot_key = hot_key.map(|name| String::from_utf8_lossy(name).into_owned());
     }

@@ -157,7 +157,8 @@ impl Tail {
         let offset = self.open.effects().len();
         self.open.push_effects(&effects);
         self.cells.add(self.open.effects(), offset);
-        effects.iter().for_each(|(cell, value)| self.cache.get_mut().set(cell, value.as_deref()));
+        let cache = self.cache.get_mut();
+        effects.iter().for_each(|(cell, value)| cache.note_write(cell, value.as_deref()));
     }
 
     /// Does what a command's effects ask of the leader before they are logged: it packs their ONCE
@@ -249,6 +250,11 @@ impl Tail {
         let index = self.open_index(core);
         core.raft.propose(Vec::new());
         index
+    }
+
+    /// About how much memory the cache of cells takes.
+    pub fn cache_bytes(&self) -> usize {
+        self.cache.borrow().bytes()
     }
 
     /// A long tail's values are in the cache too, and its bound counts them once. So the cache

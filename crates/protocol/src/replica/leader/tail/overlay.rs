@@ -69,11 +69,9 @@ impl Overlay<'_> {
     }
 
     fn get_uncached(&self, cache: &mut Cache, cell: &[u8]) -> Option<Bytes> {
-        match self.cells.get(self.open, cell) {
-            Some(value) => value,
-            // Absence is not remembered: it may only mean that the cell was not in memory.
-            None => self.store.get(cell).inspect(|value| cache.set(cell, Some(value))),
-        }
+        let value = self.cells.get(self.open, cell).unwrap_or_else(|| self.store.get(cell));
+        // Absence is not remembered: it may only mean that the cell was not in memory.
+        value.inspect(|value| cache.note_read(cell, value))
     }
 
     /// Visits the newer cells of the range in order with those that `scan_store` finds. Like the

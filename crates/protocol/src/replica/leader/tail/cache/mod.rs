@@ -1,0 +1,199 @@
+//! The cells that the leader has used lately.
+//!
+//! A read of the store costs several microseconds even when nothing is on disk, and a write with
+//! its read makes about four. Active players' cells are few, so they are kept here, one hash lookup
+//! away.
+//!
+//! It evicts by the clock algorithm, with a count in place of the bit. The cells stand in a
+//! [queue](records), and each read earns a cell *credit*. When room is needed, the oldest cell
+//! either pays one credit and goes to the back, or has none and is evicted.
+//!
+//! Invariant: what it holds is as of the end of the log. Only the leader writes, so only it
+//! can keep that up, and the cache goes with the term.
+
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use hashbrown::HashTable;
+
+use self::records::{HEADER_BYTES, Location, Records};
+use crate::replica::spread;
+
+/// A cell's slot in the index, with its part of the spare ones.
+const SLOT_BYTES: usize = 20;
+/// Larger values would push out many small ones, and their reads are dominated by copying anyway.
+const MAX_VALUE_BYTES: usize = 4 << 10;
+/// A hash table stops its thread while it grows, so the index is made of this many small ones.
+const TABLES: usize = 64;
+/// A miss costs about the same whatever the cell's size, so a read earns a record one credit for
+/// each time that it fits in this many bytes, within `1..=MAX_CREDIT_PER_READ`.
+const CREDIT_BYTES: usize = 512;
+const MAX_CREDIT_PER_READ: usize = 4;
+/// A cell keeps the credit of this many reads, so that one which is no longer used soon leaves.
+const REMEMBERED_READS: u8 = 4;
+/// The most records that one call looks at to make room: some tens of microseconds' work.
+const MAX_SWEPT: usize = 128;
+
+/// A table of cells that is bounded in bytes.
+pub struct Cache {
+    records: Records,
+    /// Invariant: it has one slot for each record that is not dead, with the hash of its name.
+    index: Vec<HashTable<(u32, Location)>>,
+    cells: usize,
+    hasher: FixedState,
+    max_bytes: usize,
+    /// Holds a record on its way from the front of the queue to the back.
+    moving: Vec<u8>,
+}
+
+/// Which table of the index has a cell, and its hash there.
+#[derive(Clone, Copy)]
+struct Hash {
+    table: usize,
+    within: u32,
+}
+
+impl Cache {
+    /// An empty cache. The caller seeds the hash, so that a simulation can be repeated.
+    pub fn new(max_bytes: usize, seed: u64) -> Cache {
+        Cache {
+            records: Records::default(),
+            index: vec![HashTable::new(); TABLES],
+            cells: 0,
+            hasher: FixedState::with_seed(seed),
+            max_bytes,
+            moving: Vec::new(),
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.records.bytes() + self.cells * SLOT_BYTES
+    }
+
+    /// Changes the bound. A lower one takes effect by degrees, a little with each call.
+    pub fn set_bound(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+        self.make_room(0);
+    }
+
+    /// The cell's value, if it is here. A deleted cell never is.
+    pub fn get(&mut self, cell: &[u8]) -> Option<&[u8]> {
+        let at = self.find(self.hash(cell), cell)?;
+        let record = self.records.get(at);
+        let earned = (CREDIT_BYTES / record.bytes()).clamp(1, MAX_CREDIT_PER_READ) as u8;
+        *record.credit = (*record.credit + earned).min(REMEMBERED_READS * earned);
+        Some(record.value)
+    }
+
+    /// Offers the newest value of a cell that [`Cache::get`] has just failed to find.
+    pub fn note_read(&mut self, cell: &[u8], value: &[u8]) {
+        let hash = self.hash(cell);
+        assert!(self.find(hash, cell).is_none(), "a second record would go stale");
+        self.add(hash, 0, cell, value);
+    }
+
+    /// Notes a cell's new value, or that it was deleted.
+    ///
+    /// Commands read a cell before they change it, so one that is not here is probably new. Many
+    /// new cells, such as the items that players buy, are not read again for hours. They are
+    /// therefore added only while most of the room is free, and otherwise at their first read.
+    pub fn note_write(&mut self, cell: &[u8], value: Option<&[u8]>) {
+        let hash = self.hash(cell);
+        let credit = match self.find(hash, cell) {
+            Some(at) => {
+                let old = self.records.get(at);
+                if let Some(value) = value.filter(|value| value.len() == old.value.len()) {
+                    return old.value.copy_from_slice(value);
+                }
+                let credit = *old.credit;
+                self.records.kill(at);
+                self.unindex(hash, at);
+                credit
+            }
+            None if self.bytes() < self.max_bytes / 4 => 0,
+            None => return,
+        };
+        if let Some(value) = value {
+            self.add(hash, credit, cell, value);
+        }
+    }
+
+    /// Adds a cell that is not here, unless it is too large or no room is found for it.
+    fn add(&mut self, hash: Hash, credit: u8, cell: &[u8], value: &[u8]) {
+        let bytes = HEADER_BYTES + cell.len() + value.len() + SLOT_BYTES;
+        let is_small = value.len() <= MAX_VALUE_BYTES && cell.len() <= usize::from(u16::MAX);
+        if is_small && bytes <= self.max_bytes && self.make_room(bytes) {
+            let at = self.records.push(credit, cell, value);
+            self.insert(hash, at);
+        }
+    }
+
+    /// Says whether `bytes` more now fit.
+    ///
+    /// A value that changes its length leaves a dead record, which is freed only by moving all the
+    /// records before it. So an eighth of the room may be dead before any cell is evicted for it,
+    /// and a cache with room to spare moves its records once half of them are dead.
+    fn make_room(&mut self, bytes: usize) -> bool {
+        for _ in 0..MAX_SWEPT {
+            let (wanted_bytes, dead_bytes) = (self.bytes() + bytes, self.records.dead_bytes());
+            if wanted_bytes <= self.max_bytes && dead_bytes <= self.records.bytes() / 2 {
+                return true;
+            }
+            let Some(oldest) = self.records.front() else { break };
+            self.sweep(oldest, wanted_bytes - dead_bytes > self.max_bytes - self.max_bytes / 8);
+        }
+        self.bytes() + bytes <= self.max_bytes
+    }
+
+    /// Takes the oldest record off the queue. A live one goes to the back, unless it `must_pay` and
+    /// has no credit.
+    fn sweep(&mut self, oldest: Location, must_pay: bool) {
+        let record = self.records.get(oldest);
+        if record.is_dead() {
+            return self.records.pop();
+        }
+        let (credit, cell_len) = (record.credit.checked_sub(must_pay.into()), record.cell.len());
+        self.moving.clear();
+        self.moving.extend_from_slice(record.cell);
+        self.moving.extend_from_slice(if credit.is_some() { record.value } else { &[] });
+        self.records.pop();
+        let (cell, value) = self.moving.split_at(cell_len);
+        let hash = self.hash(cell);
+        let moved_to = credit.map(|credit| self.records.push(credit, cell, value));
+        self.unindex(hash, oldest);
+        if let Some(at) = moved_to {
+            self.insert(hash, at);
+        }
+    }
+
+    fn hash(&self, cell: &[u8]) -> Hash {
+        let hash = self.hasher.hash_one(cell);
+        Hash { table: (hash >> 32) as usize % TABLES, within: hash as u32 }
+    }
+
+    fn find(&mut self, hash: Hash, cell: &[u8]) -> Option<Location> {
+        let is_same = |&(other, at): &_| other == hash.within && self.records.get(at).cell == cell;
+        self.index[hash.table].find(spread(hash.within), is_same).map(|&(_, at)| at)
+    }
+
+    fn insert(&mut self, hash: Hash, at: Location) {
+        let table = &mut self.index[hash.table];
+        table.insert_unique(spread(hash.within), (hash.within, at), |&(hash, _)| spread(hash));
+        self.cells += 1;
+    }
+
+    fn unindex(&mut self, hash: Hash, at: Location) {
+        let table = &mut self.index[hash.table];
+        let slot = table.find_entry(spread(hash.within), |&(_, other)| other == at);
+        slot.ok().expect("a live record is in the index").remove();
+        self.cells -= 1;
+        if table.len() < table.capacity() / 4 {
+            table.shrink_to(2 * table.len(), |&(hash, _)| spread(hash));
+        }
+    }
+}
