@@ -234,12 +234,15 @@ pub struct Warm {
 
 #[derive(Debug)]
 pub(super) enum WarmWork {
-    /// With the cells in which its tokens may be.
     Command {
         command: Command,
         now_ms: u64,
         is_long: bool,
-        token_cells: Vec<Cell>,
+        /// What the leader will read on the command's behalf: its tokens' packs and its tags' homes.
+        also_read: Vec<Cell>,
+        /// Cells that the leader has in memory. The store may well have them only on disk, since
+        /// nobody asks it for them.
+        known: Effects,
     },
     Tag(Box<[u8]>),
     Flush {
@@ -258,12 +261,9 @@ impl Warm {
     /// Does the reads, and discards what comes of them.
     pub fn run(&self, executor: &mut Executor, cells: &dyn Cells) {
         match &self.work {
-            WarmWork::Command { command, now_ms, is_long, token_cells } => {
-                token_cells.iter().for_each(|cell| drop(cells.get(cell)));
-                let cells = &WithoutTokens(cells);
-                for key in &command.keys {
-                    cells.get(&onetrip_commands::tag_cell(key.tag()));
-                }
+            WarmWork::Command { command, now_ms, is_long, also_read, known } => {
+                also_read.iter().for_each(|cell| drop(cells.get(cell)));
+                let cells = &DryRunCells { known, store: cells };
                 let outcome = if *is_long {
                     Ok(executor.execute(command, Default::default(), *now_ms, cells))
                 } else {
@@ -282,24 +282,32 @@ impl Warm {
     }
 }
 
-/// Takes every token for fresh, so that a dry run does not search the disk for one that is nowhere.
-struct WithoutTokens<'a>(&'a dyn Cells);
+/// Keeps a dry run from searching the disk for what the real run will not: a cell that the leader
+/// has, or a fresh token, which is nowhere.
+struct DryRunCells<'a> {
+    known: &'a Effects,
+    store: &'a dyn Cells,
+}
 
-impl Cells for WithoutTokens<'_> {
+impl Cells for DryRunCells<'_> {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        if is_about_a_token(cell) { None } else { self.0.get(cell) }
+        match self.known.iter().find(|(known, _)| known == cell) {
+            Some((_, value)) => value.clone(),
+            None if is_about_a_token(cell) => None,
+            None => self.store.get(cell),
+        }
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.scan(from, until, visit);
+        self.store.scan(from, until, visit);
     }
 
     fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {
-        self.0.scan_resumably(from, until, visit);
+        self.store.scan_resumably(from, until, visit);
     }
 
     fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
-        self.0.scan_names(from, until, visit);
+        self.store.scan_names(from, until, visit);
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod commit_rule;
 mod deduplicate;
+mod dry_run;
 mod execute;
 mod read;
 mod resume;
@@ -31,11 +32,10 @@ pub use self::throttles::Throttles;
 use super::parked::{Blocker, RemoteStep, Work};
 use super::phase::Phase;
 use super::shard::{Flusher, Shard};
-use super::tail::tokens;
 use super::transactions::{Prepared, Transactions};
 use crate::ids::ClientId;
 use crate::message::ClientBody;
-use crate::replica::{Context, Core, Task, Warm, WarmWork};
+use crate::replica::{Context, Core, Task, Warm};
 
 /// The parts of a leader that a request passes through, borrowed for the handling of one event. It
 /// has no state of its own.
@@ -144,10 +144,7 @@ impl Pipeline<'_, '_> {
         }
         if let Blocker::Disk(id) = blocker {
             self.core.counters.cold_requests += 1;
-            let command = work.command().clone();
-            let token_cells = tokens::cells_to_warm(self.core, &self.shard.tail, &command.keys);
-            let now_ms = self.cx.now.wall_ms;
-            let work = WarmWork::Command { command, now_ms, is_long, token_cells };
+            let work = self.dry_run_of(&work, is_long);
             self.cx.out.tasks.push(Task::Warm(Warm { id, work }));
         }
         self.shard.parked.park(work, blocker, self.cx.now);

@@ -1,4 +1,7 @@
-use onetrip_commands::Reply;
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use onetrip_commands::{Cell, Cells, Executor, Key, Reply, header_cell, tag_cell};
 
 use crate::ids::Regions;
 use crate::message::CommitRule::{Fast, FastAfter, Ordered};
@@ -82,6 +85,37 @@ fn a_write_on_cold_cells_runs_when_they_have_been_warmed() {
     let Some(Task::Warm(warm)) = shard.host.out.tasks.pop() else { panic!("no dry run") };
     let answers = shard.step(|leader, core, cx| leader.handle_warmed(core, cx, warm.id));
     assert_eq!(answers, [(Reply::Int(1), Fast(ANY_FOUR))]);
+}
+
+/// A store with nothing in it, which notes what it is asked for.
+#[derive(Default)]
+struct Asked(RefCell<Vec<Cell>>);
+
+impl Cells for Asked {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        self.0.borrow_mut().push(cell.to_vec());
+        None
+    }
+
+    fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
+}
+
+#[test]
+fn a_dry_run_reads_only_what_the_leader_lacks() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), "HSET {ann}:bag sword 1"));
+    shard.host.disk.is_cold = true;
+    let mut asked_by = |seq, line| {
+        assert_eq!(shard.write(request(id(1, seq), line)), []);
+        let Some(Task::Warm(warm)) = shard.host.out.tasks.pop() else { panic!("no dry run") };
+        let store = Asked::default();
+        warm.run(&mut Executor::default(), &store);
+        store.0.into_inner()
+    };
+    let asked = asked_by(2, "HSET {ann}:bag shield 1");
+    assert!(matches!(&asked[..], [field] if field.ends_with(b"shield")), "{asked:?}");
+    let asked = asked_by(3, "INCR {bob}:gold");
+    assert_eq!(asked, [tag_cell(b"bob"), header_cell(&Key::user(b"{bob}:gold"))]);
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod unstored;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use onetrip_commands::{Effects, start_timers};
 
 use self::age::Age;
@@ -127,6 +128,12 @@ impl Tail {
     /// The cells as of the end of the log. A command needs [`tokens::unpacked`] instead.
     pub fn over<'a>(&'a self, store: &'a dyn Store) -> Overlay<'a> {
         Overlay { cells: &self.cells, open: self.open.effects(), cache: &self.cache, store }
+    }
+
+    /// A cell's value, if it can be had without asking the store. `Some(None)` if it was deleted.
+    pub fn in_memory(&self, cell: &[u8]) -> Option<Option<Bytes>> {
+        let cached = self.cache.borrow_mut().get(cell).map(Bytes::copy_from_slice);
+        cached.map(Some).or_else(|| self.cells.get(self.open.effects(), cell))
     }
 
     /// The index that whatever is logged next will have.
