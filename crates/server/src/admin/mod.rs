@@ -59,7 +59,7 @@ impl onetrip_gateway::Admin for AdminCommands {
     }
 
     fn memory(&self) -> onetrip_gateway::Memory {
-        let budget_bytes = self.server.resources.memory_bytes as u64;
+        let budget_bytes = self.server.resources.ceiling_bytes as u64;
         onetrip_gateway::Memory { resident_bytes: Usage::now().rss_bytes, budget_bytes }
     }
 }

@@ -27,6 +27,9 @@ pub struct Resources {
     /// leader keeps its tail twice over, a follower may take twice its share, and the allocator has
     /// its slack. `journal/memory.md` has the measurements.
     pub memory_bytes: usize,
+    /// The leaders' caches grow beyond their share until the process is about this large. It is the
+    /// budget, if the operator gave one.
+    pub ceiling_bytes: usize,
     pub disk: DiskSettings,
     pub retained_log_bytes_per_shard: u64,
     /// What the log may grow to for a node that is away.
@@ -60,6 +63,10 @@ impl Resources {
         // The other half is left to the page cache.
         let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
+        // But the page cache keeps whole pages for single values, and loses them to every flush and
+        // compaction. A leader makes far better use of the memory, so it may have a third of that.
+        let ceiling_bytes =
+            memory_bytes + if config.memory_mb.is_none() { memory_bytes / 3 } else { 0 };
         let neighbours =
             config.nodes.iter().filter(|node| node.region == config.region_name()).count();
         let own_shards = usize::from(config.shards()).div_ceil(neighbours);
@@ -86,6 +93,7 @@ impl Resources {
             io_threads: config.io_threads.unwrap_or((cores / (sharing + 2)).clamp(1, 16)),
             own_shards,
             memory_bytes,
+            ceiling_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             outage_log_bytes_per_shard: outage_log_bytes / own_shards as u64,
             disk,
@@ -98,9 +106,9 @@ impl Resources {
             apply_batch_bytes: (tail_bytes_per_shard / 4).min(MAX_APPLY_BATCH_BYTES),
             witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
             // The rate of writes decides what tokens need, not the machine's size, and a token that
-            // does not fit costs far more than a smaller page cache does. At most rates little of
+            // does not fit costs far more than a smaller cache does. At most rates little of
             // this is used.
-            token_index_bytes_per_shard: percent(30) / own_shards,
+            token_index_bytes_per_shard: percent(40) / own_shards,
             pending_bytes_per_shard: (percent(4) / usize::from(config.shards()))
                 .clamp(MIB / 4, 64 * MIB),
         }

@@ -58,6 +58,17 @@ fn bootstrap_nodes_on_one_host_divide_it() {
 }
 
 #[test]
+fn caches_may_outgrow_the_default_budget_but_not_one_that_was_given() {
+    let budget_and_ceiling = |line: &str| {
+        let config = Config::parse(&format!("name = 'a'\ndata_dir = 'a'\n{line}")).unwrap();
+        let resources = Resources::new(&config, 8, 3000 << 20);
+        (resources.memory_bytes >> 20, resources.ceiling_bytes >> 20)
+    };
+    assert_eq!(budget_and_ceiling(""), (1500, 2000));
+    assert_eq!(budget_and_ceiling("memory_mb = 1500"), (1500, 1500));
+}
+
+#[test]
 fn the_default_number_of_shards_suits_the_largest_region() {
     let shards = |sizes: [usize; 2]| {
         default_shards(["a", "b"].into_iter().zip(sizes).flat_map(|(name, size)| vec![name; size]))

@@ -85,7 +85,7 @@ impl NodeReport {
             history: server.recent.steps(),
             gateway,
             usage: Usage::now(),
-            memory_budget_bytes: server.resources.memory_bytes,
+            memory_budget_bytes: server.resources.ceiling_bytes,
             disk: server.disk.stats(),
             traffic: server.endpoint.traffic(),
         }

@@ -258,7 +258,7 @@ fn start_shards(
         own_shards: resources.own_shards,
         batch_interval: config.batch_interval(),
         replica: config.replica_settings(resources),
-        memory_bytes: resources.memory_bytes,
+        ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };

@@ -17,7 +17,7 @@ const EXCESS_PARTS: usize = 4;
 
 /// How large each leader's cache may be.
 pub struct CacheBudget {
-    memory_bytes: usize,
+    ceiling_bytes: usize,
     /// What the caches may have together, however large the process is.
     guaranteed_bytes: usize,
     per_leader_bytes: AtomicUsize,
@@ -33,8 +33,8 @@ pub struct MemoryUse {
 }
 
 impl CacheBudget {
-    pub fn new(memory_bytes: usize, guaranteed_bytes: usize) -> CacheBudget {
-        CacheBudget { memory_bytes, guaranteed_bytes, per_leader_bytes: AtomicUsize::new(0) }
+    pub fn new(ceiling_bytes: usize, guaranteed_bytes: usize) -> CacheBudget {
+        CacheBudget { ceiling_bytes, guaranteed_bytes, per_leader_bytes: AtomicUsize::new(0) }
     }
 
     /// Zero until the first revision.
@@ -44,7 +44,7 @@ impl CacheBudget {
 
     /// Divides the memory anew. Says whether the process has more than it should.
     pub fn revise(&self, now: &MemoryUse) -> bool {
-        let target_bytes = self.memory_bytes - self.memory_bytes / MARGIN_PARTS;
+        let target_bytes = self.ceiling_bytes - self.ceiling_bytes / MARGIN_PARTS;
         let excess_bytes = now.process_bytes.saturating_sub(target_bytes);
         let bytes = match now.process_bytes {
             0 => 0,

@@ -35,8 +35,8 @@ pub struct ShardsSettings {
     /// See [`onetrip_pacing::Pacer`].
     pub batch_interval: Duration,
     pub replica: ReplicaSettings,
-    /// The budget of the whole process.
-    pub memory_bytes: usize,
+    /// How large the leaders' caches may make the process.
+    pub ceiling_bytes: usize,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,
     /// Bound on what all outgoing snapshots send together.

@@ -101,7 +101,7 @@ impl Shards {
         let host = Arc::new(Host {
             disk,
             cache_budget: CacheBudget::new(
-                settings.memory_bytes,
+                settings.ceiling_bytes,
                 settings.own_shards * settings.replica.cache_bytes,
             ),
             endpoint,

@@ -72,7 +72,7 @@ fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
         own_shards: 1,
         batch_interval: Duration::ZERO,
         replica: ReplicaSettings::new(nodes.into()),
-        memory_bytes: 1 << 30,
+        ceiling_bytes: 1 << 30,
         inbox_bytes: 1 << 20,
         snapshot_bytes_per_s: 1 << 30,
     };
