@@ -22,6 +22,7 @@
 
 mod backup;
 mod backups;
+mod cache_budget;
 pub mod chunks;
 mod digest;
 mod event;
@@ -65,6 +66,7 @@ use parking_lot::Mutex;
 pub use self::backup::{BackupAnswer, BackupQuestion, Page, ReadPage};
 pub use self::backups::BACKUP_LEASE;
 use self::backups::Backups;
+use self::cache_budget::CacheBudget;
 pub use self::digest::Digest;
 use self::digest::Digests;
 use self::event::{ClusterInfo, Event};
@@ -103,6 +105,10 @@ impl Shards {
         let count = threads * WORKERS_A_THREAD;
         let host = Arc::new(Host {
             disk,
+            cache_budget: CacheBudget::new(
+                settings.ceiling_bytes,
+                settings.own_shards * settings.replica.cache_bytes,
+            ),
             endpoint,
             on_stop,
             started: Instant::now(),
@@ -110,7 +116,6 @@ impl Shards {
                 .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count)))
                 .collect(),
             reports: (0..count).map(|_| Mutex::default()).collect(),
-            roles: Mutex::default(),
             malformed: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             warmers: Warmers::new(threads),

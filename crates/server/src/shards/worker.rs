@@ -16,8 +16,9 @@ use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
 
+use super::cache_budget;
 use super::event::{ClusterInfo, Event};
-use super::host::{Host, Roles};
+use super::host::Host;
 use super::hosted::{HostedReplica, Step};
 use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
@@ -38,12 +39,12 @@ pub struct Worker {
     cluster: Arc<ClusterInfo>,
     now: Now,
     next_tick_us: u64,
+    /// The first worker revises the caches' budget for all.
+    next_revision_us: u64,
     saves_in_flight: usize,
     /// When [`RoundInput::log_bytes`] was last set to zero.
     log_taken_from_us: u64,
     time_spent: WorkerTime,
-    /// Its part of [`Host::roles`].
-    counted_roles: Roles,
     /// The most that a client's message has waited since the last tick.
     queue_delay_us: u64,
 }
@@ -57,10 +58,10 @@ impl Worker {
             cluster: Arc::default(),
             now: host.now(),
             next_tick_us: 0,
+            next_revision_us: 0,
             saves_in_flight: 0,
             log_taken_from_us: 0,
             time_spent: WorkerTime::default(),
-            counted_roles: Roles::default(),
             queue_delay_us: 0,
             number,
             host,
@@ -242,24 +243,17 @@ impl Worker {
         // On a common grid, so that all workers' heartbeats share packets. Missed ticks are
         // skipped.
         self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
-        let spare_cache_bytes = self.spare_cache_bytes();
+        if self.number == 0 && self.now.mono_us >= self.next_revision_us {
+            self.next_revision_us = self.now.mono_us + cache_budget::REVISE_EVERY_US;
+            self.host.revise_cache_budget();
+        }
+        let own_bytes = self.host.settings.replica.cache_bytes;
+        let spare_cache_bytes = self.host.cache_budget.per_leader_bytes().saturating_sub(own_bytes);
         let mut step = Step { host: &self.host, now: self.now, executor };
         for hosted in self.replicas.iter_mut().flatten() {
             hosted.surroundings.spare_cache_bytes = spare_cache_bytes;
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
-    }
-
-    /// Each leader's part of the cache memory that this node's followers do not use.
-    fn spare_cache_bytes(&mut self) -> usize {
-        let replicas = || self.replicas.iter().flatten();
-        let leaders = replicas().filter(|hosted| hosted.is_leader()).count();
-        let own = Roles { leaders, followers: replicas().count() - leaders };
-        let counted = std::mem::replace(&mut self.counted_roles, own);
-        let mut all = self.host.roles.lock();
-        all.leaders = all.leaders + own.leaders - counted.leaders;
-        all.followers = all.followers + own.followers - counted.followers;
-        all.followers * self.host.settings.replica.cache_bytes / all.leaders.max(1)
     }
 
     fn publish(&mut self) {

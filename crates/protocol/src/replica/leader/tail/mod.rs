@@ -22,6 +22,7 @@ mod unstored;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use onetrip_commands::{Effects, start_timers};
 
 use self::age::Age;
@@ -129,6 +130,12 @@ impl Tail {
         Overlay { cells: &self.cells, open: self.open.effects(), cache: &self.cache, store }
     }
 
+    /// A cell's value, if it can be had without asking the store. `Some(None)` if it was deleted.
+    pub fn in_memory(&self, cell: &[u8]) -> Option<Option<Bytes>> {
+        let cached = self.cache.borrow_mut().get(cell).map(Bytes::copy_from_slice);
+        cached.map(Some).or_else(|| self.cells.get(self.open.effects(), cell))
+    }
+
     /// The index that whatever is logged next will have.
     pub fn open_index(&self, core: &Core) -> Index {
         core.raft.last_index() + 1
@@ -157,7 +164,8 @@ impl Tail {
         let offset = self.open.effects().len();
         self.open.push_effects(&effects);
         self.cells.add(self.open.effects(), offset);
-        effects.iter().for_each(|(cell, value)| self.cache.get_mut().set(cell, value.as_deref()));
+        let cache = self.cache.get_mut();
+        effects.iter().for_each(|(cell, value)| cache.note_write(cell, value.as_deref()));
     }
 
     /// Does what a command's effects ask of the leader before they are logged: it packs their ONCE
@@ -249,6 +257,11 @@ impl Tail {
         let index = self.open_index(core);
         core.raft.propose(Vec::new());
         index
+    }
+
+    /// About how much memory the cache of cells takes.
+    pub fn cache_bytes(&self) -> usize {
+        self.cache.borrow().bytes()
     }
 
     /// A long tail's values are in the cache too, and its bound counts them once. So the cache
