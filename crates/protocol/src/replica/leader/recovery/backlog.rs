@@ -4,11 +4,11 @@
 //! wait for the whole backlog, just for what lies on its own keys, and for whatever lies before
 //! that on theirs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use foldhash::HashSet;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
@@ -18,8 +18,6 @@ use crate::ids::{Regions, RequestId, Seq, SessionId, Term};
 use crate::message::Request;
 use crate::replica::Core;
 use crate::sabotage::{Break, broken};
-
-const FIRST_ID: RequestId = RequestId { session: SessionId { client: 0, born_ms: 0 }, seq: 0 };
 
 /// Where the bodies of the records of `of_term` are to be had.
 #[derive(Default)]
@@ -54,9 +52,9 @@ pub struct Backlog {
     /// `waiting`.
     unindexed: BTreeMap<RequestId, Regions>,
     waiting: BTreeMap<RequestId, Waiting>,
-    /// Each waiting request, under a hash of each of its keys. A collision only replays something
-    /// sooner.
-    by_key: BTreeSet<(u32, RequestId)>,
+    /// The waiting requests in order, by a hash of each of their keys. A collision only replays
+    /// something sooner.
+    by_key: HashMap<u32, VecDeque<RequestId>>,
     /// Those that have met a lock, or share a key with an earlier one that is here. They are in no
     /// other map.
     stalled: BTreeMap<RequestId, Regions>,
@@ -76,7 +74,7 @@ impl Backlog {
             bodies,
             unindexed: may_hold,
             waiting: BTreeMap::new(),
-            by_key: BTreeSet::new(),
+            by_key: HashMap::default(),
             stalled: BTreeMap::new(),
             stalled_keys: HashSet::default(),
         }
@@ -100,7 +98,12 @@ impl Backlog {
                 keys.is_some() || broken(Break::SkipMissingBody) || broken(Break::DropOnAppend)
             );
             let keys: SmallVec<_> = keys.iter().flatten().map(|key| self.hash(key)).collect();
-            self.by_key.extend(keys.iter().map(|&key| (key, id)));
+            for &key in &keys {
+                let ids = self.by_key.entry(key).or_insert_with(|| VecDeque::with_capacity(1));
+                if let Err(at) = ids.binary_search(&id) {
+                    ids.insert(at, id);
+                }
+            }
             self.waiting.insert(id, Waiting { may_hold, keys });
         }
     }
@@ -112,11 +115,7 @@ impl Backlog {
     }
 
     fn first_on(&self, key: u32) -> Option<RequestId> {
-        self.by_key
-            .range((key, FIRST_ID)..)
-            .next()
-            .filter(|first| first.0 == key)
-            .map(|first| first.1)
+        self.by_key.get(&key).map(|ids| ids[0])
     }
 
     /// A request that is ready to be replayed, and must be before anything else runs on `keys`. A
@@ -139,7 +138,17 @@ impl Backlog {
     /// that may hold it.
     pub fn take(&mut self, core: &Core, id: RequestId) -> (Option<Request>, Regions) {
         let Waiting { may_hold, keys } = self.waiting.remove(&id).expect("it was just named");
-        keys.into_iter().for_each(|key| _ = self.by_key.remove(&(key, id)));
+        for key in keys {
+            // Two of its keys may have one hash, and then the first has taken it out.
+            if let Some(ids) = self.by_key.get_mut(&key)
+                && let Ok(at) = ids.binary_search(&id)
+            {
+                ids.remove(at);
+                if ids.is_empty() {
+                    self.by_key.remove(&key);
+                }
+            }
+        }
         let request = self.bodies.request(core, id);
         self.bodies.fetched.remove(&id);
         (request, may_hold)
