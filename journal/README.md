@@ -69,6 +69,7 @@ repository.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.
+- [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.
 
 ## Threads and the network
 

@@ -60,9 +60,9 @@ pub struct Surroundings {
     pub owners_by_shard: Arc<[Vec<NodeId>]>,
     /// Which nodes can work, and which reach each other.
     pub health: Arc<Health>,
-    /// How much of the memory that the host is not using this replica may add to its own cache of
-    /// cells, if it leads.
-    pub spare_cache_bytes: usize,
+    /// Bound on this replica's cache of cells if it leads, in place of the one in its settings. The
+    /// host knows how many of its replicas lead, and how much memory is free.
+    pub cache_bytes: Option<usize>,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.

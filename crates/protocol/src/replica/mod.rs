@@ -75,8 +75,8 @@ struct Core {
     witness: Witness,
     tokens: Tokens,
     counters: Counters,
-    /// See [`Surroundings::spare_cache_bytes`]. It is as of the last tick.
-    spare_cache_bytes: usize,
+    /// See [`Surroundings::cache_bytes`]. It is as of the last tick.
+    cache_bytes: Option<usize>,
 }
 
 impl Core {
@@ -140,7 +140,7 @@ impl Replica {
             witness,
             tokens,
             counters: Counters::default(),
-            spare_cache_bytes: 0,
+            cache_bytes: None,
         };
         Ok(Replica {
             election: Election::new(seed, now),
@@ -244,7 +244,7 @@ impl Replica {
 
     /// Runs the timers. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, cx: &mut Context) {
-        self.core.spare_cache_bytes = cx.surroundings.spare_cache_bytes;
+        self.core.cache_bytes = cx.surroundings.cache_bytes;
         self.election.tick(&mut self.core, cx);
         self.follow_raft_role(cx);
         if self.leader.as_ref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now)) {

@@ -27,7 +27,7 @@ pub struct Resources {
     /// leader keeps its tail twice over, a follower may take twice its share, and the allocator has
     /// its slack. `journal/memory.md` has the measurements.
     pub memory_bytes: usize,
-    /// The leaders' caches grow beyond their share until the process is about this large. It is the
+    /// The leaders' caches may outgrow their share while the process is well below this. It is the
     /// budget, if the operator gave one.
     pub ceiling_bytes: usize,
     pub disk: DiskSettings,
@@ -64,9 +64,8 @@ impl Resources {
         let default_bytes = (machine_bytes / 2 / sharing).max(128 * MIB);
         let memory_bytes = config.memory_mb.map_or(default_bytes, |mb| mb * MIB);
         // But the page cache keeps whole pages for single values, and loses them to every flush and
-        // compaction. A leader makes far better use of the memory, so it may have a third of that.
-        let ceiling_bytes =
-            memory_bytes + if config.memory_mb.is_none() { memory_bytes / 3 } else { 0 };
+        // compaction. A leader makes far better use of the memory, so it may borrow from that half.
+        let ceiling_bytes = config.memory_mb.map_or(memory_bytes / 3 * 5, |_| memory_bytes);
         let neighbours =
             config.nodes.iter().filter(|node| node.region == config.region_name()).count();
         let own_shards = usize::from(config.shards()).div_ceil(neighbours);

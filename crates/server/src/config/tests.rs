@@ -64,7 +64,7 @@ fn caches_may_outgrow_the_default_budget_but_not_one_that_was_given() {
         let resources = Resources::new(&config, 8, 3000 << 20);
         (resources.memory_bytes >> 20, resources.ceiling_bytes >> 20)
     };
-    assert_eq!(budget_and_ceiling(""), (1500, 2000));
+    assert_eq!(budget_and_ceiling(""), (1500, 2500));
     assert_eq!(budget_and_ceiling("memory_mb = 1500"), (1500, 1500));
 }
 

@@ -287,7 +287,7 @@ impl Reading {
         out.gauge("memory_bytes", "Resident memory.", usage.rss_bytes as f64)?;
         out.gauge(
             "memory_budget_bytes",
-            "The setting memory_mb, or its default.",
+            "The setting memory_mb, or else five sixths of the memory.",
             self.report.memory_budget_bytes as f64,
         )?;
         out.gauges("version", "Always 1.", "version", [(&**version, 1.0)])?;

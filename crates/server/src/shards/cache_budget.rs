@@ -1,59 +1,70 @@
-//! Lends the leaders' caches whatever the process leaves unused of its memory budget.
+//! Lends the leaders' caches the memory that the rest of the process is not using.
 //!
 //! Most shares of the budget are for bad times: a witness fills up only while the log stalls, and
 //! an inbox only under overload. Meanwhile a cell that a leader lacks costs a read of the disk.
 //! What the allocators waste is in no share at all. So the caches go by the size of the process, as
 //! the kernel reports it, and not by a sum of what we count.
+//!
+//! They grow until the process is three quarters of its *ceiling*. The last quarter is for bursts.
+//! A cache that gave way to a burst's queues would miss more just when the node has no time to
+//! spare, and so keep the overload going. Within that quarter the caches therefore shrink only
+//! slowly, which is enough for what comes to stay, such as tokens.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// How often [`CacheBudget::revise`] should be called.
 pub const REVISE_EVERY_US: u64 = 1_000_000;
-/// One part in this many is left free, for what the process may gain between two revisions.
-const MARGIN_PARTS: usize = 16;
-/// Freed memory stays in the process for a second or two. If each revision took back the whole
-/// excess, the caches would pay for it several times, so it takes one part in this many.
-const EXCESS_PARTS: usize = 4;
+/// Each revision takes back one part in this many of what the process has of the last quarter.
+const SLOW_PARTS: usize = 64;
+/// And one in this many of what it has beyond the ceiling. Freed memory stays in the process for a
+/// second or two, so if each revision took back the whole excess, it would be paid several times.
+const QUICK_PARTS: usize = 4;
 
 /// How large each leader's cache may be.
 pub struct CacheBudget {
     ceiling_bytes: usize,
-    /// What the caches may have together, however large the process is.
-    guaranteed_bytes: usize,
+    /// The caches' own share of the budget, which they keep however large the process is.
+    share_bytes: usize,
     per_leader_bytes: AtomicUsize,
 }
 
 /// What the node holds at one moment.
+#[derive(Default)]
 pub struct MemoryUse {
     /// Zero if the system does not say.
     pub process_bytes: usize,
-    /// The part of that which is in the leaders' caches.
-    pub cache_bytes: usize,
     pub leaders: usize,
+    /// The leaders' caches.
+    pub cache_bytes: usize,
+    /// The leaders' entries that the store lacks.
+    pub tail_bytes: usize,
 }
 
 impl CacheBudget {
-    pub fn new(ceiling_bytes: usize, guaranteed_bytes: usize) -> CacheBudget {
-        CacheBudget { ceiling_bytes, guaranteed_bytes, per_leader_bytes: AtomicUsize::new(0) }
+    pub fn new(ceiling_bytes: usize, share_bytes: usize) -> CacheBudget {
+        CacheBudget { ceiling_bytes, share_bytes, per_leader_bytes: share_bytes.into() }
     }
 
-    /// Zero until the first revision.
     pub fn per_leader_bytes(&self) -> usize {
         self.per_leader_bytes.load(Ordering::Relaxed)
     }
 
-    /// Divides the memory anew. Says whether the process has more than it should.
+    /// Divides the memory anew. Says whether the process is larger than it should stay.
     pub fn revise(&self, now: &MemoryUse) -> bool {
-        let target_bytes = self.ceiling_bytes - self.ceiling_bytes / MARGIN_PARTS;
-        let excess_bytes = now.process_bytes.saturating_sub(target_bytes);
-        let bytes = match now.process_bytes {
+        let usual_bytes = self.ceiling_bytes - self.ceiling_bytes / 4;
+        let beyond = |bytes| now.process_bytes.saturating_sub(bytes);
+        let owed_bytes =
+            beyond(usual_bytes).div_ceil(SLOW_PARTS) + beyond(self.ceiling_bytes) / QUICK_PARTS;
+        let free_bytes = usual_bytes.saturating_sub(now.process_bytes);
+        let by_process_bytes = match now.process_bytes {
             0 => 0,
-            _ if excess_bytes > 0 => now.cache_bytes.saturating_sub(excess_bytes / EXCESS_PARTS),
-            _ => now.cache_bytes + (target_bytes - now.process_bytes),
+            _ => (now.cache_bytes + free_bytes).saturating_sub(owed_bytes),
         };
-        let per_leader_bytes = bytes.max(self.guaranteed_bytes) / now.leaders.max(1);
+        // A long tail's values are in the caches too, and its share counts them once.
+        let least_bytes = self.share_bytes.saturating_sub(now.tail_bytes).max(self.share_bytes / 4);
+        let per_leader_bytes = by_process_bytes.max(least_bytes) / now.leaders.max(1);
         self.per_leader_bytes.store(per_leader_bytes, Ordering::Relaxed);
-        excess_bytes > 0
+        owed_bytes > 0
     }
 }
 
@@ -61,35 +72,46 @@ impl CacheBudget {
 mod tests {
     use super::*;
 
-    /// The size of four leaders' caches each second, if they take all that they may, the rest of
-    /// the process takes `other_bytes`, and freed memory stays in the process for a second.
-    fn cache_sizes(other_bytes: impl IntoIterator<Item = usize>) -> Vec<usize> {
-        let (budget, mut cache_bytes, mut before) = (CacheBudget::new(1600, 200), 0, 0);
-        let second = |other_bytes| {
-            let process_bytes = other_bytes + usize::max(cache_bytes, before);
-            budget.revise(&MemoryUse { process_bytes, cache_bytes, leaders: 4 });
-            (before, cache_bytes) = (cache_bytes, 4 * budget.per_leader_bytes());
-            cache_bytes
-        };
-        other_bytes.into_iter().map(second).collect()
+    const MB: usize = 1 << 20;
+
+    /// The size of four leaders' caches after each stage, in which the rest of the process takes so
+    /// many MB for so many seconds. The ceiling is 2,000 MB, the caches take all that they may, and
+    /// freed memory stays in the process for a second.
+    fn cache_mb<const N: usize>(stages: [(usize, usize); N]) -> [usize; N] {
+        let (budget, mut cache_bytes, mut before) = (CacheBudget::new(2000 * MB, 200 * MB), 0, 0);
+        stages.map(|(other_mb, seconds)| {
+            for _ in 0..seconds {
+                let process_bytes = other_mb * MB + usize::max(cache_bytes, before);
+                budget.revise(&MemoryUse { process_bytes, leaders: 4, cache_bytes, tail_bytes: 0 });
+                (before, cache_bytes) = (cache_bytes, 4 * budget.per_leader_bytes());
+            }
+            cache_bytes.div_ceil(MB)
+        })
     }
 
     #[test]
-    fn caches_take_what_is_unused_and_give_back_no_more_than_is_needed() {
-        let sizes = cache_sizes([500; 5].into_iter().chain([900; 20]).chain([500; 5]));
-        assert_eq!((sizes[4], sizes[24], sizes[29]), (1000, 600, 1000));
-        assert!(sizes.iter().all(|&bytes| bytes >= 590), "{sizes:?}");
+    fn caches_take_what_is_unused_and_give_back_what_others_keep() {
+        assert_eq!(cache_mb([(500, 5), (900, 900), (500, 5)]), [1000, 600, 1000]);
+    }
+
+    #[test]
+    fn a_burst_costs_the_caches_little_unless_it_passes_the_ceiling() {
+        let [_, after_burst, beyond_ceiling] = cache_mb([(500, 5), (1000, 10), (1500, 10)]);
+        assert!(after_burst > 900 && (300..=500).contains(&beyond_ceiling));
     }
 
     #[test]
     fn caches_keep_their_own_share_however_large_the_process_is() {
-        assert_eq!(cache_sizes([500, 5000, 5000, 5000]).last(), Some(&200));
+        assert_eq!(cache_mb([(500, 5), (5000, 5)]), [1000, 200]);
     }
 
     #[test]
-    fn nothing_is_lent_if_the_size_of_the_process_is_unknown() {
-        let budget = CacheBudget::new(1600, 200);
-        budget.revise(&MemoryUse { process_bytes: 0, cache_bytes: 100, leaders: 2 });
-        assert_eq!(budget.per_leader_bytes(), 100);
+    fn nothing_is_lent_if_the_size_of_the_process_is_unknown_and_a_long_tail_takes_its_part() {
+        let budget = CacheBudget::new(2000, 200);
+        let per_leader = |tail_bytes| {
+            budget.revise(&MemoryUse { leaders: 2, tail_bytes, ..MemoryUse::default() });
+            budget.per_leader_bytes()
+        };
+        assert_eq!([0, 100, 1000].map(per_leader), [100, 50, 25]);
     }
 }

@@ -35,7 +35,7 @@ pub struct ShardsSettings {
     /// See [`onetrip_pacing::Pacer`].
     pub batch_interval: Duration,
     pub replica: ReplicaSettings,
-    /// How large the leaders' caches may make the process.
+    /// The size that the process should not exceed, on account of its leaders' caches.
     pub ceiling_bytes: usize,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,
@@ -94,11 +94,12 @@ impl Host {
     /// Gives the leaders' caches the memory that is free now, or takes back what is lacking.
     pub fn revise_cache_budget(&self) {
         let process_bytes = Usage::now().rss_bytes as usize;
-        let mut in_use = MemoryUse { process_bytes, cache_bytes: 0, leaders: 0 };
+        let mut in_use = MemoryUse { process_bytes, ..MemoryUse::default() };
         for report in &self.reports {
-            for replica in &report.lock().replicas {
-                in_use.cache_bytes += replica.status.cache_bytes;
-                in_use.leaders += usize::from(replica.status.is_leader);
+            for leader in report.lock().replicas.iter().filter(|it| it.status.is_leader) {
+                in_use.leaders += 1;
+                in_use.cache_bytes += leader.status.cache_bytes;
+                in_use.tail_bytes += leader.status.tail_bytes;
             }
         }
         if self.cache_budget.revise(&in_use) {

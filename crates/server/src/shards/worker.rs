@@ -236,11 +236,10 @@ impl Worker {
             self.next_revision_us = self.now.mono_us + cache_budget::REVISE_EVERY_US;
             self.host.revise_cache_budget();
         }
-        let own_bytes = self.host.settings.replica.cache_bytes;
-        let spare_cache_bytes = self.host.cache_budget.per_leader_bytes().saturating_sub(own_bytes);
+        let cache_bytes = self.host.cache_budget.per_leader_bytes();
         let mut step = Step { host: &self.host, now: self.now, executor };
         for hosted in self.replicas.iter_mut().flatten() {
-            hosted.surroundings.spare_cache_bytes = spare_cache_bytes;
+            hosted.surroundings.cache_bytes = Some(cache_bytes);
             hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
     }
@@ -279,6 +278,6 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         owners_by_shard: cluster.owners.clone(),
         health: cluster.health.clone(),
         // Each tick sets it.
-        spare_cache_bytes: 0,
+        cache_bytes: None,
     }
 }

@@ -264,12 +264,9 @@ impl Tail {
         self.cache.borrow().bytes()
     }
 
-    /// A long tail's values are in the cache too, and its bound counts them once. So the cache
-    /// gives way to it.
-    fn bound_cache(&mut self, core: &Core) {
-        let cache_bytes = core.settings.cache_bytes + core.spare_cache_bytes;
-        let room_bytes = cache_bytes.saturating_sub(self.bytes(core)).max(cache_bytes / 4);
-        self.cache.get_mut().set_bound(room_bytes);
+    /// Follows the host's latest bound, and frees a little if the cache is above it.
+    pub fn bound_cache(&mut self, core: &Core) {
+        self.cache.get_mut().set_bound(core.cache_bytes.unwrap_or(core.settings.cache_bytes));
     }
 
     /// Whether our own `entry` is among those that a commit up to `index` is about to release.

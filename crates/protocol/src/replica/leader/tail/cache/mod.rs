@@ -133,11 +133,8 @@ impl Cache {
         }
     }
 
-    /// Says whether `bytes` more now fit.
-    ///
-    /// A value that changes its length leaves a dead record, which is freed only by moving all the
-    /// records before it. So an eighth of the room may be dead before any cell is evicted for it,
-    /// and a cache with room to spare moves its records once half of them are dead.
+    /// Says whether `bytes` more now fit. Even a cache with room to spare sweeps once half of it is
+    /// dead records, which values that change their length leave behind.
     fn make_room(&mut self, bytes: usize) -> bool {
         for _ in 0..MAX_SWEPT {
             let (wanted_bytes, dead_bytes) = (self.bytes() + bytes, self.records.dead_bytes());
@@ -145,19 +142,32 @@ impl Cache {
                 return true;
             }
             let Some(oldest) = self.records.front() else { break };
-            self.sweep(oldest, wanted_bytes - dead_bytes > self.max_bytes - self.max_bytes / 8);
+            self.sweep(oldest, self.price(wanted_bytes - dead_bytes));
         }
         self.bytes() + bytes <= self.max_bytes
     }
 
-    /// Takes the oldest record off the queue. A live one goes to the back, unless it `must_pay` and
-    /// has no credit.
-    fn sweep(&mut self, oldest: Location, must_pay: bool) {
+    /// The credit that a cell must pay to stay, when the live ones would take `live_bytes`.
+    fn price(&self, live_bytes: usize) -> u8 {
+        let eighth = self.max_bytes / 8;
+        if live_bytes <= self.max_bytes - eighth {
+            // Enough records are dead that moving the others past them makes room quickly.
+            0
+        } else if live_bytes.saturating_sub(eighth) <= self.max_bytes {
+            1
+        } else {
+            // The bound has dropped, and the memory is wanted now. No large cell has this much.
+            REMEMBERED_READS + 1
+        }
+    }
+
+    /// Takes the oldest record off the queue. A live one goes to the back if it can pay `price`.
+    fn sweep(&mut self, oldest: Location, price: u8) {
         let record = self.records.get(oldest);
         if record.is_dead() {
             return self.records.pop();
         }
-        let (credit, cell_len) = (record.credit.checked_sub(must_pay.into()), record.cell.len());
+        let (credit, cell_len) = (record.credit.checked_sub(price), record.cell.len());
         self.moving.clear();
         self.moving.extend_from_slice(record.cell);
         self.moving.extend_from_slice(if credit.is_some() { record.value } else { &[] });

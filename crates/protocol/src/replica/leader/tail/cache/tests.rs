@@ -54,6 +54,14 @@ fn it_shrinks_to_a_lower_bound_by_degrees() {
 }
 
 #[test]
+fn credit_does_not_delay_a_large_drop_of_the_bound() {
+    let mut cache = Cache::new(1_000_000, 1);
+    (0..10_000).for_each(|turn| _ = read(&mut cache, turn % 1000, 750));
+    (0..1000 / MAX_SWEPT).for_each(|_| cache.set_bound(400_000));
+    assert!(cache.bytes() <= 450_000);
+}
+
+#[test]
 fn cells_that_are_only_written_evict_nothing() {
     let mut cache = Cache::new(100_000, 1);
     (0..500).for_each(|cell| _ = read(&mut cache, cell, 100));
