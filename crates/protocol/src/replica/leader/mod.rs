@@ -257,7 +257,7 @@ impl Leader {
         self.throttles.tick(core, cx.now, slowest, &mut self.shard.parked);
         self.rebalancer.tick(core, cx);
         self.shard.tick(core, cx.now);
-        self.shard.tail.bound_cache(core);
+        self.shard.tail.tick(core);
         self.phase.tick(core, cx, &mut self.shard);
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);

@@ -264,8 +264,14 @@ impl Tail {
         self.cache.borrow().bytes()
     }
 
+    /// Lets the cache give memory back even while nothing is logged.
+    pub fn tick(&mut self, core: &Core) {
+        self.bound_cache(core);
+        self.cache.get_mut().tick();
+    }
+
     /// Follows the host's latest bound, and frees a little if the cache is above it.
-    pub fn bound_cache(&mut self, core: &Core) {
+    fn bound_cache(&mut self, core: &Core) {
         self.cache.get_mut().set_bound(core.cache_bytes.unwrap_or(core.settings.cache_bytes));
     }
 

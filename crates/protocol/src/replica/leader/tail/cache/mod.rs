@@ -37,6 +37,8 @@ const MAX_CREDIT_PER_READ: usize = 4;
 const REMEMBERED_READS: u8 = 4;
 /// The most records that one call looks at to make room: some tens of microseconds' work.
 const MAX_SWEPT: usize = 128;
+/// A cache that is above its bound looks at this many records from one tick to the next, at least.
+const MIN_SWEPT_A_TICK: usize = 16 * MAX_SWEPT;
 
 /// A table of cells that is bounded in bytes.
 pub struct Cache {
@@ -48,6 +50,7 @@ pub struct Cache {
     max_bytes: usize,
     /// Holds a record on its way from the front of the queue to the back.
     moving: Vec<u8>,
+    swept_since_tick: usize,
 }
 
 /// Which table of the index has a cell, and its hash there.
@@ -67,6 +70,7 @@ impl Cache {
             hasher: FixedState::with_seed(seed),
             max_bytes,
             moving: Vec::new(),
+            swept_since_tick: 0,
         }
     }
 
@@ -79,6 +83,13 @@ impl Cache {
     pub fn set_bound(&mut self, max_bytes: usize) {
         self.max_bytes = max_bytes;
         self.make_room(0);
+    }
+
+    /// Writes and misses make a cache shrink to its bound as they go. A leader that has few of
+    /// either would keep the memory for hours, so this makes up for the calls that did not come.
+    pub fn tick(&mut self) {
+        while self.swept_since_tick < MIN_SWEPT_A_TICK && !self.make_room(0) {}
+        self.swept_since_tick = 0;
     }
 
     /// The cell's value, if it is here. A deleted cell never is.
@@ -143,6 +154,7 @@ impl Cache {
             }
             let Some(oldest) = self.records.front() else { break };
             self.sweep(oldest, self.price(wanted_bytes - dead_bytes));
+            self.swept_since_tick += 1;
         }
         self.bytes() + bytes <= self.max_bytes
     }

@@ -1,6 +1,8 @@
 use std::collections::BTreeMap;
 
 use super::*;
+use crate::replica::leader::testing::Leading;
+use crate::settings::TICK_US;
 
 /// Reads a cell as the leader does, and says whether the cache had it.
 fn read(cache: &mut Cache, cell: u32, value_bytes: usize) -> bool {
@@ -51,6 +53,17 @@ fn it_shrinks_to_a_lower_bound_by_degrees() {
     assert!(cache.bytes() > 900_000);
     (0..100).for_each(|_| cache.set_bound(10_000));
     assert!(cache.bytes() <= 10_000);
+}
+
+#[test]
+fn an_idle_leader_gives_memory_back_within_a_second() {
+    let Leading { mut host, mut leader } = Leading::serving();
+    let cell = |number: u32| (number.to_le_bytes().into(), Some(vec![0; 10].into()));
+    leader.shard.tail.log_effects((0..20_000).map(cell).collect());
+    assert!(leader.shard.tail.cache_bytes() > 700_000);
+    host.core.cache_bytes = Some(10_000);
+    (0..1_000_000 / TICK_US).for_each(|_| host.step(|core, cx| leader.tick(core, cx)));
+    assert!(leader.shard.tail.cache_bytes() <= 10_000);
 }
 
 #[test]
