@@ -149,11 +149,16 @@ impl Cache {
     fn make_room(&mut self, bytes: usize) -> bool {
         for _ in 0..MAX_SWEPT {
             let (wanted_bytes, dead_bytes) = (self.bytes() + bytes, self.records.dead_bytes());
-            if wanted_bytes <= self.max_bytes && dead_bytes <= self.records.bytes() / 2 {
+            let price = self.price(wanted_bytes - dead_bytes);
+            // It may take many calls to get past the live records to the dead ones. So that begins
+            // a little early, or the cells that came meanwhile would find no room.
+            let early_bytes = if price == 0 { self.max_bytes / 64 } else { 0 };
+            let has_room = wanted_bytes + early_bytes <= self.max_bytes;
+            if has_room && dead_bytes <= self.records.bytes() / 2 {
                 return true;
             }
             let Some(oldest) = self.records.front() else { break };
-            self.sweep(oldest, self.price(wanted_bytes - dead_bytes));
+            self.sweep(oldest, price);
             self.swept_since_tick += 1;
         }
         self.bytes() + bytes <= self.max_bytes
