@@ -25,4 +25,4 @@ pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
 pub use report::{DigestReport, NodeReport};
 pub use server::Server;
 pub use state::NodeState;
-pub use usage::Usage;
+pub use usage::{Usage, available_memory_bytes};

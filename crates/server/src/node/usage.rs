@@ -22,3 +22,18 @@ impl Usage {
         }
     }
 }
+
+/// What the machine could still give out without swapping. That includes most of the page cache.
+pub fn available_memory_bytes() -> Option<usize> {
+    let figures = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let figure = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    figure.trim().strip_suffix(" kB")?.parse().ok().map(|kib: usize| kib << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_system_says_how_much_memory_is_available() {
+        assert!(super::available_memory_bytes().is_some());
+    }
+}

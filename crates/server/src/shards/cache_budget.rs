@@ -9,6 +9,10 @@
 //! A cache that gave way to a burst's queues would miss more just when the node has no time to
 //! spare, and so keep the overload going. Within that quarter the caches therefore shrink only
 //! slowly, which is enough for what comes to stay, such as tokens.
+//!
+//! The default ceiling assumes that the machine is ours, but other programs may share it, and so
+//! may nodes that no config mentions. So the caches also leave that last quarter available on the
+//! machine, whoever has taken the rest.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -33,6 +37,8 @@ pub struct CacheBudget {
 pub struct MemoryUse {
     /// Zero if the system does not say.
     pub process_bytes: usize,
+    /// What the machine could still give out without swapping, if the system says.
+    pub available_bytes: Option<usize>,
     pub leaders: usize,
     /// The leaders' caches.
     pub cache_bytes: usize,
@@ -51,14 +57,25 @@ impl CacheBudget {
 
     /// Divides the memory anew. Says whether the process is larger than it should stay.
     pub fn revise(&self, now: &MemoryUse) -> bool {
-        let usual_bytes = self.ceiling_bytes - self.ceiling_bytes / 4;
-        let beyond = |bytes| now.process_bytes.saturating_sub(bytes);
-        let owed_bytes =
-            beyond(usual_bytes).div_ceil(SLOW_PARTS) + beyond(self.ceiling_bytes) / QUICK_PARTS;
-        let free_bytes = usual_bytes.saturating_sub(now.process_bytes);
+        let reserve_bytes = self.ceiling_bytes / 4;
+        let usual_bytes = self.ceiling_bytes - reserve_bytes;
+        let available_bytes = now.available_bytes.unwrap_or(usize::MAX);
+        let excess = |most_bytes, least_available_bytes: usize| {
+            let lacking_bytes = least_available_bytes.saturating_sub(available_bytes);
+            now.process_bytes.saturating_sub(most_bytes).max(lacking_bytes)
+        };
+        // A process can pass its ceiling and live, but a machine must never run out. So the quick
+        // part begins while the machine still has half of the reserve.
+        let owed_bytes = excess(usual_bytes, reserve_bytes).div_ceil(SLOW_PARTS)
+            + excess(self.ceiling_bytes, reserve_bytes / 2) / QUICK_PARTS;
+        let free_bytes = usize::min(
+            usual_bytes.saturating_sub(now.process_bytes),
+            available_bytes.saturating_sub(reserve_bytes),
+        );
         let by_process_bytes = match now.process_bytes {
             0 => 0,
-            _ => (now.cache_bytes + free_bytes).saturating_sub(owed_bytes),
+            // What is swapped out is not in the process's size, and so seems free again and again.
+            _ => (now.cache_bytes + free_bytes).min(usual_bytes).saturating_sub(owed_bytes),
         };
         // A long tail's values are in the caches too, and its share counts them once.
         let least_bytes = self.share_bytes.saturating_sub(now.tail_bytes).max(self.share_bytes / 4);
@@ -82,10 +99,12 @@ mod tests {
         stages.map(|(other_mb, seconds)| {
             for _ in 0..seconds {
                 let process_bytes = other_mb * MB + usize::max(cache_bytes, before);
-                budget.revise(&MemoryUse { process_bytes, leaders: 4, cache_bytes, tail_bytes: 0 });
+                let now =
+                    MemoryUse { process_bytes, leaders: 4, cache_bytes, ..Default::default() };
+                budget.revise(&now);
                 (before, cache_bytes) = (cache_bytes, 4 * budget.per_leader_bytes());
             }
-            cache_bytes.div_ceil(MB)
+            (cache_bytes + MB / 2) / MB
         })
     }
 
@@ -103,6 +122,41 @@ mod tests {
     #[test]
     fn caches_keep_their_own_share_however_large_the_process_is() {
         assert_eq!(cache_mb([(500, 5), (5000, 5)]), [1000, 200]);
+    }
+
+    /// Each node takes a machine of 2,400 MB for its own, and has 300 MB beside its cache, which
+    /// fills by 50 MB a second at most. Freed memory is available at once.
+    #[test]
+    fn caches_leave_memory_to_a_machine_that_others_share() {
+        let mut nodes = [0; 2].map(|bytes| (CacheBudget::new(2000 * MB, 200 * MB), bytes));
+        let mut available_mb_after = |others_mb: usize, seconds| {
+            let available = |nodes: &[(CacheBudget, usize)]| {
+                let taken_bytes: usize = nodes.iter().map(|(_, bytes)| 300 * MB + bytes).sum();
+                ((2400 - others_mb) * MB).checked_sub(taken_bytes).expect("the machine ran out")
+            };
+            for _ in 0..seconds {
+                let available_bytes = Some(available(&nodes));
+                for (budget, bytes) in &mut nodes {
+                    let (cache_bytes, process_bytes) = (*bytes, 300 * MB + *bytes);
+                    let own = MemoryUse { process_bytes, cache_bytes, ..MemoryUse::default() };
+                    budget.revise(&MemoryUse { available_bytes, leaders: 1, ..own });
+                    *bytes = budget.per_leader_bytes().min(cache_bytes + 50 * MB);
+                }
+            }
+            available(&nodes) / MB
+        };
+        assert!((450..=500).contains(&available_mb_after(0, 300)));
+        assert!(available_mb_after(450, 5) >= 250);
+    }
+
+    #[test]
+    fn caches_stop_growing_though_swapping_keeps_the_process_small() {
+        let (budget, mut cache_bytes) = (CacheBudget::new(2000, 200), 0);
+        for _ in 0..10 {
+            budget.revise(&MemoryUse { process_bytes: 1000, cache_bytes, ..MemoryUse::default() });
+            cache_bytes = budget.per_leader_bytes();
+        }
+        assert_eq!(cache_bytes, 1500);
     }
 
     #[test]

@@ -22,7 +22,7 @@ use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
 use super::transfers::Snapshots;
 use super::warm::Warmers;
-use crate::node::Usage;
+use crate::node::{Usage, available_memory_bytes};
 use crate::serve::heap;
 
 #[derive(Clone, Debug)]
@@ -103,7 +103,8 @@ impl Host {
     /// Gives the leaders' caches the memory that is free now, or takes back what is lacking.
     pub fn revise_cache_budget(&self) {
         let process_bytes = Usage::now().rss_bytes as usize;
-        let mut in_use = MemoryUse { process_bytes, ..MemoryUse::default() };
+        let available_bytes = available_memory_bytes();
+        let mut in_use = MemoryUse { process_bytes, available_bytes, ..MemoryUse::default() };
         for report in &self.reports {
             for leader in report.lock().replicas.iter().filter(|it| it.status.is_leader) {
                 in_use.leaders += 1;
