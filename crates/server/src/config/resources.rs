@@ -4,6 +4,7 @@
 //! that here, so this is the one place that shows what a node can hold at worst.
 
 use std::net::SocketAddr;
+use std::path::Path;
 
 use nix::unistd::{SysconfVar, sysconf};
 use onetrip_storage::DiskSettings;
@@ -135,16 +136,24 @@ fn machine_memory_bytes() -> usize {
     let number = |name| sysconf(name).ok().flatten().unwrap_or(0);
     let physical = number(SysconfVar::_PHYS_PAGES) * number(SysconfVar::PAGE_SIZE);
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = |marker| {
-        groups.lines().find_map(|line| Some(line.split_once(marker)?.1)).unwrap_or_default()
-    };
-    // In a container, the process's own group appears as the root.
-    let files = [
-        format!("/sys/fs/cgroup{}/memory.max", group("0::")),
-        format!("/sys/fs/cgroup/memory{}/memory.limit_in_bytes", group(":memory:")),
-        "/sys/fs/cgroup/memory/memory.limit_in_bytes".into(),
+    let limit = group_limit_bytes(&groups, |file| std::fs::read_to_string(file).ok());
+    usize::try_from(physical).unwrap_or(0).min(limit.unwrap_or(usize::MAX))
+}
+
+/// The lowest limit of the `groups` and of those above them, such as a pod or a systemd slice. The
+/// root counts too, because in a container the process's own group may appear there.
+pub(super) fn group_limit_bytes(
+    groups: &str,
+    read: impl Fn(&Path) -> Option<String>,
+) -> Option<usize> {
+    let versions = [
+        ("0::/", "/sys/fs/cgroup", "memory.max"),
+        (":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
     ];
-    let limits =
-        files.iter().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.fold(usize::try_from(physical).unwrap_or(0), usize::min)
+    let files = versions.into_iter().flat_map(|(marker, root, name)| {
+        let own = groups.lines().find_map(|line| Some(line.split_once(marker)?.1));
+        let ancestors = Path::new(own.unwrap_or_default()).ancestors();
+        ancestors.map(move |group| Path::new(root).join(group).join(name))
+    });
+    files.filter_map(|file| read(&file)?.trim().parse().ok()).min()
 }

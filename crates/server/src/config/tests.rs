@@ -69,6 +69,22 @@ fn caches_may_outgrow_the_default_budget_but_not_one_that_was_given() {
 }
 
 #[test]
+fn the_lowest_memory_limit_above_the_process_counts() {
+    let limit = |groups, files: &[(&str, &str)]| {
+        resources::group_limit_bytes(groups, |wanted| {
+            let name = wanted.strip_prefix("/sys/fs/cgroup").unwrap();
+            files.iter().find(|(file, _)| name == *file).map(|(_, text)| format!("{text}\n"))
+        })
+    };
+    let in_a_pod = [("pod/node/memory.max", "max"), ("pod/memory.max", "5"), ("memory.max", "9")];
+    assert_eq!(limit("0::/pod/node", &in_a_pod), Some(5));
+    assert_eq!(limit("0::/as/the/host/sees/it", &in_a_pod), Some(9));
+    assert_eq!(limit("0::/pod/node", &in_a_pod[..1]), None);
+    let first_version = [("memory/slice/memory.limit_in_bytes", "7")];
+    assert_eq!(limit("5:cpu:/other\n4:memory:/slice/node", &first_version), Some(7));
+}
+
+#[test]
 fn the_default_number_of_shards_suits_the_largest_region() {
     let shards = |sizes: [usize; 2]| {
         default_shards(["a", "b"].into_iter().zip(sizes).flat_map(|(name, size)| vec![name; size]))
