@@ -284,8 +284,10 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use std::task::Wake;
+
     use super::*;
-    use crate::Frame;
+    use crate::{Frame, IoPool};
 
     #[test]
     fn a_message_takes_the_place_of_a_waiting_one_of_its_shard_and_series_alone() {
@@ -305,6 +307,42 @@ mod tests {
         // The earlier ones have left, and 128 takes a byte more than 127.
         let growing = [(1, None, 7), (0, a, 126), (0, a, 127), (0, a, 128), (0, a, 129)];
         assert_eq!(carried(&growing), [7, 127, 129]);
+    }
+
+    /// Says whether its task has been woken.
+    #[derive(Default)]
+    struct Task(AtomicBool);
+
+    impl Wake for Task {
+        fn wake(self: Arc<Task>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    #[tokio::test]
+    async fn what_is_queued_goes_to_the_first_writer_with_the_best_flow_and_wakes_it() {
+        use Flow::{Backlogged, Clear, Congested};
+        let (link, thread) = (Link::new(1 << 20), IoPool::current().pick().clone());
+        let writers = [(); 3].map(|()| (link.add_writer(thread.clone()), Arc::<Task>::default()));
+        let takes = |(writer, task): &(Writer, Arc<Task>)| {
+            let mut frames = Frames::default();
+            assert!(writer.take(&Context::from_waker(&task.clone().into()), &mut frames));
+            !frames.bytes.is_empty()
+        };
+        assert!(!writers.iter().any(takes));
+        // The message is queued before the flows change, so its sender may wake the wrong writer.
+        let taker_after = |flows: [Flow; 3]| {
+            link.send_one(Addressee::Node, 0, &());
+            writers.iter().zip(flows).for_each(|((writer, _), flow)| writer.set_flow(flow));
+            let woken = (0..3).rev().filter(|&it| writers[it].1.0.swap(false, Relaxed));
+            (woken.filter(|&it| takes(&writers[it])).collect::<Vec<_>>(), link.is_congested())
+        };
+        assert_eq!(taker_after([Clear, Clear, Clear]), (vec![0], false));
+        assert_eq!(taker_after([Backlogged, Clear, Clear]), (vec![1], false));
+        assert_eq!(taker_after([Congested, Congested, Backlogged]), (vec![2], false));
+        assert_eq!(taker_after([Congested, Congested, Congested]), (vec![0], true));
+        assert_eq!(taker_after([Congested, Clear, Clear]), (vec![1], false));
+        assert_eq!(taker_after([Clear, Clear, Clear]), (vec![0], false));
     }
 
     #[test]

@@ -4,4 +4,5 @@ mod budgets;
 mod delivery;
 mod fuzz;
 mod harness;
+mod pairs;
 mod refusals;
