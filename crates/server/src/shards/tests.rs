@@ -52,8 +52,8 @@ impl Handler for Peers {
     }
 }
 
-/// Creates the shard's replica on `node`, which is the only one of its region.
-fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
+/// Starts `node`, which is the only one of its region, with one thread and no replica.
+fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<Shards> {
     let disk =
         Disk::open(dir, DiskSettings::new(8 << 20), Arc::new(|error| panic!("{error}"))).unwrap();
     let region = node as Region;
@@ -67,19 +67,28 @@ fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
     let settings = ShardsSettings {
         node,
         region,
-        shards: 1,
+        shards,
         workers: 1,
-        own_shards: 1,
+        own_shards: shards.into(),
         batch_interval: Duration::ZERO,
         replica: ReplicaSettings::new(nodes.into()),
         ceiling_bytes: 1 << 30,
         inbox_bytes: 1 << 20,
         snapshot_bytes_per_s: 1 << 30,
     };
-    let shards = Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")));
-    shards.set_surroundings(Geography::default(), vec![(0..nodes).collect()], Arc::default());
+    Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")))
+}
+
+fn create_replica(shards: &Shards, shard: ShardId, nodes: NodeId) {
+    let owners = vec![(0..nodes).collect(); shards.host.settings.shards.into()];
+    shards.set_surroundings(Geography::default(), owners, Arc::default());
     let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
-    shards.bootstrap(vec![(0, voters.collect())]).unwrap();
+    shards.bootstrap(vec![(shard, voters.collect())]).unwrap();
+}
+
+fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
+    let shards = start_empty(dir, node, nodes, 1);
+    create_replica(&shards, 0, nodes);
     shards
 }
 
@@ -132,11 +141,50 @@ fn eventually(mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Probes the last shard.
 fn probe(shards: &Shards, ticket: u64) {
     shards.client_frame(
         shards.host.endpoint.client_id(),
-        Batch::of(0, &ToReplica::<Bytes>::Probe { ticket }).into(),
+        Batch::of(shards.host.settings.shards - 1, &ToReplica::<Bytes>::Probe { ticket }).into(),
     );
+}
+
+#[test]
+fn a_worker_that_moves_to_an_extra_thread_and_back_loses_no_message() {
+    let dir = tempfile::tempdir().unwrap();
+    let shards = start_empty(dir.path(), 0, 1, 2);
+    // The thread is replaced by one that stands still after each round until it is told whether to
+    // lend its second worker, which has shard 1.
+    shards.stop();
+    shards.host.is_stopping.store(false, Ordering::Relaxed);
+    let (host, (lend, told)) = (shards.host.clone(), mpsc::sync_channel(0));
+    let run = move || threads::run(&host, 0, || told.recv().unwrap_or(true));
+    shards.threads.lock().push(thread::spawn(run));
+    let (tell, probed) = mpsc::channel();
+    shards.host.endpoint.host_client(Arc::new(Probes(tell)));
+    create_replica(&shards, 1, 1);
+    eventually(|| lend.send(false).is_ok() && serves(&shards));
+
+    let (mut sent, mut answered) = (Vec::new(), Vec::new());
+    for is_lent in [true, false].repeat(10) {
+        for number in 0..200 {
+            if number == 100 {
+                lend.send(is_lent).unwrap();
+            }
+            probe(&shards, sent.len() as u64);
+            sent.push(sent.len() as u64);
+        }
+        // While the worker is lent, its own thread stands still, so only another can answer.
+        eventually(|| {
+            answered.extend(probed.try_iter());
+            (is_lent || lend.send(false).is_ok()) && answered.len() >= sent.len()
+        });
+        assert_eq!(answered, sent);
+    }
+    // The node stops with the worker lent.
+    lend.send(true).unwrap();
+    drop(lend);
+    shards.stop();
 }
 
 #[test]

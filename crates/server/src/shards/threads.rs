@@ -25,7 +25,15 @@ pub const WORKERS_A_THREAD: usize = 2;
 /// Starts the thread with this number. It ends once the host is stopping.
 pub fn start(host: &Arc<Host>, number: usize) -> JoinHandle<()> {
     let host = host.clone();
-    spawn(format!("shard-{number}"), move || run(&host, number))
+    spawn(format!("shard-{number}"), move || {
+        let running = || workers_of(number).map(|it| host.reports[it].lock().time_spent.running);
+        let mut lending = Lending::default();
+        run(&host, number, || lending.review(host.started.elapsed(), running));
+    })
+}
+
+fn workers_of(thread: usize) -> [usize; WORKERS_A_THREAD] {
+    [0, 1].map(|side| thread * WORKERS_A_THREAD + side)
 }
 
 fn spawn<T: Send + 'static>(
@@ -37,14 +45,13 @@ fn spawn<T: Send + 'static>(
     builder.spawn(run).expect("the system can start threads")
 }
 
-fn run(host: &Arc<Host>, number: usize) {
-    let numbers = [0, 1].map(|side| number * WORKERS_A_THREAD + side);
-    let mut workers = Vec::from(numbers.map(|number| Worker::new(host.clone(), number)));
-    let (mut rounds, mut lending, mut extra) = (Rounds::new(host), Lending::default(), None);
+/// After each round, `should_lend` says where the second worker belongs.
+pub(super) fn run(host: &Arc<Host>, number: usize, mut should_lend: impl FnMut() -> bool) {
+    let mut workers = Vec::from(workers_of(number).map(|it| Worker::new(host.clone(), it)));
+    let (mut rounds, mut extra) = (Rounds::new(host), None);
     while !host.is_stopping.load(Relaxed) {
         rounds.run_one(&mut workers);
-        let running = || numbers.map(|number| host.reports[number].lock().time_spent.running);
-        match (lending.review(host.started.elapsed(), running), &extra) {
+        match (should_lend(), &extra) {
             (true, None) => {
                 extra = workers.pop().map(|worker| ExtraThread::start(host, number, worker))
             }
