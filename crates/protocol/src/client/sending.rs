@@ -9,7 +9,7 @@ use super::hints::Hint;
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::{Failure, Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Regions};
-use crate::message::{CommitRule, Execute, ToReplica};
+use crate::message::{CommitRule, Execute, ToReplica, View};
 use crate::settings::WritePath;
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
@@ -70,15 +70,11 @@ impl<T> ShardClient<T> {
     /// them now. The ordered path will usually finish first, but not if the log is stalled.
     pub(super) fn ask_missing_witnesses(&mut self, id: Id, out: &mut Outbox<T>) {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else { return };
-        if let (Kind::Write { request, is_unwitnessed: false, .. }, Some((_, position))) =
-            (&pending.kind, &pending.answer)
-            && let CommitRule::Fast(quorum) = position.commit_rule
-            && !quorum.is_met_by(pending.asked)
+        let (asked, everyone) = (pending.asked, Regions::all(view.voters.len()));
+        if matches!(pending.kind, Kind::Write { is_unwitnessed: false, .. })
+            && ask_more_witnesses(view, pending, asked, everyone, out)
         {
-            let asked = std::mem::replace(&mut pending.asked, Regions::all(view.voters.len()));
-            let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
-            let missing = view.counted().filter(|voter| !asked.contains(voter.region()));
-            out.to_nodes.extend(missing.map(|voter| (voter.node(), write.clone())));
+            pending.asked = everyone;
         }
     }
 
@@ -92,18 +88,9 @@ impl<T> ShardClient<T> {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else {
             return false;
         };
-        let (Kind::Write { request, .. }, Some((_, position))) = (&pending.kind, &pending.answer)
-        else {
-            return false;
-        };
         let recorded = view.regions_that(pending.confirmed);
-        let lacks_witnesses =
-            matches!(position.commit_rule, CommitRule::Fast(quorum) if !quorum.is_met_by(recorded));
+        let lacks_witnesses = ask_more_witnesses(view, pending, recorded, pending.asked, out);
         if lacks_witnesses {
-            let silent = pending.asked.without(recorded);
-            let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
-            let voters = view.counted().filter(|voter| silent.contains(voter.region()));
-            out.to_nodes.extend(voters.map(|voter| (voter.node(), write.clone())));
             pending.sent_us = now.mono_us;
         }
         lacks_witnesses
@@ -204,4 +191,27 @@ impl<T> ShardClient<T> {
             }
         }
     }
+}
+
+/// If the leader has given the write a fast quorum that the regions of `so_far` do not meet, asks
+/// the rest of `wanted` to record it. Says whether that was so.
+fn ask_more_witnesses<T>(
+    view: &View,
+    pending: &Pending<T>,
+    so_far: Regions,
+    wanted: Regions,
+    out: &mut Outbox<T>,
+) -> bool {
+    let (Kind::Write { request, .. }, Some((_, position))) = (&pending.kind, &pending.answer)
+    else {
+        return false;
+    };
+    let lacks_witnesses =
+        matches!(position.commit_rule, CommitRule::Fast(quorum) if !quorum.is_met_by(so_far));
+    if lacks_witnesses {
+        let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
+        let voters = view.counted().filter(|voter| wanted.without(so_far).contains(voter.region()));
+        out.to_nodes.extend(voters.map(|voter| (voter.node(), write.clone())));
+    }
+    lacks_witnesses
 }
