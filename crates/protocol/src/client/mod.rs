@@ -27,6 +27,8 @@ mod requests;
 mod role;
 mod sending;
 mod session;
+#[cfg(test)]
+mod tests;
 mod voters;
 
 use std::collections::BTreeSet;

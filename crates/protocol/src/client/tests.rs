@@ -1,0 +1,81 @@
+//! Answers that come in an awkward order. Whole clusters are tested in the simulator.
+
+use onetrip_commands::{Moment, Reply};
+
+use super::*;
+use crate::ids::{ReplicaId, Term};
+use crate::message::{
+    ClientBody, CommitRule, Position, Quorum, ToClient, ViewVersion, WriteResult,
+};
+
+const NOW: Now = Now { mono_us: 0, wall_ms: 0 };
+
+/// A client of three regions, of which the first leads.
+struct Reader(ShardClient<()>);
+
+fn voter(region: Region) -> ReplicaId {
+    ReplicaId::new(region.into(), region, 1)
+}
+
+fn version(term: Term, index: Index) -> ViewVersion {
+    ViewVersion { term, index: Some(index) }
+}
+
+impl Reader {
+    /// It has one read under way, in the first view of the first term.
+    fn new() -> Reader {
+        let mut reader =
+            Reader(ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default()));
+        reader.hear_view(version(1, 1));
+        let get = Command::parse(&["GET", "gold"], Moment { now_ms: 0, seed: 0 }).unwrap();
+        reader.0.submit(NOW, 0, get, (), &mut Outbox::default());
+        reader
+    }
+
+    fn hear(&mut self, from: Region, body: ClientBody) -> Outbox<()> {
+        let mut out = Outbox::default();
+        self.0.handle(NOW, ToClient { from: voter(from), body }, &mut out);
+        out
+    }
+
+    /// Says whether the read was sent again.
+    fn hear_view(&mut self, version: ViewVersion) -> bool {
+        let (voters, witnesses) = ((0..3).map(voter).collect(), vec![Regions::all(2); 3]);
+        let view = View { version, leader: voter(0), voters, incoming: None, witnesses };
+        let sent = self.hear(0, ClientBody::View(view.into())).to_nodes;
+        sent.iter().any(|(_, message)| matches!(message, ToReplica::Read { .. }))
+    }
+
+    /// Says whether that completed the read.
+    fn hear_value(&mut self, view: ViewVersion) -> bool {
+        let commit_rule = CommitRule::Fast(Quorum { named: Regions::NONE, at_least: 2 });
+        let position = Position { view, index: None, commit_rule };
+        let result = WriteResult::Reply(Reply::Nil.encode());
+        let value = ClientBody::ReadValue { ticket: 1, result, position, logged_up_to: 0 };
+        !self.hear(0, value).done.is_empty()
+    }
+
+    /// Says whether that completed the read.
+    fn hear_probed(&mut self, term: Term) -> bool {
+        !self.hear(1, ClientBody::Probed { ticket: 1, term }).done.is_empty()
+    }
+}
+
+#[test]
+fn a_read_whose_value_overtook_its_view_is_sent_again_as_soon_as_the_view_comes() {
+    let mut reader = Reader::new();
+    assert!(!reader.hear_probed(1));
+    assert!(!reader.hear_value(version(1, 2)), "the voters may have changed");
+    assert!(reader.hear_view(version(1, 2)));
+    assert!(!reader.hear_view(version(1, 3)), "no value has been dropped since");
+    assert!(reader.hear_value(version(1, 2)));
+}
+
+#[test]
+fn a_voter_that_confirmed_a_read_in_one_term_must_and_can_do_so_again_in_the_next() {
+    let mut reader = Reader::new();
+    assert!(!reader.hear_probed(1));
+    assert!(reader.hear_view(version(2, 5)));
+    assert!(!reader.hear_value(version(2, 5)) && !reader.hear_probed(1));
+    assert!(reader.hear_probed(2));
+}
