@@ -2,6 +2,7 @@
 //! three nodes a region.
 
 use onetrip_commands::{Command, Executor, Moment};
+use onetrip_protocol::health::{Condition, Health};
 use onetrip_protocol::ids::{NodeId, Region, Regions};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::lasting::Lasting;
@@ -14,6 +15,8 @@ const US_EAST: Region = 0;
 const US_WEST: Region = 1;
 /// The first node of us-east.
 const VICTIM: NodeId = 0;
+/// The second.
+const NEIGHBOUR: NodeId = 1;
 /// A node that led all its shards would be well past busy, and one that leads half has room for
 /// more.
 const PEAK: f32 = 0.6;
@@ -62,6 +65,11 @@ fn led_in(world: &World, region: Region) -> Vec<usize> {
 
 fn led_by_region(world: &World) -> [usize; 5] {
     [0, 1, 2, 3, 4].map(|region| led_in(world, region).iter().sum())
+}
+
+fn health_seen_by(world: &World, node: NodeId) -> Health {
+    let machine = &world.machines[usize::from(node)];
+    machine.process.as_ref().unwrap().node.health(machine.clock.read(world.env.now_us).mono_us)
 }
 
 fn at_peak(story: impl FnOnce(&mut World)) {
@@ -324,6 +332,18 @@ fn leaders_spread_without_an_election_though_entries_take_longer_than_the_electi
     spread_while_the_log_lags(Setup::calm(5), SECOND_US, 4 * SHARDS);
 }
 
+fn write_for_a_twentieth_of_a_second(world: &mut World, tags: u16) {
+    for tag in 0..tags {
+        let moment = Moment { now_ms: world.gateway_clock_ms(0), seed: 0 };
+        world.submit(0, 1, Command::parse(&["SET", &tag.to_string(), "v"], moment).unwrap(), 0);
+    }
+    let until_us = world.env.now_us + SECOND_US / 20;
+    while world.env.now_us < until_us {
+        world.run_until(until_us);
+        world.env.notices.clear();
+    }
+}
+
 /// Entries arrive late, while heartbeats pass as usual.
 fn spread_while_the_log_lags(setup: Setup, append_delay_us: u64, tags: u16) {
     with_setup(setup, |world| {
@@ -333,20 +353,7 @@ fn spread_while_the_log_lags(setup: Setup, append_delay_us: u64, tags: u16) {
         let before = terms(world);
         world.env.network.append_delay_us = append_delay_us;
         for step in 0..200 {
-            for tag in 0..tags {
-                let moment = Moment { now_ms: world.gateway_clock_ms(0), seed: 0 };
-                world.submit(
-                    0,
-                    1,
-                    Command::parse(&["SET", &tag.to_string(), "v"], moment).unwrap(),
-                    0,
-                );
-            }
-            let until_us = world.env.now_us + SECOND_US / 20;
-            while world.env.now_us < until_us {
-                world.run_until(until_us);
-                world.env.notices.clear();
-            }
+            write_for_a_twentieth_of_a_second(world, tags);
             world.env.load = if step < 40 { 0.0 } else { PEAK };
         }
         assert_eq!((led_by_region(world), terms(world)), ([12, 12, 0, 0, 0], before));
@@ -355,21 +362,91 @@ fn spread_while_the_log_lags(setup: Setup, append_delay_us: u64, tags: u16) {
 
 #[test]
 fn a_slow_witness_is_renamed_only_where_another_is_quicker() {
-    with_cluster(|world| {
-        let homes_witnessed = |world: &World| -> Regions {
-            let leader = &world.machines[usize::from(world.leader(0).unwrap().0)];
-            let view = leader.process.as_ref().unwrap().replicas[&0].replica.view().unwrap();
-            (0..5).filter(|&home| view.witnesses[usize::from(home)].contains(US_EAST)).collect()
-        };
-        let slow = world.map.owners(0)[usize::from(US_EAST)];
-        // A record may wait for two syncs, so this costs its clients 40 ms.
-        world.slow_down(slow, Slowness { sync_us: 20_000, ..Slowness::default() });
-        run(world, 5);
-        assert_eq!(homes_witnessed(world), Regions::all(5));
-        // Only us-east's own clients, and eu's (90 + 100 ms against 200), have nobody quicker to
-        // ask.
-        world.slow_down(slow, Slowness { sync_us: 50_000, ..Slowness::default() });
-        run(world, 5);
-        assert_eq!(homes_witnessed(world), Regions::NONE.with(0).with(2));
+    // Each of these delays a record by so long. It may wait for two syncs, but for only one core.
+    let faults: [fn(u64) -> Slowness; 2] = [
+        |delay_us| Slowness { sync_us: delay_us / 2, ..Slowness::default() },
+        |delay_us| Slowness { cores_us: delay_us, ..Slowness::default() },
+    ];
+    for fault in faults {
+        with_cluster(|world| {
+            let slow = world.map.owners(0)[usize::from(US_EAST)];
+            let mut homes_witnessed = |delay_us| -> Regions {
+                world.slow_down(slow, fault(delay_us));
+                run(world, 5);
+                let leader = world.leader(0).unwrap().0;
+                assert_eq!(health_seen_by(world, leader).of(slow).witness_delay_us(), delay_us);
+                let process = world.machines[usize::from(leader)].process.as_ref().unwrap();
+                let view = process.replicas[&0].replica.view().unwrap();
+                (0..5).filter(|&home| view.witnesses[usize::from(home)].contains(US_EAST)).collect()
+            };
+            assert_eq!(homes_witnessed(40_000), Regions::all(5));
+            // Only us-east's own clients, and eu's (90 + 100 ms against 200), have nobody quicker
+            // to ask.
+            assert_eq!(homes_witnessed(100_000), Regions::NONE.with(0).with(2));
+        });
+    }
+}
+
+#[test]
+fn an_owner_is_gone_round_unless_its_only_fault_is_a_slow_disk() {
+    let none = Slowness::default();
+    let (disk, cores) =
+        (Slowness { sync_us: 50_000, ..none }, Slowness { cores_us: 50_000, ..none });
+    let can_own_after = |faults: &[Slowness]| {
+        let mut verdicts = Vec::new();
+        with_cluster(|world| {
+            for &fault in faults {
+                world.slow_down(VICTIM, fault);
+                run(world, 4);
+                let health = health_seen_by(world, NEIGHBOUR);
+                assert_eq!(health.condition(VICTIM), Condition::Slow);
+                verdicts.push(health.can_own(VICTIM));
+            }
+            world.machines[usize::from(VICTIM)].log_stalled_until_us = u64::MAX;
+            run(world, 2);
+            assert!(!health_seen_by(world, NEIGHBOUR).can_own(VICTIM), "its disk has stalled");
+        });
+        verdicts
+    };
+    assert_eq!(can_own_after(&[disk]), [true]);
+    assert_eq!(can_own_after(&[cores]), [false]);
+    // A node that lacked cores looks well once it is gone round, so that holds for the whole spell.
+    let both = Slowness { cores_us: cores.cores_us, ..disk };
+    assert_eq!(can_own_after(&[disk, both, disk]), [true, false, false]);
+}
+
+/// For how long the victim goes on leading once it calls itself slow.
+fn shedding_ms(slowness: Slowness, append_delay_us: u64) -> u64 {
+    let mut slow_for_ms = 0;
+    at_peak(|world| {
+        world.env.network.append_delay_us = append_delay_us;
+        world.slow_down(VICTIM, slowness);
+        for _ in 0..120 {
+            write_for_a_twentieth_of_a_second(world, 4 * SHARDS);
+            let is_slow = health_seen_by(world, VICTIM).condition(VICTIM) == Condition::Slow;
+            slow_for_ms += if is_slow && led_in(world, US_EAST)[0] > 0 { 50 } else { 0 };
+        }
+        assert_eq!(led_in(world, US_EAST), [0, 4, 4]);
     });
+    slow_for_ms
+}
+
+#[test]
+fn a_swamped_node_sheds_its_shards_sooner_than_one_that_is_merely_slow() {
+    let none = Slowness::default();
+    let [swamped, slow, slow_to_sync] = [
+        Slowness { cores_us: 160_000, ..none },
+        Slowness { cores_us: 140_000, ..none },
+        Slowness { sync_us: 160_000, ..none },
+    ]
+    .map(|slowness| shedding_ms(slowness, 0));
+    assert!(2 * swamped < slow.min(slow_to_sync), "{swamped}, {slow} and {slow_to_sync} ms");
+}
+
+#[test]
+fn a_swamped_node_does_not_wait_for_its_log_to_stop_lagging() {
+    let swamped = Slowness { cores_us: 160_000, ..Slowness::default() };
+    let [prompt, lagging] = [0, SECOND_US / 2].map(|delay_us| shedding_ms(swamped, delay_us));
+    // The handoff entry itself is 500 ms late. Any other node would wait for a further second.
+    assert!(lagging < prompt + 1000, "{prompt} and {lagging} ms");
 }

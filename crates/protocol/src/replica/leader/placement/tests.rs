@@ -1,6 +1,8 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::geography::Geography;
+use crate::health::NodeHealth;
 use crate::replica::leader::shard::Shard;
 use crate::replica::leader::testing::{Host, at, voter};
 
@@ -22,6 +24,25 @@ fn a_stalled_witness_is_replaced_in_every_home() {
     assert!(!host.step(|core, cx| rebalancer.rebalance_witnesses(core, cx, group)));
     let witnesses = &group.views.current().witnesses;
     assert!(witnesses.iter().all(|witnesses| witnesses.len() == 3 && !witnesses.contains(1)));
+}
+
+#[test]
+fn a_witness_that_the_home_cannot_reach_is_replaced_however_slow_the_others_are() {
+    let (mut host, mut geography) = (Host::new(), Geography::default());
+    (1..5).for_each(|region| geography.set_rtt_us(0, region, 10_000 * u32::from(region)));
+    // These would answer later than a link that is cut is taken to.
+    let slow = NodeHealth { slow_by_us: 5_000_000, ..NodeHealth::default() };
+    let health = [3, 4].map(|region| (voter(region).node(), slow.clone()));
+    host.surroundings.health = Arc::new(health.into_iter().collect());
+    let (nearest, all) = (Regions::all(3), Regions::all(5));
+    let mut better = |geography: &Geography, current| {
+        host.step(|core, cx| costs::better_witnesses(core, cx, geography, 0, current, (all, all)))
+    };
+    assert_eq!(better(&geography, nearest), None);
+    geography.cut(0, 1);
+    let reached = Regions::from_iter([0, 2, 3]);
+    assert_eq!(better(&geography, nearest), Some(reached));
+    assert_eq!(better(&geography, reached), None);
 }
 
 #[test]
