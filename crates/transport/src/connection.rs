@@ -25,8 +25,8 @@ use crate::{BufferBudget, Error, Frame, Link, Stream};
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
-/// A connection is congested once the kernel has held unsent bytes at this many looks in a row. That
-/// takes 50 ms or more, which is about what a write loses by taking the ordered path.
+/// A connection is congested once the kernel has held unsent bytes at this many looks in a row.
+/// That takes 50 ms or more, which is about what a write loses by taking the ordered path.
 const CONGESTED_AFTER_LOOKS: u32 = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 

@@ -238,7 +238,7 @@ pub(super) enum WarmWork {
         command: Command,
         now_ms: u64,
         is_long: bool,
-        /// What the leader will read on the command's behalf: its tokens' packs and its tags' homes.
+        /// What the leader will read for the command: its tokens' packs and its tags' homes.
         also_read: Vec<Cell>,
         /// Cells that the leader has in memory. The store may well have them only on disk, since
         /// nobody asks it for them.
