@@ -75,6 +75,7 @@ repository.
 
 - [pacing](pacing.md): one rule for how long threads and links gather work.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
+- [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
 - [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was
   **replaced**.
 - [server-structure](server-structure.md): how the server's files were untangled, and what is still

@@ -57,3 +57,31 @@ leaders.
   under way were as bad.
 - I suspected a cap on a machine's bandwidth, since us-east's nodes send 143 MB/s and us-west's 120.
   But two of us-west's sent 170 for a while, with next to no loss.
+
+## Spare connections
+
+The case that was left uncured came back on twenty machines at 300,000 writes/s, with no fault of
+ours. A host took three cores from one us-west machine, which then resent about 8 packets a second.
+That was enough to hold its connection to asia below what asia's players sent. Of 18 million writes
+233,000 were refused, and some waited 19 s. The node was never called slow.
+
+Moving its leaders would not help much, since it is also a witness and an owner. But the limit is
+TCP's for *one* connection, so we gave the link more. We dropped 1% of one us-east machine's packets.
+These are single runs, and the figures are ms over the floor for us-east, us-west, eu, asia and sa.
+
+| Option | Under the loss | With no loss |
+|---|---|---|
+| One connection, at 300,000/s | eu's median rose to 397 ms. p99 was 174, 68, 307, 274, 55, and 83 to 90% of writes were fast | 98.4% of writes were fast |
+| Four, which take the batches in turn, at 300,000/s (f8f5a50) | p99 was 106, 70, 69, 129, 46 | 97.5% were fast, and p99 was about 10 ms worse |
+| **Four, of which the first that is not backlogged takes every batch**, at 260,000/s without link-time optimisation (f9c6eba) | The medians did not move, and about 95% were fast | 98.5% were fast |
+
+Taking turns sends no more packets than one connection does, which had been our objection to four.
+Its fault is that batches overtake each other all day. A write that reaches a replica before the one
+that it follows takes the ordered path. With spares, a healthy link is exactly what it was, and only
+a link in trouble pays that price (`transport/src/turns.rs`). The third row is at another rate and
+on another build, so it shows that the backlog is gone, and does not rank the two designs under
+loss.
+
+A lost packet still delays everything behind it on its connection by a round trip. That is the p99
+of a lossy machine, and only a transport without that order, such as QUIC's datagrams, would remove
+it.

@@ -5,10 +5,10 @@
 //! in the same packets. The node with the lower id dials. Each item says whom it is for (see
 //! [`Addressee`]).
 //!
-//! Between regions the link has [spare connections](crate::turns). Within a region it has one:
-//! a lost packet is soon sent again there, and forwarded requests that overtook
-//! each other would be turned away. The link ends when any of its connections does, so that both
-//! clients learn that messages may have been lost.
+//! Between regions the link has [spare connections](crate::turns). Within a region it has one: a
+//! lost packet is soon sent again there, and forwarded requests that overtook each other would be
+//! turned away. The link ends when any of its connections does, so that both clients learn that
+//! messages may have been lost.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ use crate::{
     connection,
 };
 
-/// The first, and its spares. Together they bear about sixteen times the packet loss that one does.
+/// The first, and its spares. Four have carried a node's peak load with 1% of its packets lost.
 const CONNECTIONS_BETWEEN_REGIONS: usize = 4;
 
 impl Endpoint {
