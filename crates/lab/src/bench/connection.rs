@@ -129,6 +129,11 @@ impl<R> Connection<R> {
             let mut parsed = 0;
             while let Some((reply, length)) = resp::parse(&self.unparsed[parsed..])? {
                 parsed += length;
+                // A node that is full says so before it has read anything, and hangs up.
+                if reply.is_error("ERR max number of clients") {
+                    self.used = false;
+                    return Err(ErrorKind::ConnectionRefused.into());
+                }
                 if std::mem::take(&mut self.logging_in) {
                     if reply.is_ok() {
                         continue;

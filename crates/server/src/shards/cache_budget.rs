@@ -85,7 +85,7 @@ mod tests {
                 budget.revise(&MemoryUse { process_bytes, leaders: 4, cache_bytes, tail_bytes: 0 });
                 (before, cache_bytes) = (cache_bytes, 4 * budget.per_leader_bytes());
             }
-            cache_bytes.div_ceil(MB)
+            (cache_bytes + MB / 2) / MB
         })
     }
 

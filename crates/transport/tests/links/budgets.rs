@@ -35,7 +35,7 @@ async fn client(node: &TestNode) -> tokio::net::TcpStream {
     let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
     let preamble =
         Preamble { version: WIRE_VERSION, lane: Lane::Client as u8, region: None }.encode();
-    let hello = [&[0, 0, 2, 1], &rand::random::<[u8; 16]>()[..]].concat();
+    let hello = [&[0, 0, 2, 1], &rand::random::<[u8; 16]>()[..], &[0]].concat();
     tcp.write_all(&[&preamble[..], &frame(&hello)].concat()).await.unwrap();
     let mut answer = [0; 9];
     tcp.read_exact(&mut answer).await.unwrap();
