@@ -294,7 +294,9 @@ impl Leader {
         }
         let demand = Demand {
             is_idle: tail.is_all_committed(),
-            is_urgent: self.phase.handoff().is_some() || tail.is_lagging(core, cx.now),
+            is_urgent: self.phase.handoff().is_some()
+                || tail.is_lagging(core, cx.now)
+                || self.throttles.waits_for_follower(),
         };
         self.sender.flush(core, cx.now, demand);
         self.shard.views.announce_if_due(cx);

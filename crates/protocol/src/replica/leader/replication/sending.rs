@@ -27,8 +27,9 @@ pub struct Sender {
 pub struct Demand {
     /// No entry is coming that would carry the commit index, which witnesses are waiting for.
     pub is_idle: bool,
-    /// Commits are overdue or a handoff is under way, and may be waiting for a follower that is
-    /// behind.
+    /// Something may be waiting for a follower that is behind: an overdue commit, a handoff or a
+    /// bulk load. [`CatchUpRate`] does not apply then. It goes by the log's growth, which is just
+    /// what has stopped.
     pub is_urgent: bool,
 }
 

@@ -40,6 +40,11 @@ impl Throttles {
         parked.wake(&Blocker::Room);
     }
 
+    /// Whether a bulk load is being held until a follower has gained ground.
+    pub fn waits_for_follower(&self) -> bool {
+        self.bulk.is_holding()
+    }
+
     /// When the rate limiter should be asked again.
     pub fn due_us(&self) -> Option<u64> {
         self.costly.due_us()
