@@ -142,6 +142,7 @@ fn a_dead_leaders_shards_go_to_the_region_that_its_death_makes_free_and_come_bac
         world.cut_power(VICTIM);
         assert_eq!(run(world, 1), 4);
         assert_eq!(led_by_region(world), [8, 16, 0, 0, 0], "us-west recovers soonest");
+        assert_eq!(run(world, 60), 0, "it copes, and the dead node may yet come back");
         assert_eq!(run(world, 10), 4);
         assert_eq!(led_by_region(world), [8, 12, 4, 0, 0]);
         assert_eq!(run(world, 20), 0);
@@ -154,11 +155,42 @@ fn a_dead_leaders_shards_go_to_the_region_that_its_death_makes_free_and_come_bac
 }
 
 #[test]
+fn a_leader_that_is_soon_back_gets_its_shards_straight_from_those_that_were_elected() {
+    at_peak(|world| {
+        world.cut_power(VICTIM);
+        assert_eq!(run(world, 30), 4);
+        world.start(VICTIM);
+        assert_eq!(run(world, 70), 4);
+        assert_eq!(led_by_region(world), [12, 12, 0, 0, 0]);
+    });
+}
+
+/// The queues come at once, or when they have coped for a while.
+#[test]
+fn nodes_that_a_dead_leaders_shards_overload_pass_them_on_by_degrees() {
+    for coping_seconds in [0, 20] {
+        at_peak(|world| {
+            world.cut_power(VICTIM);
+            assert_eq!(run(world, 1 + coping_seconds), 4);
+            // All have them, so that none counts as slow.
+            for node in 0..15 {
+                world.slow_down(node, Slowness { cores_us: 40_000, ..Slowness::default() });
+            }
+            let early = run(world, 4);
+            assert!(early < 4);
+            assert_eq!(early + run(world, 7), 4);
+            assert_eq!(led_by_region(world), [8, 12, 4, 0, 0]);
+        });
+    }
+}
+
+#[test]
 fn with_a_leading_region_cut_off_two_others_share_the_leading() {
     at_peak(|world| {
         (1..5).for_each(|far| Lasting::CutLink(US_EAST, far).begin(world));
         assert_eq!(run(world, 1), 12);
         assert_eq!(led_by_region(world), [0, 24, 0, 0, 0], "us-west recovers soonest");
+        assert_eq!(run(world, 60), 0, "it copes, and the region may yet come back");
         let early = run(world, 4);
         assert!(early <= 6, "a stand-in's links are idle, so it gets its shards by degrees");
         assert_eq!(early + run(world, 6), 12);
@@ -276,7 +308,7 @@ fn a_dead_leaders_shards_stay_with_a_stand_in_that_they_swamp_at_first() {
     at_peak(|world| {
         world.cut_power(VICTIM);
         // It is swamped just after its last shard has come, when more work explains its queues.
-        let until_us = world.env.now_us + 11 * SECOND_US;
+        let until_us = world.env.now_us + 71 * SECOND_US;
         while led_by_region(world) != [8, 12, 4, 0, 0] {
             assert!(world.env.now_us < until_us, "eu never stood in");
             run(world, 1);

@@ -200,6 +200,10 @@ impl LoadTracker {
         now_us < self.slow_until_us
     }
 
+    pub fn has_long_queues(&self) -> bool {
+        self.lag.cores_us.max(self.lag.links_us) >= BUSY_MARGIN_US
+    }
+
     pub fn is_slow_only_to_sync(&self, now_us: u64) -> bool {
         self.is_slow(now_us) && self.wants_only_syncs
     }
@@ -224,7 +228,7 @@ impl LoadTracker {
         let is_surging = recent > SURGE_FACTOR * self.mean_offered;
         if self.load > Load::Light && (is_surging || now_us < self.has_new_shard_until_us) {
             self.excused_until_us = now_us + LONGEST_EXCUSE_US;
-        } else if self.lag.cores_us.max(self.lag.links_us) < BUSY_MARGIN_US {
+        } else if !self.has_long_queues() {
             self.excused_until_us = 0;
         }
     }

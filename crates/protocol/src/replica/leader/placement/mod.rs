@@ -25,8 +25,9 @@ use crate::health::{Condition, Load};
 use crate::ids::{Region, Regions, ReplicaId};
 use crate::replica::{Context, Core};
 
-// These three are in multiples of the setting `placement_delay_us`.
-/// How long a slight gain must last while a region is down.
+// These four are in multiples of the setting `placement_delay_us`.
+/// How long a move that is not pressing is put off while a voter is down. One that is only
+/// restarting is back by then, and has cost two handoffs fewer.
 const OUTAGE_DELAY: f64 = 60.0;
 /// The time over which a busy cluster gives shards to a recovering node or a stand-in. TCP needs
 /// seconds to bring an idle link up to the rate of several shards' logs.
@@ -47,6 +48,8 @@ pub struct Rebalancer {
     ability: Ability,
     /// Since when another region has been a better place for the lead.
     misplaced_since_us: Option<u64>,
+    /// When this node last had short queues.
+    coped_at_us: u64,
 }
 
 impl Rebalancer {
@@ -59,6 +62,9 @@ impl Rebalancer {
     pub fn tick(&mut self, core: &Core, cx: &Context) {
         self.traffic.tick();
         self.ability.tick(core, cx);
+        if !costs::health_of(core, cx, core.id.region()).has_long_queues {
+            self.coped_at_us = cx.now.mono_us;
+        }
     }
 
     /// Gives other witnesses to each home that needs them. Returns whether none did, and every
@@ -110,9 +116,14 @@ impl Rebalancer {
         let reaches_all = costs::reached_from(core, cx, here).covers(alive);
         let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
         self.misplaced_since_us.take_if(|_| is_stall);
-        let since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
-        // A region that is restarting will soon be back, and a slight gain is not worth two
-        // handoffs.
+        let mut since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
+        // A handoff to a stand-in, whose links are idle, holds writes up for a second or two. So
+        // the node that was elected in a dead one's place keeps the shard while it copes. If the
+        // outage lasts it hands off all the same, to have room for the next fault.
+        if alive == up && is_standing_in(core, cx, up) {
+            let outage_us = (OUTAGE_DELAY * core.settings.placement_delay_us as f64) as u64;
+            since_us = self.coped_at_us.clamp(since_us, since_us + outage_us);
+        }
         let is_idle_gain = is_slight && up.len() < core.settings.regions;
         let delay = if is_idle_gain { OUTAGE_DELAY } else { delay(core, cx, better, (up, alive)) };
         // A new leader takes a dead follower for up at first. Two that judged by that could trade
@@ -179,6 +190,13 @@ fn cut_off(core: &Core, cx: &Context, followers: &Followers, up: Regions) -> Reg
     let silent = core.committed.members.voters.iter().filter(|&&id| !followers.is_up(core, id));
     let alive: Regions = silent.map(|id| id.region()).filter(|&it| reached.contains(it)).collect();
     alive.without(costs::reached_from(core, cx, core.id.region()))
+}
+
+/// Whether we are well, and lead a busy cluster's shard in place of a voter that is not `up`.
+fn is_standing_in(core: &Core, cx: &Context, up: Regions) -> bool {
+    costs::health_of(core, cx, core.id.region()).condition < Condition::Slow
+        && spreading::is_busy(core, cx, Regions::all(core.settings.regions))
+        && spreading::assignment(core, cx, up).is_some_and(|it| !up.contains(it.usual))
 }
 
 /// Whether this node is slow or busy, so that the lead weighs on it.
