@@ -92,3 +92,18 @@ fn a_client_sends_a_lost_burst_again_in_growing_rounds() {
     let burst = writes(2_000).replace("c1", "c0");
     tell(&format!("cluster\ndrop Execute,Record\n{burst}wait 100ms\nallow Execute,Record\nend"));
 }
+
+/// A follower that is behind is sent twice what the log grows by, and little more. While a bulk
+/// load waits for it the log does not grow, so at that pace each would wait for the other.
+#[test]
+fn a_follower_that_a_bulk_load_waits_for_is_sent_the_backlog_at_full_speed() {
+    let load = writes(8_000);
+    let (first, second) = load.split_at(load.find("c1 append v4000 ").expect("it is halfway"));
+    let text = tell(&format!(
+        "cluster batch_bytes=2000 in_flight_bytes=150000 retained_log_bytes=200000\n\
+         c0 append first to x\nwait 200ms\nhold Append to=n4\n\
+         {first}wait 100ms\n{second}wait 300ms\nallow Append\nwait 2500ms\nstatus\nend"
+    ));
+    let status = text.lines().find(|line| line.starts_with("n4 "));
+    assert_eq!(status, Some("n4 votes"), "its witness holds records until it has caught up");
+}
