@@ -81,6 +81,7 @@ repository.
 - [server-structure](server-structure.md): how the server's files were untangled, and what is still
   written by hand.
 - [size](size.md): how much the core has grown, and what that bought.
+- [work-for-each-request](work-for-each-request.md): fewer messages and allocations, and their gain.
 - [cpu](cpu.md): where processor time went. Its ways of batching were **replaced** by pacing.
 - [cores](cores.md): an earlier way to pin threads to cores. **Replaced** by pacing.
 - [slack](slack.md): delaying links that nobody waits for. **Replaced** by pacing.
