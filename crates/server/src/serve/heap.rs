@@ -6,14 +6,11 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const DEFAULT_PURGE_DELAY_MS: libc::c_long = 1000;
 
 pub fn fit_to(memory_bytes: usize) {
-    if memory_bytes < GIB {
-        save_memory();
-    } else if memory_bytes >= 4 * GIB {
-        keep_freed_memory();
-    }
+    if memory_bytes < 4 * GIB { save_memory() } else { keep_freed_memory() }
 }
 
-/// Huge pages and an arena for each thread are faster, but waste about 100 MB.
+/// Huge pages and an arena for each thread are faster, but waste 100 MB on an idle node and
+/// several times that on a busy leader, whose cache would put it to better use.
 fn save_memory() {
     // SAFETY: both only set a number.
     #[cfg(target_env = "gnu")]
