@@ -60,8 +60,9 @@ pub struct NodeHealth {
     /// Many of its commands span shards, and it has room to lead all its shards. So leaders need
     /// not spread for its sake.
     pub wants_leaders_together: bool,
-    /// Requests queue for its cores or its links, whether or not that is its machine's fault.
-    pub has_long_queues: bool,
+    /// It has long queues, whether or not that is its machine's fault, or leads nearly all its
+    /// shards.
+    pub is_strained: bool,
     /// While it is slow: how much later it answers than its distance explains.
     pub slow_by_us: u64,
     /// It is slow, but only because its disk takes long to sync.
@@ -76,7 +77,7 @@ impl NodeHealth {
         condition: Condition::Fit,
         load: Load::Light,
         wants_leaders_together: false,
-        has_long_queues: false,
+        is_strained: false,
         slow_by_us: 0,
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),

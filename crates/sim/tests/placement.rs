@@ -190,10 +190,12 @@ fn with_a_leading_region_cut_off_two_others_share_the_leading() {
         (1..5).for_each(|far| Lasting::CutLink(US_EAST, far).begin(world));
         assert_eq!(run(world, 1), 12);
         assert_eq!(led_by_region(world), [0, 24, 0, 0, 0], "us-west recovers soonest");
-        assert_eq!(run(world, 60), 0, "it copes, and the region may yet come back");
         let early = run(world, 4);
         assert!(early <= 6, "a stand-in's links are idle, so it gets its shards by degrees");
-        assert_eq!(early + run(world, 6), 12);
+        let soon = early + run(world, 6);
+        assert!(led_in(world, US_WEST).iter().all(|&led| led <= 6), "each has room again");
+        assert_eq!(run(world, 50), 0, "the region may yet come back");
+        assert_eq!(soon + run(world, 10), 12);
         assert_eq!(led_by_region(world), [0, 12, 12, 0, 0]);
         assert_eq!(run(world, 20), 0);
         world.heal();

@@ -200,7 +200,14 @@ impl LoadTracker {
         now_us < self.slow_until_us
     }
 
-    pub fn has_long_queues(&self) -> bool {
+    /// A node of one of two leading regions leads half of its shards. When a node of the other dies
+    /// it comes to lead three quarters, and when that whole region is lost, all of them.
+    pub fn is_strained(&self) -> bool {
+        let leads_most = |(sample, _): &(Sample, Lag)| 4 * sample.leaders > 3 * sample.replicas;
+        self.has_long_queues() || self.samples.back().is_some_and(leads_most)
+    }
+
+    fn has_long_queues(&self) -> bool {
         self.lag.cores_us.max(self.lag.links_us) >= BUSY_MARGIN_US
     }
 

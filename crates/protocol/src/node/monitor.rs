@@ -140,7 +140,7 @@ impl Monitor {
             condition,
             load: self.load_tracker.load,
             wants_leaders_together: self.load_tracker.wants_leaders_together(now_us),
-            has_long_queues: self.load_tracker.has_long_queues(),
+            is_strained: self.load_tracker.is_strained(),
             slow_by_us: self.load_tracker.slow_by_us,
             is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,

@@ -48,7 +48,7 @@ pub struct Rebalancer {
     ability: Ability,
     /// Since when another region has been a better place for the lead.
     misplaced_since_us: Option<u64>,
-    /// When this node last had short queues.
+    /// When this node was last not strained.
     coped_at_us: u64,
 }
 
@@ -62,7 +62,7 @@ impl Rebalancer {
     pub fn tick(&mut self, core: &Core, cx: &Context) {
         self.traffic.tick();
         self.ability.tick(core, cx);
-        if !costs::health_of(core, cx, core.id.region()).has_long_queues {
+        if !costs::health_of(core, cx, core.id.region()).is_strained {
             self.coped_at_us = cx.now.mono_us;
         }
     }
