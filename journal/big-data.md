@@ -126,3 +126,58 @@ throughout. The disk does not quite level off, since purchases add 1.3 GB of ite
 players, and not a share of the data: 1.1 GB of cells for a node that may come to lead all its
 shards, and 0.5 GB for tokens. The default budget on a 32 GB machine gives both. That is
 extrapolated, and so is the cost of compacting a store thirty times as large.
+
+## With caches that borrow
+
+We repeated that trial at the full 75,000 writes/s with [the new caches](cache-misses.md), and left
+`memory_mb` at its default. The figures are those of the leading node in us-east, from one run each.
+
+| Second | Caches, MB | Requests a second that waited for the disk | With no huge pages: caches | Requests that waited | Tokens, MB |
+|---|---|---|---|---|---|
+| 300 | 440 | 1,900 | 540 | 900 | 190 |
+| 480 | 220 | 8,600 | 390 | 3,000 | 325 |
+| 600 | It had handed off at second 516 | | 300 | 5,700 | 390 |
+| 720 | | | 260 | 7,200 | 390 |
+
+The first run (3a29b57) held for eight and a half minutes, where the old caches had held for 36 s.
+Then tokens had taken the caches' memory. The process had 1.5 GB that was neither, so we looked at
+its mappings. Half of the heap was in huge pages, shared among 32 warming threads and the rest. We
+had turned those off only for budgets under 1 GiB. Without them, and with two arenas for the C
+library, the caches had 100 to 170 MB more. That is now done below 4 GiB (b1b0bfb). The second run
+had it done from outside the program, on 9e01218. We did not measure what it costs in processor
+time by itself.
+
+**The second run refused nothing for 740 s, and then failed.** p99 in the median second was 17 to 41
+ms over the floor in the first five minutes, and 27 to 78 after that. Cold players' writes were
+within 3 ms of the others' at the median. In second 744 us-east stopped hearing from us-west for a
+moment, and we do not know why. Two shards went to asia and back, and so lost their caches. Leaders
+with cold caches and no memory for more were then slow, and handed off to nodes that were colder
+still. In the last 160 s, 5% of requests were refused. No answer was wrong.
+
+Memory levelled off at 2.0 GB from the third minute. **The disk did not.** It grew from 7 GB to 20,
+and by 2.6 GB in the last five minutes. Purchases explain 2 GB of that, and never stop.
+
+What is left to try is to make a handoff cheap for a store that is mostly on disk. The old leader
+could send the names in its cache ahead, or a leader that gets its shard back could keep the cache
+and apply the entries in between. A slow node should also not hand off for queues that cache misses
+explain, since any other node would miss more.
+
+**For 2 billion keys** the conclusion above stands, with measured sizes. A node that leads half of
+its shards wants 0.6 GB of cache and 0.4 GB for tokens, beside 1.3 GB for all else at this budget.
+The default on a 32 GB machine is several times that. The cost of a cold read and of compaction in a
+store thirty times as large is extrapolated, and so is everything about forty machines with 100
+million keys, which we did not run.
+
+**One run was void.** A generator that was left over from an earlier attempt wrote to asia's players
+while they were being created and during the run. The other generator rightly reported 2.9 million
+wrong answers, all in asia. With one generator a region, the run above checked 137 million replies
+and found none.
+
+### Loading the players
+
+Creating 4.2 million players took over six minutes, on machines that were nearly idle. One follower
+was 25 MB behind on one shard, and stayed so. A bulk load is held while a follower loses ground, and
+[a follower that is behind](catching-up.md) is sent twice what the log grows by. So each waited for
+the other. The follower's extra rate should have broken the tie, but it is halved whenever a
+confirmation is 5 ms late, and on these machines it stayed too low to matter. A follower is no
+longer paced while a load waits for it (4c347b9). Three loads since then took 123 to 163 s.

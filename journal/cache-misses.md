@@ -6,7 +6,9 @@ brings the cells into memory, and the leader runs it again.
 
 [With more data than memory](big-data.md#at-the-peak-rate), a leading node's active players had 550
 MB of cells and its caches had 88 MB. It asked the disk 15,000 times a second, and did not hold
-75,000 writes/s. These changes are meant for that case, but **we have not measured them on a disk**.
+75,000 writes/s. These changes are meant for that case, and [the same
+trial](big-data.md#with-caches-that-borrow) shows their effect. The measurements below are of
+their cost when the data is in memory.
 
 ## The design
 
@@ -53,5 +55,12 @@ gained. At 100,000 writes/s the new median was 2.6% higher, which is within the 
 
 `onetrip_cold_requests_total` was zero in every run with a small budget, because a leader reads a
 RAM disk on its own thread. So these runs show only the processor time of reading the store, and
-never made a dry run. The trial in [big-data.md](big-data.md#at-the-peak-rate) has yet to be
-repeated.
+never made a dry run.
+
+## What a review found
+
+- Two nodes that did not know of each other each grew to five eighths of one machine, and a process
+  that was being swapped out grew without end. Caches now leave a reserve of the machine's available
+  memory, and have a bound of their own (569d395).
+- A limit on a parent control group, as a pod has, was ignored (f64a596).
+- An idle leader freed 128 records a tick, and so would have kept gigabytes for hours (225a685).

@@ -132,3 +132,93 @@ not proven.
 
 An earlier stall was spoiled by our way of making it. After two minutes the links for heartbeats had
 sent enough to pass for the log's, so they were cut too.
+
+## The second attempt
+
+Twenty machines at 300,000 writes/s have the same load each as forty, at half the price, so we
+looked for causes there. [Extra threads](extra-threads.md) and [spare
+connections](lossy-links.md#spare-connections) came of it. So did these smaller changes, which were
+not measured apart.
+
+- **Gateways keep forwarding to an owner whose only fault is a slow disk.** An owner's work needs no
+  disk, and going round it costs conflicts and packets.
+- **A record on a slow disk waits for two syncs:** the one under way, and its own. With 50 ms
+  fsyncs, eu's p99 was 256 ms and sa's 266, where one sync would explain about 200. Witnesses are
+  now chosen by twice the lag.
+- **A node that cannot keep up sheds its shards in half a second**, not two. With half its cores it
+  had called itself slow at 2.0 s, and handed off only at 3.3 to 4.0 s. The backlog went on causing
+  refusals until 7 s.
+- **An owner whose connection comes back is on probation.** The cure [above](#an-owner-that-returns-too-soon)
+  applied only to one that had been silent. After a power cut the connection ends, and the new one
+  was trusted at once. In the later runs the node's return cannot be seen in the plots.
+- **A session's replies are kept in blocks.** A backlog is replayed in the order that new requests
+  need it, and each insertion into one long queue moved thousands of values. On one machine the
+  slowest write after a backlog fell from 2.4 to 1.8 s, in single runs and with other changes too.
+
+### Whether to hand off to eu at all
+
+With extra threads us-west can hold a dead node's shards. Handing them to eu gives it slack again,
+but each handoff held writes up for 1 to 2 s, against 0.5 to 0.9 s between the two leading regions.
+By our reading that is TCP's slow start on eu's idle links. Replies come in order, so a pause of one
+shard shows in every region's p99. We built three rules.
+
+| Rule | For | Against |
+|---|---|---|
+| Always hand off, over eight seconds (3a29b57) | Slack at once | Four more pauses for each death, on top of the recovery. They last until 12 s after a region is cut off |
+| Wait a minute, unless queues are long (9e01218) | Steady 4 s after a node's death, and 6 s after a region's | With a region gone us-west leads everything. On a store that had been used for four minutes it refused 137,000 requests |
+| **The same, but hand off while a node leads over three quarters of its shards** (90fe8a8) | As the second for one node. For a region, half the handoffs of the first | Not clearly better than either in the one run of a region's loss |
+
+We chose the third because it leaves the same slack whatever has failed. A reviewer then saw that a
+far region which happened to win an election would keep the shard too. It now waits only if it is
+free. That last change was tested in the simulator alone.
+
+### Every run on forty machines
+
+We had four sets of machines, A to D, which differed more than the builds do. Each list is of p99 in
+the median second, in ms, for us-east, us-west, eu, asia and sa. After a fault it is over the raised
+floor, from 10 s on, or 15 s for a lost region. No answer was wrong.
+
+| Fault | Set, commit | Before | After | Slowest write, s | Refused |
+|---|---|---|---|---|---|
+| Power cut | A, 3a29b57 | 60, 23, 28, 36, 20 | 44, 19, 19, 19, 15 | 4.9 | 0 |
+| | B, 9e01218 | 121, 65, 83, 69, 78 | 109, 39, 24, 27, 36 | 2.7 | 0 |
+| | C, 3a29b57; other shards had elections 33 s later | 46, 62, 64, 31, 52 | 80, 84, 48, 43, 58 | 5.2 | 0.004% |
+| | C, 90fe8a8; a host took 3 cores of one machine in eu throughout | 71, 55, 198, 52, 46 | 72, 79, 291, 25, 57 | 7.1 | 0.075% |
+| | D, 90fe8a8 | 120, 76, 49, 232, 37 | 96, 37, 29, 62, 31 | 2.7 | 0 |
+| The same, with 220,000 writes unordered | A, 3a29b57 | 65, 42, 61, 65, 25 | 82, 23, 26, 25, 15 | 4.7 | 0 |
+| | B, 9e01218 | 84, 52, 77, 63, 35 | 100, 42, 61, 29, 33 | 4.4 | 0 |
+| us-east is cut off | A, 3a29b57 | 49, 27, 28, 20 | 48, 47, 47, 47 | 3.8 | 0 |
+| | C, 3a29b57 | 45, 39, 21, 33 | 58, 66, 50, 48 | 3.1 | 0 |
+| | C, 9e01218 | 30, 34, 23, 21 | 71, 36, 24, 39 | 3.8 | 0 |
+| | C, 9e01218, on a used store | 36, 38, 27, 26 | 74, 47, 33, 66 | 9.0 | 0.47% |
+| | D, 90fe8a8; one machine in asia took twice the processor time of its neighbours, and lost packets | 54, 45, 54, 31 | 46, 44, 143, 40 | 3.8 | 0.001% |
+
+The slow nodes and the stall ran on A and B. Their figures are over the usual floor.
+
+| Fault | Set | Before | From 5 s on | Slowest write, s | Refused |
+|---|---|---|---|---|---|
+| Half the cores | A | 49, 28, 37, 35, 23 | 69, 43, 37, 71, 31 | 2.1 | 0 |
+| | B | 81, 52, 61, 53, 46 | 108, 50, 48, 71, 39 | 3.5 | 6,677, all in the first 5 s |
+| Fsyncs of 50 ms | A | the same | 44, 59, 77, 83, 38 | 0.8 | 0 |
+| | B | | 80, 66, 81, 91, 43 | 1.2 | 0 |
+| A 3 s log stall, meanwhile | A | | 27, 24, 41, 57, 34 | 3.5 | 0 |
+| | B | | 68, 42, 85, 65, 64 | 3.5 | 0 |
+
+### What is still short, and why
+
+- **p99 after a power cut follows p99 before it.** Where the machines were quiet, four regions were
+  within 20 ms of the raised floor. us-east never was within 30, with or without a fault. Its
+  machines send the most, their network drops packets in bursts, and a lost packet costs a round
+  trip. Sending the log to fewer followers directly would halve those bytes. We have not built that.
+- **A backlog takes 6 to 11 s to replay** beside the live load, and most new requests need one of
+  its writes first. Listing the witnesses also takes 0.7 s longer than usual.
+- **A slow disk raises p99 by up to 60 ms**, because its region has no other copy of those shards.
+  A write must then wait for that disk or for the next region, and every connection sends such
+  writes. The rise is that of the floor itself. A second copy in each region would remove it.
+- **The heal of a stall** raises p99 to 200 to 550 ms for two seconds, [as
+  before](stalls.md#the-heal-at-peak-on-real-machines).
+- **Taking shards back** holds eu's and asia's writes up for 0.6 to 0.9 s. We did not find why those
+  two regions suffer most.
+- **With every refused write repeated, an overload cannot end in 5 s.** On five machines, 10 s at
+  twice the best rate left 1.25 million writes to repeat, and those took 19 s of all spare capacity.
+  Without repeats the cluster was back at the floor after 4 s.

@@ -474,3 +474,20 @@ all 114 breaks were caught. The two scenarios that it changed each still catch a
 
 **Not covered:** power cuts with several nodes in a region; FLUSHDB and cold reads; and runs of more
 than three minutes. The failure of seed 102 above was not run again, and is still open.
+
+## After the second attempt at failures at peak
+
+An engineer who had not written the changes recorded 1.38 million operations at 9e01218, with a
+client and a checker of their own. Among them were 107,000 across shards and 35,000 repeats under
+ONCE. There were five runs, with two or three nodes a region, one worker thread, busy nodes, and in
+four of them too little memory. The 64 faults included kills, pauses, cuts, slow cores, disks and
+links, wipes, a rollback, leaders that died during a stall, and the loss of two regions. No promise
+was broken, and the checker caught all nine corruptions that were put into a record.
+
+**Not covered:** expiry, the feed, backups, and the promises of progress. The machine was short of
+cores, so the two runs with fifteen nodes were overloaded throughout.
+
+**Changed tests.** `a_slow_witness_is_renamed_only_where_another_is_quicker` had its sync delays
+halved, since a slow disk now counts twice. A reviewer found that less strict, and it now also runs
+the old delays as a want of cores. Three stories of a dead leader now wait a minute for eu to stand
+in. They keep every assertion, and were judged as strict.

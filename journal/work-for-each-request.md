@@ -42,13 +42,18 @@ about 3,640 a write to about 3,605.
 
 An attempt to tell the two groups of changes apart was spoiled by a busy host. The load generator or
 the delay proxies ran late in every run, and two runs of 16889b0 refused 142,839 and 37,807
-requests. **So the allocation changes have no measured gain of their own.**
+requests.
 
 | 100,000 writes/s, busy host | µs a write | 99th percentile, ms |
 |---|---|---|
 | Before (da8423c) | 176.7, 170.4, 146.3, 180.7 | 50, 125, 715, 734 |
 | Fewer messages (16889b0) | 150.4, 166.5, 164.9, 175.9 | 5,481, 109, 200, 3,213 |
 | Both groups (199d0b1) | 154.4, 165.0, 168.5, 166.9 | 1,250, 673, 101, 79 |
+
+So we ran ten pairs at 75,000 writes/s, on builds without link-time optimisation. 199d0b1 was
+cheaper than 16889b0 in nine, by 4.1 µs of 226 on average (95% interval: 2.2 to 6.0). The host
+drifted by more than that during the runs, so the ranges overlap. We kept the changes on the
+evidence of the pairs.
 
 ## After the merge
 
@@ -65,3 +70,8 @@ We did not find which change causes that. At 50,000 writes/s the two cannot be t
 
 Nothing was refused. At the higher rate the generator or the proxies ran late in two runs of da8423c
 and four of fafaf5c, so those latencies are not the cluster's alone.
+
+Real machines point the other way. On forty, a write took 135 to 142 µs in every run at 600,000
+writes/s, on four sets of machines. The last run before these changes took 168 µs, and twenty
+machines at the same load for each took 150 µs at da8423c. But those were other machines on other
+days, so this is no comparison in pairs.

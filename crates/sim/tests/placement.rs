@@ -165,6 +165,21 @@ fn a_leader_that_is_soon_back_gets_its_shards_straight_from_those_that_were_elec
     });
 }
 
+#[test]
+fn a_far_region_that_is_elected_does_not_wait_for_the_dead_leader() {
+    at_peak(|world| {
+        let west_and_eu = Hosts::from_iter((3..9).map(Host::Node));
+        world.env.network.add_filter(Filter::losing(&[Kind::Vote], west_and_eu, Hosts::ALL));
+        world.cut_power(VICTIM);
+        while leaders(world).iter().any(|&leader| leader.is_none_or(|node| node == VICTIM)) {
+            world.run_until(world.env.now_us + SECOND_US / 10);
+        }
+        assert_ne!(led_by_region(world)[3..], [0, 0]);
+        run(world, 15);
+        assert_eq!(led_by_region(world)[3..], [0, 0]);
+    });
+}
+
 /// The queues come at once, or when they have coped for a while.
 #[test]
 fn nodes_that_a_dead_leaders_shards_overload_pass_them_on_by_degrees() {

@@ -192,10 +192,12 @@ fn cut_off(core: &Core, cx: &Context, followers: &Followers, up: Regions) -> Reg
     alive.without(costs::reached_from(core, cx, core.id.region()))
 }
 
-/// Whether we are well, and lead a busy cluster's shard in place of a voter that is not `up`.
+/// Whether we lead a busy cluster's shard in place of a voter that is not `up`, and neither our
+/// health nor our distance costs its clients anything.
 fn is_standing_in(core: &Core, cx: &Context, up: Regions) -> bool {
     costs::health_of(core, cx, core.id.region()).condition < Condition::Slow
         && spreading::is_busy(core, cx, Regions::all(core.settings.regions))
+        && spreading::is_free_here(core, cx, up)
         && spreading::assignment(core, cx, up).is_some_and(|it| !up.contains(it.usual))
 }
 

@@ -151,6 +151,11 @@ fn free(core: &Core, cx: &Context, up: Regions, tolerance: Tolerance) -> Regions
     }
 }
 
+/// Whether our own region is [`free`].
+pub fn is_free_here(core: &Core, cx: &Context, up: Regions) -> bool {
+    free(core, cx, up, LENIENT).contains(core.id.region())
+}
+
 /// Whether the voter of any of `regions` is busy. One that has died is as busy as it last said.
 pub fn is_busy(core: &Core, cx: &Context, regions: Regions) -> bool {
     regions.iter().any(|region| health_of(core, cx, region).load > Load::Light)
