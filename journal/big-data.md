@@ -140,7 +140,8 @@ We repeated that trial at the full 75,000 writes/s with [the new caches](cache-m
 | 720 | | | 260 | 7,200 | 390 |
 
 The first run (3a29b57) held for eight and a half minutes, where the old caches had held for 36 s.
-Then tokens had taken the caches' memory. The process had 1.5 GB that was neither, so we looked at
+Then tokens had taken the caches' memory. Later two nodes filled their disks and stopped, so we have
+no latencies from it. The process had 1.5 GB that was neither, so we looked at
 its mappings. Half of the heap was in huge pages, shared among 32 warming threads and the rest. We
 had turned those off only for budgets under 1 GiB. Without them, and with two arenas for the C
 library, the caches had 100 to 170 MB more. That is now done below 4 GiB (b1b0bfb). The second run

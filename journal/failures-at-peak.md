@@ -143,14 +143,15 @@ not measured apart.
 - **Gateways keep forwarding to an owner whose only fault is a slow disk.** An owner's work needs no
   disk, and going round it costs conflicts and packets.
 - **A record on a slow disk waits for two syncs:** the one under way, and its own. With 50 ms
-  fsyncs, eu's p99 was 256 ms and sa's 266, where one sync would explain about 200. Witnesses are
-  now chosen by twice the lag.
+  fsyncs, eu's p99 was 256 ms and sa's 266, where one sync would have been within their floors.
+  Witnesses are now chosen by twice the lag.
 - **A node that cannot keep up sheds its shards in half a second**, not two. With half its cores it
   had called itself slow at 2.0 s, and handed off only at 3.3 to 4.0 s. The backlog went on causing
   refusals until 7 s.
-- **An owner whose connection comes back is on probation.** The cure [above](#an-owner-that-returns-too-soon)
-  applied only to one that had been silent. After a power cut the connection ends, and the new one
-  was trusted at once. In the later runs the node's return cannot be seen in the plots.
+- **An owner whose connection comes back is on probation.** The cure
+  [above](#an-owner-that-returns-too-soon) applied only to one that had been silent. After a power
+  cut the connection ends, and the new one was trusted at once. In the later runs the node's return
+  cannot be seen in the plots.
 - **A session's replies are kept in blocks.** A backlog is replayed in the order that new requests
   need it, and each insertion into one long queue moved thousands of values. On one machine the
   slowest write after a backlog fell from 2.4 to 1.8 s, in single runs and with other changes too.
@@ -176,7 +177,7 @@ free. That last change was tested in the simulator alone.
 
 We had four sets of machines, A to D, which differed more than the builds do. Each list is of p99 in
 the median second, in ms, for us-east, us-west, eu, asia and sa. After a fault it is over the raised
-floor, from 10 s on, or 15 s for a lost region. No answer was wrong.
+floor, from 10 s on, or 15 s for a lost region, whose lists leave us-east out. No answer was wrong.
 
 | Fault | Set, commit | Before | After | Slowest write, s | Refused |
 |---|---|---|---|---|---|
@@ -207,15 +208,16 @@ The slow nodes and the stall ran on A and B. Their figures are over the usual fl
 ### What is still short, and why
 
 - **p99 after a power cut follows p99 before it.** Where the machines were quiet, four regions were
-  within 20 ms of the raised floor. us-east never was within 30, with or without a fault. Its
+  within 20 ms of the raised floor. us-east was not within 30 even before the fault. Its
   machines send the most, their network drops packets in bursts, and a lost packet costs a round
-  trip. Sending the log to fewer followers directly would halve those bytes. We have not built that.
+  trip. Followers that relayed the log would halve what it takes of those bytes. We have not built
+  that.
 - **A backlog takes 6 to 11 s to replay** beside the live load, and most new requests need one of
   its writes first. Listing the witnesses also takes 0.7 s longer than usual.
-- **A slow disk raises p99 by up to 60 ms**, because its region has no other copy of those shards.
+- **A slow disk raises p99 by up to 50 ms**, because its region has no other copy of those shards.
   A write must then wait for that disk or for the next region, and every connection sends such
   writes. The rise is that of the floor itself. A second copy in each region would remove it.
-- **The heal of a stall** raises p99 to 200 to 550 ms for two seconds, [as
+- **The heal of a stall** raises p99 by 100 to 400 ms in its worst second, [as
   before](stalls.md#the-heal-at-peak-on-real-machines).
 - **Taking shards back** holds eu's and asia's writes up for 0.6 to 0.9 s. We did not find why those
   two regions suffer most.

@@ -66,8 +66,9 @@ That was enough to hold its connection to asia below what asia's players sent. O
 233,000 were refused, and some waited 19 s. The node was never called slow.
 
 Moving its leaders would not help much, since it is also a witness and an owner. But the limit is
-TCP's for *one* connection, so we gave the link more. We dropped 1% of one us-east machine's packets.
-These are single runs, and the figures are ms over the floor for us-east, us-west, eu, asia and sa.
+TCP's for *one* connection, so we gave the link more. We dropped 1% of one us-east machine's
+packets. These are single runs, and the figures are ms over the floor for us-east, us-west, eu, asia
+and sa.
 
 | Option | Under the loss | With no loss |
 |---|---|---|

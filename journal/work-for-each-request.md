@@ -71,7 +71,7 @@ We did not find which change causes that. At 50,000 writes/s the two cannot be t
 Nothing was refused. At the higher rate the generator or the proxies ran late in two runs of da8423c
 and four of fafaf5c, so those latencies are not the cluster's alone.
 
-Real machines point the other way. On forty, a write took 135 to 142 µs in every run at 600,000
-writes/s, on four sets of machines. The last run before these changes took 168 µs, and twenty
+Real machines point the other way. On forty, a write took 135 to 142 µs in nine runs at 600,000
+writes/s, on three sets of machines. The last run before these changes took 168 µs, and twenty
 machines at the same load for each took 150 µs at da8423c. But those were other machines on other
 days, so this is no comparison in pairs.
