@@ -491,3 +491,7 @@ cores, so the two runs with fifteen nodes were overloaded throughout.
 halved, since a slow disk now counts twice. A reviewer found that less strict, and it now also runs
 the old delays as a want of cores. Three stories of a dead leader now wait a minute for eu to stand
 in. They keep every assertion, and were judged as strict.
+
+The check was repeated at 90fe8a8, for 170 s and 95,000 operations, and again found no breach. That
+commit changed the story of the lost region. A reviewer showed that it then passed with quicker
+handoffs, or with no waiting at all, and gave the assertions that it has now.

@@ -206,9 +206,9 @@ fn with_a_leading_region_cut_off_two_others_share_the_leading() {
         assert_eq!(run(world, 1), 12);
         assert_eq!(led_by_region(world), [0, 24, 0, 0, 0], "us-west recovers soonest");
         let early = run(world, 4);
-        assert!(early <= 6, "a stand-in's links are idle, so it gets its shards by degrees");
         let soon = early + run(world, 6);
-        assert!(led_in(world, US_WEST).iter().all(|&led| led <= 6), "each has room again");
+        assert!(early < soon, "a stand-in's links are idle, so it gets its shards by degrees");
+        assert_eq!((soon, led_in(world, US_WEST)), (6, vec![6; 3]), "each has room again");
         assert_eq!(run(world, 50), 0, "the region may yet come back");
         assert_eq!(soon + run(world, 10), 12);
         assert_eq!(led_by_region(world), [0, 12, 12, 0, 0]);
