@@ -214,3 +214,31 @@ The independent checks had one failure that was their own. After two nodes were 
 script sometimes read the feed at a node that had just been removed, and got `TRYAGAIN`. In 16 runs that
 recorded the node, the two that read at a removed one failed, and the other 14 did not. That error
 should say that the node was removed.
+
+## Still open: the test of costly reads needs a disk that does not stall
+
+`a_pipeline_of_costly_reads_holds_up_nobody_else` writes 40 MB to each of three nodes, and then
+requires that no election follows a pipeline of costly reads. We found that it fails on a very
+crowded machine while we repeated other tests whose names also contain `budgets::`. We suspected the
+work on failures at peak, and so ran the commit before it too. The machine had 32 cores and one disk.
+
+| Clusters at once | Failures before that work (da8423c) | After it (f80383d) |
+|---|---|---|
+| 60, of this test alone | 0 of 600 | 1 of 600 |
+| 240, of the four tests in its file | 80 of 120 | 74 of 120, and 173 of 283 |
+| The same, on a RAM disk | | 11 of 60 |
+
+So that work is not the cause. The test fails in two ways, and no answer was wrong in either.
+
+- **There is an election.** In the one failure among 60 clusters, all three nodes called themselves
+  stalled within three seconds, and the leader handed off, as a stalled one should. A node does that
+  once a write, a sync or a worker's round has taken a second. This was 83 of the 173 failures, and
+  none of the 11 on a RAM disk, so we blame the shared disk.
+- **One of the first writes times out,** before any costly read is sent. This was seen only among 240
+  clusters, where the load average was 300 to 600.
+
+Two other runs among 240 clusters could not start, because there are only 200 blocks of ports.
+
+We have not changed the test. It cannot tell a handoff for a stalled disk from an election that the
+reads caused. It has not failed in `./test`, or with two copies of all the tests side by side. One
+that is as strict would have to tell the two apart, perhaps by the longest round of the leader's worker.
