@@ -8,13 +8,18 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+
+use crate::process::{interrupted, wait_for};
 
 /// Below the ports that the kernel gives to outgoing connections.
 const SEARCHED: Range<usize> = 20_000..32_000;
 /// Just enough for a lab of five nodes and its spare ports, so that 200 can run at once.
 const BLOCK_PORTS: usize = 60;
+/// How long a lab waits for others to give ports back. Most tests' labs end well within this.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// No other lab is given these ports while this lives.
 #[derive(Debug)]
@@ -43,10 +48,19 @@ impl Claim {
         let mut bases: Vec<_> = (first..SEARCHED.end).step_by(BLOCK_PORTS).collect();
         let start = rand::random_range(0..bases.len());
         bases.rotate_left(start);
-        bases.into_iter().find_map(|base| Claim::at(base as u16, count)).with_context(|| {
+        Claim::at_first_free(&bases, count)
+    }
+
+    /// Waits if all are taken. A waiting lab holds no block, so labs cannot wait for each other.
+    fn at_first_free(bases: &[usize], count: usize) -> Result<Claim> {
+        let claim = wait_for(PATIENCE, || {
+            ensure!(!interrupted(), "interrupted");
+            Ok(bases.iter().find_map(|&base| Claim::at(base as u16, count)))
+        })?;
+        claim.with_context(|| {
             format!(
-                "found no {count} free ports in a row; stop other labs, or choose the ports with \
-                 --base-port"
+                "found no {count} free ports in a row in {PATIENCE:?}; stop other labs, or choose \
+                 the ports with --base-port"
             )
         })
     }
@@ -69,5 +83,17 @@ mod tests {
             let other = Claim::anywhere(BLOCK_PORTS).unwrap();
             assert!(!(held.base..held.base + 2 * BLOCK_PORTS as u16).contains(&other.base));
         }
+    }
+
+    #[test]
+    fn a_claim_waits_for_ports_to_be_given_back() {
+        // No lab searches here, so only copies of this test compete for the block.
+        let bases = [SEARCHED.start - 2 * BLOCK_PORTS];
+        let held = Claim::at_first_free(&bases, 1).unwrap();
+        let waiter = std::thread::spawn(move || Claim::at_first_free(&bases, 1).map(drop));
+        std::thread::sleep(Duration::from_millis(50));
+        assert!(!waiter.is_finished());
+        drop(held);
+        waiter.join().unwrap().unwrap();
     }
 }

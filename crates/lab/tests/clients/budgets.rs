@@ -2,12 +2,14 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 
 use onetrip_commands::limits;
 use onetrip_lab::UpOptions;
 use onetrip_lab::resp::encode;
 
 use crate::Cluster;
+use crate::common::RAM_DISK;
 use crate::wire::Wire;
 
 /// A counter of the node's process, from a file of `/proc/PID`.
@@ -16,6 +18,13 @@ fn process_counter(cluster: &Cluster, file: &str, name: &str) -> u64 {
         std::fs::read_to_string(format!("/proc/{}/{file}", cluster.node(0).pid.unwrap())).unwrap();
     let line = text.lines().find(|line| line.starts_with(name)).unwrap();
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// The RAM disk if it has ample room for a lab of 400 MB. A container's often has not.
+fn folder_that_cannot_stall() -> PathBuf {
+    let free_bytes = nix::sys::statvfs::statvfs(RAM_DISK)
+        .map_or(0, |facts| facts.blocks_available() * facts.fragment_size());
+    if free_bytes > 2 << 30 { RAM_DISK.into() } else { std::env::temp_dir() }
 }
 
 #[test]
@@ -81,17 +90,20 @@ fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
     assert!(written_mb < 40, "{written_mb} MB were written");
 }
 
+/// A leader whose disk stalls rightly gives up its shard, and other tests can stall a shared disk.
+/// Without one, an election means that the reads held the leader's thread.
 #[test]
 fn a_pipeline_of_costly_reads_holds_up_nobody_else() {
-    let cluster = Cluster::start("three-regions", |options| options.set("shards", 1));
+    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", |options| {
+        options.set("shards", 1)
+    });
     let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
     let elections =
         || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
     let keys: Vec<_> = (0..40).map(|key| key.to_string()).collect();
-    let (value, mut requests) = ("x".repeat(limits::VALUE_BYTES), Vec::new());
-    keys.iter().for_each(|key| encode(&mut requests, &["SET", key, &value]));
-    hog.write(&requests).unwrap();
-    keys.iter().for_each(|_| assert_eq!(hog.read().unwrap().text, "+OK"));
+    let value = "x".repeat(limits::VALUE_BYTES);
+    // One at a time: in a pipeline all 40 MB would share one timeout, which asserts a speed.
+    keys.iter().for_each(|key| assert_eq!(hog.call(&["SET", key, &value]).text, "+OK"));
     // Until then the values are in the leader's log, and reading them costs nothing.
     std::thread::sleep(std::time::Duration::from_secs(1));
 

@@ -12,6 +12,7 @@ mod slots;
 mod wire;
 
 use std::ops::Deref;
+use std::path::Path;
 
 use onetrip_lab::{Lab, Node, UpOptions};
 
@@ -21,7 +22,15 @@ struct Cluster(TestLab);
 
 impl Cluster {
     fn start(topology: &str, change: impl FnOnce(UpOptions) -> UpOptions) -> Cluster {
-        Cluster(TestLab::start(|options| {
+        Cluster::start_in(&std::env::temp_dir(), topology, change)
+    }
+
+    fn start_in(
+        parent: &Path,
+        topology: &str,
+        change: impl FnOnce(UpOptions) -> UpOptions,
+    ) -> Cluster {
+        Cluster(TestLab::start(parent, |options| {
             change(UpOptions { topology: Some(topology.into()), ..options.set("io_threads", 2) })
         }))
     }

@@ -23,7 +23,9 @@ impl TestCluster {
     }
 
     pub fn with(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
-        TestCluster(TestLab::start(|options| change(options.set("io_threads", 1))))
+        TestCluster(TestLab::start(&std::env::temp_dir(), |options| {
+            change(options.set("io_threads", 1))
+        }))
     }
 
     /// These nodes may end by themselves. Any other that does fails the test.

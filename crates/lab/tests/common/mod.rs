@@ -11,6 +11,8 @@ use tempfile::TempDir;
 
 /// What the supervisor says, such as which nodes have ended unasked.
 const LAB_LOG: &str = "lab.log";
+/// A failed test leaves no folder here, since a soak with many failures would fill the memory.
+pub const RAM_DISK: &str = "/dev/shm";
 
 pub struct TestLab {
     // Dropped in this order: the processes stop before their folder goes.
@@ -21,10 +23,10 @@ pub struct TestLab {
 }
 
 impl TestLab {
-    /// Few shards and one worker, since many tests run side by side.
-    pub fn start(change: impl FnOnce(UpOptions) -> UpOptions) -> TestLab {
-        let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir().unwrap();
-        dir.disable_cleanup(true);
+    /// Makes its folder in `parent`. Few shards and one worker, since many tests run side by side.
+    pub fn start(parent: &Path, change: impl FnOnce(UpOptions) -> UpOptions) -> TestLab {
+        let mut dir = tempfile::Builder::new().prefix("onetrip-test-").tempdir_in(parent).unwrap();
+        dir.disable_cleanup(!parent.starts_with(RAM_DISK));
         let options = change(UpOptions::new(dir.path()).set("shards", 4).set("workers", 1));
         let log = File::create(dir.path().join(LAB_LOG)).unwrap();
         let lab = Lab::start_with_stderr(&options, log.into())
@@ -71,5 +73,7 @@ fn show_logs(dir: &Path) {
     for log in logs {
         eprintln!("{} ends:\n  {}", log.display(), last_lines(&log));
     }
-    eprintln!("the logs and data are in {}", dir.display());
+    if !dir.starts_with(RAM_DISK) {
+        eprintln!("the logs and data are in {}", dir.display());
+    }
 }
