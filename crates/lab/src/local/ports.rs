@@ -51,11 +51,16 @@ impl Claim {
         Claim::at_first_free(&bases, count)
     }
 
-    /// Waits if all are taken. A waiting lab holds no block, so labs cannot wait for each other.
+    /// Waits if all are taken, but not for ever: a test may hold one lab while it starts another.
     fn at_first_free(bases: &[usize], count: usize) -> Result<Claim> {
+        let first_free = || bases.iter().find_map(|&base| Claim::at(base as u16, count));
+        if let Some(claim) = first_free() {
+            return Ok(claim);
+        }
+        eprintln!("note: waiting for other labs to give ports back");
         let claim = wait_for(PATIENCE, || {
             ensure!(!interrupted(), "interrupted");
-            Ok(bases.iter().find_map(|&base| Claim::at(base as u16, count)))
+            Ok(first_free())
         })?;
         claim.with_context(|| {
             format!(

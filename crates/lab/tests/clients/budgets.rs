@@ -90,8 +90,21 @@ fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
     assert!(written_mb < 40, "{written_mb} MB were written");
 }
 
-/// A leader whose disk stalls rightly gives up its shard, and other tests can stall a shared disk.
-/// Without one, an election means that the reads held the leader's thread.
+#[test]
+fn a_pipeline_of_large_writes_is_answered_in_full() {
+    // All 40 MB share one timeout, so the default would assert a speed.
+    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", |options| {
+        options.set("shards", 1).set("request_timeout_ms", 50_000)
+    });
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let (value, mut requests) = ("x".repeat(limits::VALUE_BYTES), Vec::new());
+    (0..40).for_each(|key| encode(&mut requests, &["SET", &key.to_string(), &value]));
+    wire.write(&requests).unwrap();
+    (0..40).for_each(|_| assert_eq!(wire.read().unwrap().text, "+OK"));
+}
+
+/// Other tests can stall a shared disk. A leader then hands off, and if its successor stalls too
+/// there is an election. Without a disk, an election means that the reads held the leader's thread.
 #[test]
 fn a_pipeline_of_costly_reads_holds_up_nobody_else() {
     let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", |options| {
@@ -102,16 +115,18 @@ fn a_pipeline_of_costly_reads_holds_up_nobody_else() {
         || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
     let keys: Vec<_> = (0..40).map(|key| key.to_string()).collect();
     let value = "x".repeat(limits::VALUE_BYTES);
-    // One at a time: in a pipeline all 40 MB would share one timeout, which asserts a speed.
     keys.iter().for_each(|key| assert_eq!(hog.call(&["SET", key, &value]).text, "+OK"));
     // Until then the values are in the leader's log, and reading them costs nothing.
     std::thread::sleep(std::time::Duration::from_secs(1));
 
     let (before, mut requests) = (elections(), Vec::new());
-    (0..1000).for_each(|_| encode(&mut requests, &[&["EXISTS".to_owned()], &keys[..]].concat()));
+    (0..1000).for_each(|_| encode(&mut requests, &[&["MGET".to_owned()], &keys[..]].concat()));
     hog.write(&requests).unwrap();
     for number in 1..=20 {
         good.expect(&[("EVAL \"return redis.call('INCR', KEYS[1])\" 1 n", &format!(":{number}"))]);
     }
     assert_eq!(elections(), before);
+    // So the values really were read, until they were too many for a reply.
+    let reply = hog.read().unwrap().text;
+    assert!(reply.contains("the reply's size in bytes is over the limit"), "{reply}");
 }
