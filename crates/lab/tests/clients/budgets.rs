@@ -20,6 +20,24 @@ fn process_counter(cluster: &Cluster, file: &str, name: &str) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
 
+/// The processor time that the node's worker threads have had. Unlike the clock, it does not run
+/// while a crowded machine keeps them waiting.
+fn worker_time_ms(cluster: &Cluster, node: usize) -> u64 {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.node(node).pid.unwrap()));
+    let ticks = threads.unwrap().flatten().filter_map(|thread| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).ok()?;
+        let (_, fields) = stat.split_once("(shard-")?;
+        let user_and_system = fields.split(' ').skip(12).take(2);
+        Some(user_and_system.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>())
+    });
+    10 * ticks.reduce(|a, b| a + b).expect("the node has no worker thread")
+}
+
+/// One shard, and a timeout that is long enough to assert no speed.
+fn patient(options: UpOptions) -> UpOptions {
+    options.set("shards", 1).set("request_timeout_ms", 50_000)
+}
+
 /// The RAM disk if it has ample room for a lab of 400 MB. A container's often has not.
 fn folder_that_cannot_stall() -> PathBuf {
     let free_bytes = nix::sys::statvfs::statvfs(RAM_DISK)
@@ -74,7 +92,7 @@ fn replies_for_a_closed_connection_take_no_memory() {
 #[test]
 fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
     let cluster =
-        Cluster::start("three-regions", |options| options.set("memory_mb", 2048).set("shards", 1));
+        Cluster::start("three-regions", |options| patient(options).set("memory_mb", 2048));
     let (mut wire, mut other) =
         (Wire::open(&cluster.node(1).resp), Wire::open(&cluster.node(0).resp));
     assert_eq!(wire.call(&["SET", "v", &"x".repeat(16_000)]).text, "+OK");
@@ -92,10 +110,7 @@ fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
 
 #[test]
 fn a_pipeline_of_large_writes_is_answered_in_full() {
-    // All 40 MB share one timeout, so the default would assert a speed.
-    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", |options| {
-        options.set("shards", 1).set("request_timeout_ms", 50_000)
-    });
+    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
     let (value, mut requests) = ("x".repeat(limits::VALUE_BYTES), Vec::new());
     (0..40).for_each(|key| encode(&mut requests, &["SET", &key.to_string(), &value]));
@@ -103,29 +118,31 @@ fn a_pipeline_of_large_writes_is_answered_in_full() {
     (0..40).for_each(|_| assert_eq!(wire.read().unwrap().text, "+OK"));
 }
 
-/// Other tests can stall a shared disk. A leader then hands off, and if its successor stalls too
-/// there is an election. Without a disk, an election means that the reads held the leader's thread.
+/// A crowded machine causes elections and delays by itself, so this counts neither. It counts how
+/// much work the workers put before each of the other client's writes. A stalled disk would add to
+/// that, since the reads go on while the write waits.
 #[test]
 fn a_pipeline_of_costly_reads_holds_up_nobody_else() {
-    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", |options| {
-        options.set("shards", 1)
-    });
+    const ELECTION_TIMEOUT_MS: u64 = 500;
+    let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", patient);
     let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
-    let elections =
-        || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
+    let worker_times = || [0, 1, 2].map(|node| worker_time_ms(&cluster, node));
     let keys: Vec<_> = (0..40).map(|key| key.to_string()).collect();
     let value = "x".repeat(limits::VALUE_BYTES);
     keys.iter().for_each(|key| assert_eq!(hog.call(&["SET", key, &value]).text, "+OK"));
     // Until then the values are in the leader's log, and reading them costs nothing.
     std::thread::sleep(std::time::Duration::from_secs(1));
 
-    let (before, mut requests) = (elections(), Vec::new());
+    let (mut before, mut requests) = (worker_times(), Vec::new());
     (0..1000).for_each(|_| encode(&mut requests, &[&["MGET".to_owned()], &keys[..]].concat()));
     hog.write(&requests).unwrap();
     for number in 1..=20 {
         good.expect(&[("EVAL \"return redis.call('INCR', KEYS[1])\" 1 n", &format!(":{number}"))]);
+        let after = worker_times();
+        let most_ms = (0..3).map(|node| after[node].saturating_sub(before[node])).max().unwrap();
+        assert!(most_ms < ELECTION_TIMEOUT_MS, "write {number} waited behind {most_ms} ms of work");
+        before = after;
     }
-    assert_eq!(elections(), before);
     // So the values really were read, until they were too many for a reply.
     let reply = hog.read().unwrap().text;
     assert!(reply.contains("the reply's size in bytes is over the limit"), "{reply}");
