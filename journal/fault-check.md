@@ -495,3 +495,20 @@ in. They keep every assertion, and were judged as strict.
 The check was repeated at 90fe8a8, for 170 s and 95,000 operations, and again found no breach. That
 commit changed the story of the lost region. A reviewer showed that it then passed with quicker
 handoffs, or with no waiting at all, and gave the assertions that it has now.
+
+### After the last change to placement
+
+Another engineer recorded 1.2 million operations at f80383d, with a client and a checker of their
+own, two nodes a region and busy leaders. Leaders were killed, paused for 70 s and wiped, some during
+log stalls. us-east was cut off and then its stand-in killed, and up to three regions were lost. No
+promise of safety was broken, expiry included, and all 13 planted corruptions were caught.
+`onetrip-lab check --seconds 120 --seed 770213 --nodes-per-region 2` held over 63,837 requests.
+
+**Writing once took longer than 5 s to resume.** After us-east-1 was paused, two probes were refused
+at 5.2 and 5.6 s, and some writes waited 6.4 s. Other tests had the machine's load average at 340,
+and three other nodes called themselves stalled in those seconds. The promise assumes that the
+remaining machines keep up, which they did not. On a quiet machine, pauses delayed writes by 1.4 s at
+most.
+
+**Not covered** by that checker: power loss, disk faults, single links, clocks, changes of
+membership, backups and the feed.

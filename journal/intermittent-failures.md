@@ -215,12 +215,17 @@ script sometimes read the feed at a node that had just been removed, and got `TR
 recorded the node, the two that read at a removed one failed, and the other 14 did not. That error
 should say that the node was removed.
 
-## Still open: the test of costly reads needs a disk that does not stall
+## Tests of clients' budgets that asserted a speed
 
-`a_pipeline_of_costly_reads_holds_up_nobody_else` writes 40 MB to each of three nodes, and then
-requires that no election follows a pipeline of costly reads. We found that it fails on a very
-crowded machine while we repeated other tests whose names also contain `budgets::`. We suspected the
-work on failures at peak, and so ran the commit before it too. The machine had 32 cores and one disk.
+Three tests in `crates/lab/tests/clients/budgets.rs` failed when 60 copies of that file ran at once,
+which is 240 clusters on 32 cores and one disk. No answer was wrong.
+
+**Two could not start,** because there are only 200 blocks of ports. A lab now waits for one. More
+blocks would only have moved the limit, as they did [before](#e-the-lab-could-run-out-of-ports).
+
+**The third was `a_pipeline_of_costly_reads_holds_up_nobody_else`.** It wrote 40 MB in one pipeline,
+and then required that no election follow a pipeline of costly reads. We suspected the work on
+failures at peak, wrongly.
 
 | Clusters at once | Failures before that work (da8423c) | After it (f80383d) |
 |---|---|---|
@@ -228,17 +233,29 @@ work on failures at peak, and so ran the commit before it too. The machine had 3
 | 240, of the four tests in its file | 80 of 120 | 74 of 120, and 173 of 283 |
 | The same, on a RAM disk | | 11 of 60 |
 
-So that work is not the cause. The test fails in two ways, and no answer was wrong in either.
+Of the 173, 90 were timeouts of the first writes, which shared one limit of 10 s. The other 83 were
+elections, and none of the 11 on a RAM disk was. A leader whose disk stalls hands off, which is no
+election. But if its successor stalls too, there rightly is one. A reviewer made that happen in 3
+runs of 3, with no costly reads at all. So the test was wrong, and it took three attempts to replace.
 
-- **There is an election.** In the one failure among 60 clusters, all three nodes called themselves
-  stalled within three seconds, and the leader handed off, as a stalled one should. A node does that
-  once a write, a sync or a worker's round has taken a second. This was 83 of the 173 failures, and
-  none of the 11 on a RAM disk, so we blame the shared disk.
-- **One of the first writes times out,** before any costly read is sent. This was seen only among 240
-  clusters, where the load average was 300 to 600.
+| Attempt | Failures, with 60 copies of the file | What an independent review found |
+|---|---|---|
+| A RAM disk, and the first writes one at a time (69bb2b6) | 0 of 300 | No test pipelined large writes any more. And the reads cost nothing, in the old test too: `EXISTS` no longer reads a large string. |
+| `MGET`, and a test of its own for large writes (5a01da1) | 9 of 300, and 4 timeouts in a neighbouring test | |
+| **Processor time in place of elections, and timeouts of 50 s** (942091c) | 0 of 300 | As strict as the original on every fault that was planted |
 
-Two other runs among 240 clusters could not start, because there are only 200 blocks of ports.
+The second attempt failed for want of cores. Even followers on the RAM disk called themselves
+stalled, so any assertion about the clock would have failed. The test now requires that no node's
+workers use 500 ms of processor time, which is the election timeout, while the other client waits for
+one write. Of 6,000 such waits among 300 clusters, the median had 20 ms and the worst 220. With
+rations that never run out, it failed 11 runs of 11, where the original failed 0 of 6.
 
-We have not changed the test. It cannot tell a handoff for a stalled disk from an election that the
-reads caused. It has not failed in `./test`, or with two copies of all the tests side by side. One
-that is as strict would have to tell the two apart, perhaps by the longest round of the leader's worker.
+**What these tests do not catch.**
+- A worker that blocks after a costly read without using the processor. Only the second attempt
+  caught that.
+- A `Pace` that always allows heavy and long runs. No version caught that.
+- The bug for which `a_pipeline_that_has_ended_is_not_written_again_and_again` was written. It watches
+  for 3 s, and apply batches are now up to 8 s apart, so it has missed that bug since they were spaced
+  out. Watching twenty times as long caught it, but with 24 MB written by a healthy node and 53 by a
+  broken one, which is too close for a crowded machine. `crates/sim/tests/small_state.rs` does catch
+  it. **The test with real processes still needs to be replaced.**
