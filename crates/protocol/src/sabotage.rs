@@ -151,6 +151,8 @@ breaks! {
     FlushForgotten,
     /// A replay expires keys by the new leader's clock, though the first run found them alive.
     ReplayByOwnClock,
+    /// A write may be fast though it found a key alive that has expired by its client's clock.
+    KeptKeyIsFast,
     /// Tokens and watch marks are timed by the leader's wall clock.
     AgeByWallClock,
     /// A token is used again by the fast path, though the drop of its period is uncommitted.

@@ -44,10 +44,13 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
 }
 
 /// Removes those of `keys` that are overdue, as far as one request may read.
+///
+/// It leaves transactions' records to the sweep. Removing one moves the [`transaction::horizon`],
+/// which must stand still while a new leader has decisions to replay.
 pub fn expire_among(keys: &[Key], now_ms: u64, cells: &dyn Cells) -> Sweep {
     let (mut sweep, meter, loading) = (Sweep::default(), Meter::default(), Meter::default());
     // From the same end as a request loads them, so that it gets at least as far.
-    for key in keys.iter().rev() {
+    for key in keys.iter().rev().filter(|key| !transaction::is_record(key)) {
         or_skip(&mut sweep, |sweep| {
             let slot = Slot::load(key, cells);
             _ = loading.charge_store(slot.load_steps());

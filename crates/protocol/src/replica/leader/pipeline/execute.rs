@@ -12,6 +12,7 @@ use crate::ids::RequestId;
 use crate::replica::leader::parked::Blocker;
 use crate::replica::leader::shard::{FEW_KEYS, Output};
 use crate::replica::leader::tail::tokens;
+use crate::sabotage::{Break, broken};
 
 /// How far one run of a command may hold up the thread.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,11 +47,12 @@ impl Pipeline<'_, '_> {
         let now = self.cx.now;
         let mut now_ms = now.wall_ms.max(command.clock_ms());
         let mut passable = self.transactions.passable_locks(command);
+        let mut depends_on_our_clock = false;
         loop {
             let overdue = match self.execute_once(command, writer, now_ms, &passable, mode)? {
                 Outcome::Done { reply, effects } => {
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
-                    return Ok(Output { reply, effects });
+                    return Ok(Output { reply, effects, depends_on_our_clock });
                 }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
                 Outcome::Overdue(key) => key,
@@ -61,14 +63,16 @@ impl Pipeline<'_, '_> {
             } else if now_ms > now.wall_ms {
                 // The client's clock is ahead of ours, and only ours expires keys. But a replay may
                 // go by the client's, so this request must not complete by the fast path.
-                self.shard.note_unwitnessed(self.core, &overdue);
+                depends_on_our_clock = !broken(Break::KeptKeyIsFast);
                 now_ms = now.wall_ms;
             } else if let Err(error) =
                 self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)
             {
                 // A replay might not find the key overdue, and so not come to this error.
-                self.shard.note_unwitnessed(self.core, &overdue);
-                return Ok(Output::reply_only(error.encode()));
+                return Ok(Output {
+                    depends_on_our_clock: true,
+                    ..Output::reply_only(error.encode())
+                });
             } else if command.keys.len() > FEW_KEYS {
                 return Err(Blocker::Heavy);
             }

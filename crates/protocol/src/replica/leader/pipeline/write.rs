@@ -61,6 +61,7 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let mut output = self.execute(command, Some(request.id), mode)?;
+        let depends_on_our_clock = output.depends_on_our_clock;
         let is_cut_short =
             request.command.read_only && self.limit_logged_read(&mut output.reply)?;
         let follow_up =
@@ -97,7 +98,11 @@ impl Pipeline<'_, '_> {
             passed_locks,
             follow_up,
             is_unwitnessed,
-            is_replayable: !(is_cut_short || is_unwitnessed || is_step_beneath_lock || is_long),
+            is_replayable: !(is_cut_short
+                || is_unwitnessed
+                || is_step_beneath_lock
+                || is_long
+                || depends_on_our_clock),
         })
     }
 

@@ -273,7 +273,7 @@ fn run_again(
         );
         match outcome {
             Some(Outcome::Done { reply, effects }) => {
-                let output = Output { reply, effects };
+                let output = Output { effects, ..Output::reply_only(reply) };
                 shard.show_run(cx, request, None, &output);
                 shard.log_write(core, cx, request, watermarks, output);
                 return Replayed::Logged;

@@ -55,12 +55,14 @@ pub struct Output {
     /// An encoded [`Reply`].
     pub reply: Bytes,
     pub effects: Effects,
+    /// A replay, which goes by another clock, might come to something else.
+    pub depends_on_our_clock: bool,
 }
 
 impl Output {
     /// The output of a command that changes nothing.
     pub fn reply_only(reply: Bytes) -> Output {
-        Output { reply, effects: Effects::new() }
+        Output { reply, effects: Effects::new(), depends_on_our_clock: false }
     }
 }
 
@@ -135,7 +137,7 @@ impl Shard {
         cx: &Context,
         request: &Request,
         watermarks: Watermarks,
-        Output { reply, mut effects }: Output,
+        Output { reply, mut effects, .. }: Output,
     ) {
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         self.tail.count_write();

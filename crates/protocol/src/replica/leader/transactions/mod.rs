@@ -189,7 +189,7 @@ impl Transactions {
         shard: &mut Shard,
         step: &RemoteStep,
         keys: &[Key],
-        Output { reply, effects }: Output,
+        Output { reply, effects, .. }: Output,
     ) {
         match *step {
             RemoteStep::Release if effects.is_empty() => {}
