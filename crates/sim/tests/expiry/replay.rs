@@ -55,8 +55,8 @@ fn lose(world: &mut World, kinds: &[Kind], from: Hosts, shard: u16) {
     world.env.network.add_filter(filter);
 }
 
-/// A payment's decision is acknowledged and needs a replay, and the next leader's date is beyond the
-/// life of a younger attempt's record. A read looks at that record before the barrier.
+/// A payment's decision is acknowledged and needs a replay, and the next leader's date is beyond
+/// the life of a younger attempt's record. A read looks at that record before the barrier.
 fn pay_before_an_abort_expires(world: &mut World, read_after_ms: u64) -> Reply {
     let only = |gateway| Hosts::from_iter([Host::Gateway(gateway)]);
     let [a, b] = [b"{a}", b"{b}"].map(|tag| Key::user(tag).shard(2));
