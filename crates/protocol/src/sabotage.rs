@@ -173,9 +173,8 @@ breaks! {
     TrustOldDisk,
     /// A starting node makes do with `f` of the `2f` other regions, which may all have been away.
     TooFewVouch,
-    /// A starting node counts on starting peers even though its disk shows that the others were
-    /// away.
-    ForgetWhoWasAway,
+    /// A starting node counts on peers that are starting too, and may be old copies themselves.
+    StartingPeersVouch,
     /// A node knows of a peer's disk only what that peer has told it.
     KeepMarksToOneself,
     /// While a voter is replaced, clients do without its incoming voter's answers.

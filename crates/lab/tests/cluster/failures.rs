@@ -3,7 +3,7 @@
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
 
 const WRITES: i64 = 3;
@@ -64,6 +64,13 @@ fn witnesses_remember_across_a_restart_of_every_node() {
     cluster.apply(Fault::kill(cluster.names()));
     cluster.apply(Fault::Heal);
     cluster.apply(Fault::start(["us-west-1", "eu-1", "asia-1", "sa-1"]));
+    // Without us-east they cannot know that their disks are current.
+    eventually("all four wait for us-east", || {
+        let status = cluster.onetrip("us-west-1", &["status"]).ok()?.stdout;
+        (String::from_utf8_lossy(&status).matches("from: us-east-1\n").count() == 4).then_some(())
+    });
+    cluster.assert_silent("us-west-1", &keys[0]);
+    assert!(cluster.onetrip("us-west-1", &["trust-disks"]).unwrap().status.success());
     assert_all_there_once(&cluster, "us-west-1", &keys);
 
     cluster.apply(Fault::start(["us-east-1"]));

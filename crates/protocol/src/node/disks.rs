@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeId, ShardId};
+use crate::ids::NodeId;
 use crate::sabotage::{Break, broken};
 
 /// Drawn at random when an empty data folder is first used.
@@ -30,14 +30,6 @@ pub struct Boot {
     pub disk: DiskId,
     /// The log's LSN when the process started.
     pub lsn: u64,
-}
-
-/// How things stood when the node last ran on this disk.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct LastRun {
-    pub voter_of: Vec<ShardId>,
-    /// The peers that had fallen silent.
-    pub away: Vec<NodeId>,
 }
 
 /// What a node thinks of a peer's disk.
@@ -70,6 +62,11 @@ impl Marks {
             Some(_) if broken(Break::TrustOldDisk) => Opinion::Vouch,
             Some(mark) => Opinion::Stale { seen: mark.lsn },
         }
+    }
+
+    /// Some node has heard that one run, on whatever disk.
+    pub fn has_run(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|marks| !marks.is_empty())
     }
 
     /// Notes the report of a running peer that is not stale. True if that was news.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::bootstrap::{BootstrapConfig, BootstrapRecord};
-use super::disks::{Boot, BootId, DiskId, LastRun, Marks, Opinion};
+use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
 use super::map::{ClusterId, ClusterMap};
 use crate::health::NodeHealth;
@@ -70,7 +70,8 @@ pub struct Record {
     /// This disk's initial replicas have been created.
     pub(super) has_bootstrapped: bool,
     pub(super) marks: Marks,
-    pub(super) last_run: LastRun,
+    /// The shards that it was a voter of when it last ran.
+    pub(super) voter_of: Vec<ShardId>,
 }
 
 impl Record {

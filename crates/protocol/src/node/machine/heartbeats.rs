@@ -139,7 +139,7 @@ impl Node {
             knows: self.map().map(|map| (map.cluster, map.version)),
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
             rtts_us: self.distances.own_us(self.regions()),
-            voter_of: if wants_voters { self.record.last_run.voter_of.clone() } else { Vec::new() },
+            voter_of: if wants_voters { self.record.voter_of.clone() } else { Vec::new() },
             marks: self.record.marks.clone(),
         };
         out.push(Action::Send(to, heartbeat));

@@ -8,7 +8,7 @@ mod vouching;
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
-use super::disks::{Boot, BootId, LastRun, Marks, Opinion};
+use super::disks::{Boot, BootId, Marks, Opinion};
 use super::distances::Distances;
 use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record, Sample, Vitals};
 use super::load::Peers;
@@ -73,7 +73,7 @@ impl Node {
             formed: None,
             has_bootstrapped: false,
             marks: Marks::default(),
-            last_run: LastRun::default(),
+            voter_of: Vec::new(),
         });
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
@@ -231,7 +231,7 @@ impl Node {
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
-        self.note_run(now_us);
+        self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;
         let Some(map) = self.map().filter(|_| can_join) else { return };

@@ -8,27 +8,22 @@
 //! - `f + 1` other regions have a *running* voter that vouches. One of them must have been there.
 //! - Every other region has answered, in whatever state. At most `f - 1` of the `f` that know can
 //!   have lost their disks too, so one would have objected.
-//! - `f + 1` other regions have a voter that vouches, running or starting, and this disk does not
-//!   show any of them to have been away. This is how a cluster restarts when a region stays down.
 //!
 //! That is no other region of one, both of three, three of five, and four of seven.
 //!
-//! A starting peer may be an old copy itself, so the last way is exact only while this disk is the
-//! only one. Two old copies pass it if both were taken before they could note that the others had
-//! gone; `PROMISES.md` states that window.
+//! A starting peer may be an old copy itself, so it counts only in the second way. Nodes that all
+//! restart while a region stays down must therefore wait for it: `f` of them and that region may
+//! have acknowledged a write by themselves, and nothing that the others hold would show it.
 
 use std::collections::BTreeSet;
 
 use super::Node;
 use crate::ids::{NodeId, Region, Regions, ShardId};
-use crate::node::disks::{LastRun, Opinion};
+use crate::node::disks::Opinion;
 use crate::node::io::Phase;
 use crate::node::map::ClusterMap;
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
-
-/// A peer counts as away after this many.
-const MISSED_HEARTBEATS: u64 = 2;
 
 impl Node {
     /// The operator knows that the disk is no old copy, so the node runs without the peers that it
@@ -38,25 +33,15 @@ impl Node {
         self.is_disk_trusted
     }
 
-    /// Keeps on the disk what the next start will need to know of this run.
-    pub(super) fn note_run(&mut self, now_us: u64) {
+    /// Keeps on the disk which shards it is a voter of, for the peers that start beside it.
+    pub(super) fn note_voting(&mut self) {
         if self.phase != Phase::Running {
             return;
         }
-        let lately_us = MISSED_HEARTBEATS * self.settings.heartbeat_us;
-        let is_away =
-            |id: &NodeId| self.peers.get(id).is_none_or(|peer| now_us >= peer.heard_us + lately_us);
-        let run = LastRun {
-            voter_of: self
-                .held
-                .iter()
-                .filter(|(_, is_voter)| **is_voter)
-                .map(|(&shard, _)| shard)
-                .collect(),
-            away: self.targets().into_iter().filter(is_away).collect(),
-        };
-        self.marks_unsaved |= run != self.record.last_run;
-        self.record.last_run = run;
+        let voting = self.held.iter().filter(|(_, is_voter)| **is_voter);
+        let voter_of: Vec<_> = voting.map(|(&shard, _)| shard).collect();
+        self.marks_unsaved |= voter_of != self.record.voter_of;
+        self.record.voter_of = voter_of;
     }
 
     pub(super) fn is_disk_confirmed(&self) -> bool {
@@ -67,7 +52,7 @@ impl Node {
         let (map, awaited) = (self.map(), self.regions_awaited());
         let is_awaited =
             |id| map.and_then(|map| map.node(id)).is_some_and(|node| awaited.contains(node.region));
-        match self.names(|id, _| is_awaited(id) && !self.has_answered(id)) {
+        match self.names(|id, _| is_awaited(id) && self.is_missed(id)) {
             None => "it is asking its peers whether its disk is current".into(),
             Some(names) => format!(
                 "it cannot know that its disk is current until more peers answer. If they are \
@@ -98,21 +83,17 @@ impl Node {
         let needed = self.regions() / 2 + usize::from(!broken(Break::TooFewVouch));
         let mut awaited = Regions::NONE;
         for shard in shards {
-            let vouching = |counts: &dyn Fn(NodeId, &Peer) -> bool| -> Regions {
+            let vouching = |counts: &dyn Fn(&Peer) -> bool| -> Regions {
                 others().filter(|&region| self.vouches(map, region, shard, counts)).collect()
             };
-            let running = vouching(&|_, peer| peer.phase == Phase::Running);
-            let in_touch = vouching(&|id, _| {
-                !self.record.last_run.away.contains(&id) || broken(Break::ForgetWhoWasAway)
-            });
-            if running.len().max(in_touch.len()) < needed {
-                // Shards move, so any node of a region may be the one that knows.
-                let silent = map
-                    .present()
-                    .filter(|node| !self.has_answered(node.id))
-                    .map(|node| node.region);
-                let silent = silent
-                    .filter(|&region| region != self.settings.region && !running.contains(region));
+            let running =
+                vouching(&|peer| peer.phase == Phase::Running || broken(Break::StartingPeersVouch));
+            if running.len() < needed {
+                // Shards move, so unless its voter has answered, any node of a region may be the
+                // one that knows.
+                let answered = vouching(&|_| true).with(self.settings.region);
+                let silent = map.present().filter(|node| self.is_missed(node.id));
+                let silent = silent.map(|node| node.region).filter(|&it| !answered.contains(it));
                 awaited = silent.fold(awaited, Regions::with);
             }
         }
@@ -120,24 +101,35 @@ impl Node {
     }
 
     /// Any answer vouches, since an objection stops this node at once. A voter that was replaced
-    /// while it was away still calls itself one, so the shard's owner must answer too.
+    /// while it was away still calls itself one, so the shard's owner must answer too. An owner
+    /// that has never run has replaced nobody, but any other node of its region may have.
     fn vouches(
         &self,
         map: &ClusterMap,
         region: Region,
         shard: ShardId,
-        counts: &dyn Fn(NodeId, &Peer) -> bool,
+        counts: &dyn Fn(&Peer) -> bool,
     ) -> bool {
         let is_sound_voter = |id: NodeId, peer: &Peer| {
             peer.voter_of.contains(&shard)
                 && self.record.marks.opinion(id, peer.boot) == Opinion::Vouch
         };
-        self.has_answered(map.owners(shard)[usize::from(region)])
-            && map.present().filter(|node| node.region == region).any(|node| {
+        let nodes = || map.present().filter(|node| node.region == region);
+        let owner = map.owners(shard)[usize::from(region)];
+        (self.has_answered(owner) || !nodes().any(|node| self.is_missed(node.id)))
+            && nodes().any(|node| {
                 self.peers.get(&node.id).is_some_and(|peer| {
-                    peer.has_answered && is_sound_voter(node.id, peer) && counts(node.id, peer)
+                    peer.has_answered && is_sound_voter(node.id, peer) && counts(peer)
                 })
             })
+    }
+
+    /// It is silent, and may be a voter. An added node becomes one only by the consent of a
+    /// majority, which has then heard it run, and which passes that on with its answers.
+    fn is_missed(&self, node: NodeId) -> bool {
+        let is_bootstrap_node =
+            usize::from(node) < self.settings.bootstrap_config.bootstrap_nodes.len();
+        !self.has_answered(node) && (is_bootstrap_node || self.record.marks.has_run(node))
     }
 
     pub(super) fn has_answered(&self, node: NodeId) -> bool {

@@ -69,17 +69,74 @@ fn a_whole_cluster_restarts_by_itself() {
 }
 
 #[test]
-fn four_regions_restart_without_the_fifth_unless_one_of_them_was_away() {
-    for was_away in [false, true] {
+fn four_regions_that_restart_together_wait_for_the_fifth_or_the_operator() {
+    for is_trusted in [false, true] {
         let mut world = World::running(5, 2, 1);
         [0, 5].into_iter().for_each(|id| world.kill(id));
-        [1, 6].into_iter().filter(|_| was_away).for_each(|id| world.kill(id));
         world.run_ms(5000);
         world.in_flight.clear();
         let back = || (0..10).filter(|id| id % 5 != 0);
         back().for_each(|id| world.start(id));
+        world.run_ms(30_000);
+        assert!(back().all(|id| !world.hosts[id].has_run));
+        assert!(world.node(1).waiting_for(world.now_us).unwrap().ends_with("from: n0, n5"));
+        match is_trusted {
+            true => back().for_each(|id| world.step(id, |node, _, _| assert!(node.trust_disk()))),
+            false => [0, 5].into_iter().for_each(|id| world.start(id)),
+        }
+        world.run_ms(1000);
+        assert!(back().all(|id| world.hosts[id].has_run && !world.hosts[id].disk.has_lost_data));
+    }
+}
+
+#[test]
+fn two_old_copies_wait_for_the_only_peer_that_knows_better() {
+    let mut world = World::running(5, 1, 1);
+    let copies = [1, 2].map(|id| world.hosts[id].disk.clone());
+    [3, 4].into_iter().for_each(|id| world.kill(id));
+    [1, 2].into_iter().for_each(|id| _ = world.copy_then_write(id));
+    (0..3).for_each(|id| world.kill(id));
+    world.in_flight.clear();
+    [3, 4].into_iter().for_each(|id| world.start(id));
+    world.restart_with(1, copies[0].clone());
+    assert!(!world.accepts(2, copies[1].clone()) && !world.hosts[1].has_run);
+    world.start(0);
+    world.run_ms(3000);
+    assert!(world.hosts[1].disk.has_lost_data && world.hosts[2].disk.has_lost_data);
+}
+
+#[test]
+fn a_restart_of_all_but_one_node_holds_up_only_the_nodes_that_share_its_shards() {
+    let mut world = World::running(3, 8, 1);
+    world.kill(0);
+    world.in_flight.clear();
+    (1..24).for_each(|id| world.start(id));
+    world.run_ms(3000);
+    let map = world.node(1).map().unwrap();
+    for id in 1..24 {
+        let shares = map.shards_of(id).any(|shard| map.owners(shard).contains(&0));
+        assert_eq!(world.hosts[usize::from(id)].has_run, !shares, "n{id}");
+    }
+}
+
+#[test]
+fn an_added_node_is_awaited_only_once_it_has_run() {
+    for (has_run, restarted) in [(false, 1..3), (false, 0..3), (true, 1..3), (true, 0..3)] {
+        let mut world = World::running(3, 1, 1);
+        let add = MapChange::Add { name: "new".into(), region: "r0".into(), address: "a:1".into() };
+        let map = world.node(0).map().unwrap().changed(&add).unwrap();
+        world.hosts.push(Host::default());
+        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
+        if has_run {
+            world.start(3);
+        }
+        world.run_ms(5000);
+        assert_eq!(world.hosts[3].has_run, has_run);
+        world.kill(3);
+        world.in_flight.clear();
+        restarted.for_each(|id| world.start(id));
         world.run_ms(3000);
-        assert_eq!(back().all(|id| world.hosts[id].has_run), !was_away);
+        assert_eq!([1, 2].map(|id| world.hosts[id].has_run), [!has_run; 2]);
     }
 }
 

@@ -1,0 +1,28 @@
+# O3: a node that was added but never ran blocked other nodes' restarts
+
+## How it showed
+
+After `onetrip node add` with a wrong address, nodes of other regions that restarted never served,
+though every voter was up. `onetrip node remove` could then not commit either.
+
+## The cause
+
+A voter that was replaced while it was away still calls itself a voter. So a region vouched only if
+the shard's owner in the map answered too, and an added node owns shards from the first moment.
+
+## The fix
+
+An added node is awaited only once some node has heard it run (`is_missed` in
+`node/machine/vouching.rs`). It becomes a voter only by the consent of a majority, which has heard
+it by then, and every answer to a starting node carries what its sender has heard. While an owner is
+silent, every other node of its region that has ever run must answer in its place.
+
+An added node that ran and then died is still awaited, since it may have become a voter.
+
+## The test
+
+`an_added_node_is_awaited_only_once_it_has_run` restarts two regions of three, and then all three.
+
+## The cost
+
+None.
