@@ -13,6 +13,15 @@ fn text(output: Output) -> String {
     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
 }
 
+/// What a command said that must not succeed.
+#[track_caller]
+fn refusal(output: Output) -> String {
+    let (has_succeeded, said) = (output.status.success(), text(output));
+    eprintln!("{said}");
+    assert!(!has_succeeded);
+    said
+}
+
 #[test]
 fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
     let cluster = TestCluster::start();
@@ -41,14 +50,22 @@ fn empty_nodes_create_a_cluster_only_when_asked() {
     // New machines with the first configs. One file keeps the lab from creating the cluster itself.
     cluster.apply(Fault::wipe(&names));
     fs::create_dir(cluster.node("eu-1").data.join("lost+found")).unwrap();
+    // A node takes as long to start as its disk does, and until then it is lacking too.
+    cluster.apply(Fault::hang_disk(&names[..1]));
     cluster.apply(Fault::start(&names[..2]));
-    let early = cluster.onetrip(&names[1], &["bootstrap", "--wait", "3"]).unwrap();
-    assert!(!early.status.success() && text(early).ends_with("no answer from: eu-1\n"));
+    refusal(cluster.onetrip(&names[1], &["bootstrap", "--wait", "3"]).unwrap());
+    cluster.apply(Fault::Heal);
+    eventually("a bootstrap says whom it lacks", || {
+        let early = refusal(cluster.onetrip(&names[1], &["bootstrap", "--wait", "3"]).unwrap());
+        early.ends_with("no answer from: eu-1\n").then_some(())
+    });
     // The request would lapse in a moment, and ends with the process that took it.
     cluster.apply(Fault::term(&names[..2]));
     cluster.apply(Fault::start(&names));
-    let waited = cluster.onetrip("eu-1", &["status", "--wait", "4"]).unwrap();
-    assert!(!waited.status.success() && text(waited).contains("onetrip bootstrap"));
+    eventually("status asks for a bootstrap", || {
+        let waited = refusal(cluster.onetrip("eu-1", &["status", "--wait", "4"]).unwrap());
+        waited.contains("onetrip bootstrap").then_some(())
+    });
 
     assert!(cluster.onetrip("eu-1", &["bootstrap"]).unwrap().status.success());
     assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
