@@ -327,6 +327,7 @@ pub fn hash_password() -> anyhow::Result<()> {
         !password.is_empty(),
         "give the password on standard input, as in: onetrip password < FILE"
     );
+    ensure!(PasswordHash::is_password(password.as_bytes()), "a password may not contain a NUL");
     println!("{}", String::from(PasswordHash::of(password.as_bytes())));
     Ok(())
 }

@@ -55,8 +55,15 @@ impl PasswordHash {
         PasswordHash { rounds: ROUNDS, hash: derive(ROUNDS, &salt, password), salt }
     }
 
+    /// A password is text without a NUL. Other bytes can have the hash of a password that they are
+    /// not, since HMAC pads a short key with zeros and replaces a long one by its digest.
+    pub fn is_password(bytes: &[u8]) -> bool {
+        str::from_utf8(bytes).is_ok_and(|text| !text.contains('\0'))
+    }
+
     fn matches(&self, password: &[u8]) -> bool {
-        derive(self.rounds, &self.salt, password).as_bytes().ct_eq(self.hash.as_bytes()).into()
+        let hash = || derive(self.rounds, &self.salt, password);
+        PasswordHash::is_password(password) && hash().as_bytes().ct_eq(self.hash.as_bytes()).into()
     }
 }
 
@@ -143,5 +150,23 @@ impl Users {
         }
         bool::from(account.known.get()?.as_ref().ct_eq(fast.as_ref()))
             .then_some(account.user.access.min(Access::Admin))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_with_a_passwords_hash_neither_log_in_nor_lock_its_user_out() {
+        let long = "x".repeat(100);
+        let digest = digest::digest(&digest::SHA256, long.as_bytes());
+        for (password, alias) in [("secret", &b"secret\0"[..]), (&long, digest.as_ref())] {
+            let password_hash = PasswordHash::of(password.as_bytes());
+            let user = User { name: "u".into(), access: Access::ReadOnly, password_hash };
+            let users = Users::new(vec![user]);
+            assert_eq!(users.login(b"u", alias).await, None);
+            assert_eq!(users.login(b"u", password.as_bytes()).await, Some(Access::ReadOnly));
+        }
     }
 }
