@@ -1,8 +1,10 @@
 //! A cluster as `onetrip init` makes it. `onetrip-transport` tests the peer port's refusals one by
 //! one.
 
+use std::fs::Permissions;
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -181,4 +183,18 @@ fn a_lab_with_a_password_and_no_tls_rejoins_a_wiped_node() {
         Ok(cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?)).ok())
     };
     assert_eq!(wait_for(Duration::from_secs(60), read).unwrap().unwrap().bytes(), Some(&b"v"[..]));
+}
+
+#[test]
+fn only_its_owner_may_read_a_data_folder() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let node = cluster.node(0);
+    cluster.fault(Fault::kill([&node.name])).unwrap();
+    std::fs::set_permissions(&node.data, Permissions::from_mode(0o755)).unwrap();
+    cluster.fault(Fault::start([&node.name])).unwrap();
+    let is_serving = || Ok(Wire::open(&node.resp).call(&["PING"]).text.eq("+PONG").then_some(()));
+    wait_for(Duration::from_secs(120), is_serving).unwrap().unwrap();
+    for path in ["", "log", "store", "store/CURRENT"].map(|name| node.data.join(name)) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
 }

@@ -41,7 +41,7 @@ impl Config {
         // The parser's own message quotes the line, which may hold a secret.
         let mut config: Config = toml::from_str(text).map_err(|error| {
             let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
-            anyhow::anyhow!("line {line}: {}", error.message())
+            anyhow::anyhow!("line {line}: {}", without_the_value(error.message()))
         })?;
         if config.nodes.is_empty() && config.regions.len() <= 1 {
             let region =
@@ -53,5 +53,17 @@ impl Config {
         }
         validate::check(&config)?;
         Ok(config)
+    }
+}
+
+/// Drops the value that the parser quotes, since a secret may have been put in the wrong place.
+/// Only a wrong choice outside `users` is kept, as the name of a setting's choice is no secret.
+fn without_the_value(message: &str) -> String {
+    let is_access = message.starts_with("unknown variant") && message.contains("`read-only`");
+    match message.rsplit_once(", expected ") {
+        Some((_, expected)) if message.starts_with("invalid ") || is_access => {
+            format!("invalid value, expected {expected}")
+        }
+        _ => message.into(),
     }
 }

@@ -1,5 +1,6 @@
 //! The settings that say who may connect.
 
+use anyhow::Context;
 use onetrip_transport::{NodeTls, Security, Users};
 
 use super::Config;
@@ -7,6 +8,15 @@ use super::Config;
 impl Config {
     /// Reads the certificates, if there are any.
     pub fn security(&self) -> anyhow::Result<Security> {
+        let files =
+            [("tls_ca", &self.tls_ca), ("tls_cert", &self.tls_cert), ("tls_key", &self.tls_key)];
+        // A path is quoted only once it is known to be one, and not a key that was put in its
+        // place.
+        for (setting, path) in files {
+            path.as_ref().map(std::fs::metadata).transpose().with_context(|| {
+                format!("cannot find the file that `{setting}` names; give the path of a PEM file")
+            })?;
+        }
         let tls = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {
             (Some(ca), Some(certificate), Some(key)) => Some(NodeTls::load(ca, certificate, key)?),
             _ => None,
@@ -55,9 +65,35 @@ mod tests {
             "cluster_secret = '31337",
             "users = [{ name = 'u', access = 'admin', password = '31337' }]",
             "users = [{ name = 'u', access = 'admin', password_hash = '31337' }]",
+            "users = [{ name = 'u', access = 'admin', password_hash = 31337 }]",
+            "users = [{ name = 'u', access = '31337' }]",
+            "users = [['u', '31337']]",
+            "users = ['admin:31337']",
+            "users = ['admin:x, expected 31337']",
+            "users = 'admin:31337'",
+            "tls_key = 31337",
+            "join = 'redis://admin:31337@host'",
+            "resp_advertise = 'admin:31337@host'",
         ] {
             let complaint = complaint(setting);
             assert!(!complaint.is_empty() && !complaint.contains("31337"), "{complaint}");
+        }
+    }
+
+    #[test]
+    fn complaints_never_quote_a_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, key) = (dir.path().join("pem"), "-----BEGIN PRIVATE KEY----- 31337");
+        std::fs::write(&file, format!("{key}\n")).unwrap();
+        let file = file.to_str().unwrap();
+        for tls_key in [key, file] {
+            let text = format!(
+                "name = 'a'\ndata_dir = 'd'\ntls_ca = '{tls_key}'\ntls_cert = '{file}'\ntls_key = '{tls_key}'"
+            );
+            let complaint =
+                format!("{:#}", Config::parse(&text).unwrap().security().err().unwrap());
+            // The parser of PEM files prints bytes as numbers.
+            assert!(!complaint.contains("31337") && !complaint.contains("51, 49"), "{complaint}");
         }
     }
 }

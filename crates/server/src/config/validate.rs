@@ -19,6 +19,8 @@ pub fn check_name(name: &str) -> anyhow::Result<()> {
 }
 
 pub fn check_address(address: &str) -> anyhow::Result<()> {
+    // It is not quoted, since what stands before the sign is usually a password.
+    ensure!(!address.contains('@'), "an address has no `@`: write it as host:port");
     let valid = |(host, port): (&str, &str)| {
         !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)
     };

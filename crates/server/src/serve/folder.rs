@@ -6,8 +6,9 @@
 //! set-aside/next/    exists while contents are being moved there
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -90,7 +91,16 @@ impl DataFolder {
             "{folder} holds other files and no Onetrip data; nothing was changed. Point \
              `data_dir` at an empty folder"
         );
+        folder.close_to_others();
         Ok(folder)
+    }
+
+    /// For a folder that the operator made. This fails if it belongs to another user, as a
+    /// container's volume may, but what the node puts in it is private anyway.
+    fn close_to_others(&self) {
+        if let Err(error) = self.handle.set_permissions(Permissions::from_mode(0o700)) {
+            tracing::warn!(folder = %self, %error, "cannot close the data folder to other users");
+        }
     }
 
     pub fn path(&self) -> &Path {

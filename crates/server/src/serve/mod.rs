@@ -55,6 +55,7 @@ const QUIET_LISTENING: Duration = Duration::from_secs(1);
 pub fn run(config: Config) -> anyhow::Result<()> {
     process::start_logging(&config);
     process::raise_open_file_limit();
+    process::make_new_files_private();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(config))?;
     tracing::info!("stopped");

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::stat::{Mode, umask};
 use tracing::level_filters::LevelFilter;
 
 use crate::config::{Config, LogFormat};
@@ -21,6 +22,12 @@ pub fn start_logging(config: &Config) {
         }
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
+}
+
+/// The log and the store hold every value in the clear, and their libraries make files for all to
+/// read.
+pub fn make_new_files_private() {
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
 }
 
 pub fn raise_open_file_limit() {

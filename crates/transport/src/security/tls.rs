@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
@@ -58,7 +58,7 @@ impl NodeTls {
             SecurityError::BadCertificates(error.to_string())
         }
         let (roots, chain) = (roots(ca)?, certificates(certificate)?);
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| bad_file(key, error))?;
+        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
         // Native clients share the port and have no certificate; they are let in as users only.
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .allow_unauthenticated()
@@ -129,7 +129,16 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityErr
             Err(bad_file(path, "it holds no PEM certificate"))
         }
         Ok(certificates) => Ok(certificates),
-        Err(error) => Err(bad_file(path, error)),
+        Err(error) => Err(unreadable(path, error)),
+    }
+}
+
+/// The parser's own message quotes the line, which may be part of a key.
+fn unreadable(path: &Path, error: pem::Error) -> SecurityError {
+    match error {
+        pem::Error::Io(error) => bad_file(path, error),
+        pem::Error::NoItemsFound => bad_file(path, "it holds nothing of that kind in PEM form"),
+        _ => bad_file(path, "it is not in PEM form"),
     }
 }
 
