@@ -84,12 +84,25 @@ impl Op {
         }
     }
 
+    /// About how much memory it points to.
+    pub fn memory_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Call { argv, .. } => words_memory_bytes(argv),
+            Form::Constant(reply) => reply.memory_bytes(),
+        }
+    }
+
     fn first_argument_of(&self, verbs: [Verb; 2]) -> Option<&Bytes> {
         match &self.0 {
             Form::Call { spec, argv } if verbs.contains(&spec.verb) => Some(&argv[1]),
             _ => None,
         }
     }
+}
+
+/// About how much memory a command's words take. Their list may have twice the room that it needs.
+pub fn words_memory_bytes(words: &[Bytes]) -> usize {
+    words.iter().map(|word| word.len() + 2 * size_of::<Bytes>()).sum()
 }
 
 pub(crate) fn check_script_size(source: &[u8]) -> Result<(), Reply> {

@@ -80,6 +80,20 @@ impl Reply {
         }
     }
 
+    /// About how much memory it points to, which can be far more than its encoded size.
+    pub fn memory_bytes(&self) -> usize {
+        let whole = |item: &Reply| size_of::<Reply>() + item.memory_bytes();
+        match self {
+            Reply::Status(bytes) | Reply::Bulk(bytes) => bytes.len(),
+            Reply::Error(text) | Reply::Double(text) => text.len(),
+            Reply::Int(_) | Reply::Nil | Reply::NilArray => 0,
+            Reply::Array(items) | Reply::Set(items) => items.iter().map(whole).sum(),
+            Reply::Map(pairs) | Reply::Pairs(pairs) => {
+                pairs.iter().map(|(key, value)| whole(key) + whole(value)).sum()
+            }
+        }
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         let mut text = |kind, bytes: &[u8]| {
             out.push(kind);

@@ -8,19 +8,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
-use onetrip_transport::{BufferBudget, BufferShare, Socket, UnauthenticatedPermit};
+use onetrip_transport::{BufferShare, Socket, UnauthenticatedPermit};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::fairness::{FairnessLimiter, Ticket};
-use crate::resp::Parser;
+use crate::fairness::{FairnessLimiter, Limiters, Ticket};
+use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
+use crate::resp::{Parsed, Parser};
 use crate::session::Session;
 use crate::shared::Shared;
 use crate::shedding::Backlog;
 
-const MIN_READ_BYTES: usize = 2 << 10;
-const MAX_READ_BYTES: usize = 64 << 10;
+/// The room for output that a connection keeps while it has none.
+const SPARE_OUTPUT_BYTES: usize = 4 << 10;
 /// No more commands are read while this much output is unread. It is generous because many
 /// libraries write a whole pipeline before they read any of it.
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
@@ -33,14 +33,20 @@ const LINGER: Duration = Duration::from_secs(1);
 /// In one turn, a connection may have this many commands refused for each that it was allowed to
 /// start.
 const REFUSED_PER_STARTED: usize = 8;
+/// A command counts as one more in its turn for this many of its words,
+const WORDS_A_STEP: usize = 32;
+/// and for this many bytes of its own, or of a reply that the gateway makes up itself.
+const BYTES_A_STEP: usize = 4 << 10;
 
 pub struct Connection {
     shared: Arc<Shared>,
     socket: Socket,
+    /// The strangers' until it has logged in, and then `users_limiter`.
     limiter: Arc<FairnessLimiter>,
+    users_limiter: Arc<FairnessLimiter>,
     ticket: Ticket,
-    input: BytesMut,
-    /// How much the next read asks for. Follows the traffic, so that quiet connections stay small.
+    input: Input,
+    /// How much the next read asks for. It follows the traffic of those who have logged in.
     read_bytes: usize,
     input_ended: bool,
     received_bytes: u64,
@@ -63,17 +69,23 @@ impl Connection {
         shared: Arc<Shared>,
         socket: Socket,
         permit: Option<UnauthenticatedPermit>,
-        limiter: Arc<FairnessLimiter>,
+        limiters: Limiters,
     ) -> Connection {
+        let session = Session::new(shared.clone(), limiters.users.thread.clone());
         Connection {
-            session: Session::new(shared.clone(), limiter.thread.clone()),
-            limiter,
+            limiter: if session.is_logged_in() {
+                limiters.users.clone()
+            } else {
+                limiters.strangers
+            },
+            users_limiter: limiters.users,
+            session,
             ticket: Ticket::default(),
             share: shared.buffers.share(),
             permit,
             shared,
             socket,
-            input: BytesMut::new(),
+            input: Input::default(),
             read_bytes: MIN_READ_BYTES,
             input_ended: false,
             received_bytes: 0,
@@ -88,27 +100,44 @@ impl Connection {
 
     pub async fn run(mut self) -> io::Result<()> {
         poll_fn(|cx| self.poll(cx)).await?;
-        // Closing with input unread would reset the connection, and might take the last reply with
-        // it.
-        let linger = async {
-            self.socket.shutdown().await?;
-            tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
-        };
-        let linger = Box::pin(timeout(LINGER, linger));
-        match &mut self.permit {
+        let mut permit = self.permit.take();
+        let linger = Box::pin(timeout(LINGER, self.linger()));
+        match &mut permit {
             Some(permit) => {
                 permit.unless_evicted(linger).await.ok_or(io::ErrorKind::ConnectionAborted)?
             }
             None => linger.await,
         }?
-        .map(drop)
+    }
+
+    /// Closing with input unread would reset the connection, and might take the last reply with
+    /// it. So the rest is read and dropped, in turn like any other input.
+    async fn linger(&mut self) -> io::Result<()> {
+        self.socket.shutdown().await?;
+        poll_fn(|cx| {
+            while self.limiter.enter(&mut self.ticket, cx.waker()) > 0 {
+                self.input.bytes.clear();
+                if !self.read(cx)? {
+                    break;
+                }
+                self.limiter.note_started(1 + self.input.bytes.len() / BYTES_A_STEP);
+            }
+            self.input = Input::default();
+            if self.input_ended { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let allowed = self.limiter.enter(&mut self.ticket, cx.waker());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
-        if allowed > 0 {
+        if allowed > 0 && self.session.is_logged_in() {
             starved = self.watch_backlog(cx, allowed, starved)?;
+        }
+        self.input.shrink();
+        if self.session.is_logged_in() && !Arc::ptr_eq(&self.limiter, &self.users_limiter) {
+            (self.limiter, self.ticket) = (self.users_limiter.clone(), Ticket::default());
+            cx.waker().wake_by_ref();
         }
         self.permit.take_if(|_| self.session.is_logged_in());
         if self.permit.as_mut().is_some_and(|permit| permit.is_evicted(cx)) {
@@ -141,7 +170,7 @@ impl Connection {
     }
 
     fn parsed_bytes(&self) -> u64 {
-        self.received_bytes - self.input.len() as u64
+        self.received_bytes - self.input.bytes.len() as u64
     }
 
     /// Ends a turn: notes what had to be left waiting, and refuses it if it is stale. Returns
@@ -180,18 +209,26 @@ impl Connection {
         end_bytes: u64,
     ) -> io::Result<bool> {
         self.session.resume(cx);
-        // A read counts too, since it costs as much as a command.
         let (mut steps, mut starved) = (0, false);
         while steps < allowed
             && !starved
             && self.wants_commands()
             && self.parsed_bytes() < end_bytes
         {
-            match self.parser.next(&mut self.input, self.session.request_limit_bytes()) {
+            let (parsed_bytes, held_bytes) = (self.parsed_bytes(), self.session.held_bytes());
+            let parsed = self.parser.next(&mut self.input.bytes, self.session.request_limit());
+            if let Ok(Some(Parsed::Command(words))) = &parsed {
+                steps += words.len() / WORDS_A_STEP;
+            }
+            match parsed {
                 Ok(Some(request)) => self.session.handle(request),
                 Ok(None) => starved = !self.read(cx)?,
                 Err(error) => self.session.handle_protocol_error(error),
             }
+            let taken_bytes = (self.parsed_bytes() - parsed_bytes) as usize;
+            let made_bytes = self.session.held_bytes().saturating_sub(held_bytes);
+            steps += taken_bytes.max(made_bytes) / BYTES_A_STEP;
+            // A read counts too, since it costs as much as a command.
             if !starved {
                 steps += 1;
                 self.session.resume(cx);
@@ -208,19 +245,16 @@ impl Connection {
         if self.input_ended {
             return Ok(false);
         }
-        if self.input.is_empty() && self.input.try_reclaim(2 * MAX_READ_BYTES + 1) {
-            self.input = BytesMut::new();
-        }
-        if self.input.is_empty() || self.input.capacity() - self.input.len() < self.read_bytes / 2 {
-            self.input.reserve(self.read_bytes);
-        }
-        let read = match pin!(self.socket.read_buf(&mut self.input)).poll(cx) {
+        self.input.reserve(self.read_bytes);
+        let read = match pin!(self.socket.read_buf(&mut self.input.bytes)).poll(cx) {
             Poll::Pending => return Ok(false),
             // Few TLS clients say goodbye.
             Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
             Poll::Ready(read) => read?,
         };
-        self.read_bytes = (read * 2).clamp(self.read_bytes, MAX_READ_BYTES);
+        if self.session.is_logged_in() {
+            self.read_bytes = (read * 2).clamp(self.read_bytes, MAX_READ_BYTES);
+        }
         self.input_ended = read == 0;
         self.received_bytes += read as u64;
         self.made_progress = true;
@@ -241,6 +275,7 @@ impl Connection {
                 Poll::Pending => {
                     if self.written > self.output.len() / 2 {
                         self.output.drain(..std::mem::take(&mut self.written));
+                        self.output.shrink_to(2 * self.output.len());
                     }
                     return Ok(false);
                 }
@@ -251,12 +286,12 @@ impl Connection {
         }
         self.written = 0;
         self.output.clear();
-        self.output.shrink_to(BufferBudget::FREE_BYTES);
+        self.output.shrink_to(SPARE_OUTPUT_BYTES);
         Ok(true)
     }
 
     fn account(&mut self) -> io::Result<()> {
-        let held = self.input.len()
+        let held = self.input.bytes.len()
             + self.parser.held_bytes()
             + self.session.held_bytes()
             + self.output.len();

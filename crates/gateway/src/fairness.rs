@@ -22,7 +22,21 @@ use crate::shedding::{Backlog, Shedder};
 const COMMANDS_A_PASS: usize = 1024;
 const CALLED_A_PASS: usize = 64;
 
-/// One for each network thread.
+/// Those of one network thread. Connections that have not logged in queue among themselves, so
+/// however many they are, they take one allowance in each pass and make no user's input stale.
+#[derive(Clone)]
+pub struct Limiters {
+    pub users: Arc<FairnessLimiter>,
+    pub strangers: Arc<FairnessLimiter>,
+}
+
+impl Limiters {
+    pub fn start(thread: &IoThread) -> Limiters {
+        let start = || FairnessLimiter::start(thread.clone());
+        Limiters { users: start(), strangers: start() }
+    }
+}
+
 pub struct FairnessLimiter {
     pub thread: IoThread,
     state: Mutex<State>,
@@ -46,7 +60,7 @@ struct State {
 pub struct Ticket(Option<u64>);
 
 impl FairnessLimiter {
-    pub fn start(thread: IoThread) -> Arc<FairnessLimiter> {
+    fn start(thread: IoThread) -> Arc<FairnessLimiter> {
         let state = State {
             commands_left: COMMANDS_A_PASS,
             queue: VecDeque::new(),

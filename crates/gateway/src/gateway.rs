@@ -17,7 +17,7 @@ use crate::connection::Connection;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
-use crate::fairness::FairnessLimiter;
+use crate::fairness::Limiters;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 
@@ -81,7 +81,7 @@ impl Gateway {
 
 async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: IoPool) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let limiters: Vec<_> = pool.threads().iter().cloned().map(FairnessLimiter::start).collect();
+    let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
     let sockets = SocketLimits::of_this_process();
     let max_connections = shared.limits.max_connections.min(sockets.redis);
     if max_connections < shared.limits.max_connections {
@@ -107,9 +107,9 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             if must_prove_itself { Some(unauthenticated.admit(address.ip()).await) } else { None };
         shared.connections.fetch_add(1, Relaxed);
         let number = shared.accepted.fetch_add(1, Relaxed) as usize;
-        let (shared, limiter) = (shared.clone(), limiters[number % limiters.len()].clone());
-        limiter.thread.clone().spawn(async move {
-            if let Err(error) = serve_one(&shared, tcp, permit, limiter).await {
+        let (shared, limiters) = (shared.clone(), limiters[number % limiters.len()].clone());
+        limiters.users.thread.clone().spawn(async move {
+            if let Err(error) = serve_one(&shared, tcp, permit, limiters).await {
                 tracing::debug!(%address, %error, "a Redis connection ended badly");
             }
             shared.connections.fetch_sub(1, Relaxed);
@@ -121,7 +121,7 @@ async fn serve_one(
     shared: &Arc<Shared>,
     tcp: std::net::TcpStream,
     mut permit: Option<UnauthenticatedPermit>,
-    limiter: Arc<FairnessLimiter>,
+    limiters: Limiters,
 ) -> io::Result<()> {
     let tcp = TcpStream::from_std(tcp)?;
     let socket = match &shared.security.tls {
@@ -134,5 +134,5 @@ async fn serve_one(
         }
         None => Socket::Plain(tcp),
     };
-    Connection::new(shared.clone(), socket, permit, limiter).run().await
+    Connection::new(shared.clone(), socket, permit, limiters).run().await
 }

@@ -24,6 +24,7 @@ mod error_counts;
 mod fairness;
 mod flush;
 mod gateway;
+mod input;
 mod key_count;
 mod replies;
 mod resp;

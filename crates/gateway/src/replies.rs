@@ -34,12 +34,24 @@ pub enum Purpose {
     },
 }
 
+/// The places that a connection keeps when it has no use for them.
+const SPARE_SLOTS: usize = 16;
+
+enum State {
+    /// A short command can ask for a long reply, so it is expected to grow by this much.
+    UnderWay { expected_bytes: usize },
+    /// Still encoded, since a decoded reply can take thirty times the memory.
+    Arrived(Outcome),
+    /// The gateway's own reply.
+    Made(Reply),
+}
+
 struct Slot {
-    reply: Option<Reply>,
+    state: State,
     purpose: Purpose,
     /// As of the command: a HELLO further down the pipeline must not change it.
     version: Version,
-    /// The size of the command while it is under way, and then of its reply.
+    /// The memory of the command while it is under way, and then of its reply.
     bytes: usize,
 }
 
@@ -47,8 +59,9 @@ pub struct Replies {
     slots: VecDeque<Slot>,
     first_ticket: u64,
     bytes: usize,
-    /// A running mean of the replies' sizes. A short command can ask for a long reply, so each
-    /// counts for at least this much while it is under way.
+    /// The sum over the commands that are under way. It holds further ones back, but is no memory.
+    expected_bytes: usize,
+    /// A running mean of the replies' sizes.
     usual_bytes: usize,
     inbox: Arc<Inbox>,
     /// Swapped with the inbox's list, so that neither is allocated again.
@@ -86,6 +99,7 @@ impl Replies {
             slots: VecDeque::new(),
             first_ticket: 0,
             bytes: 0,
+            expected_bytes: 0,
             usual_bytes: 0,
             inbox,
             arrived: Vec::new(),
@@ -94,8 +108,8 @@ impl Replies {
 
     pub fn push(&mut self, reply: Reply, version: Version) {
         self.push_slot(Slot {
-            bytes: reply.size(),
-            reply: Some(reply),
+            bytes: reply.memory_bytes(),
+            state: State::Made(reply),
             purpose: Purpose::Answer,
             version,
         });
@@ -104,7 +118,7 @@ impl Replies {
     pub fn push_encoded(&mut self, part: Bytes, version: Version) {
         self.push_slot(Slot {
             bytes: part.len(),
-            reply: Some(Reply::Bulk(part)),
+            state: State::Made(Reply::Bulk(part)),
             purpose: Purpose::Encoded,
             version,
         });
@@ -117,7 +131,12 @@ impl Replies {
         version: Version,
         bytes: usize,
     ) -> (Arc<dyn Recipient>, u64) {
-        self.push_slot(Slot { reply: None, purpose, version, bytes: bytes.max(self.usual_bytes) });
+        let expected_bytes = match purpose {
+            Purpose::Answer => self.usual_bytes.saturating_sub(bytes),
+            _ => 0,
+        };
+        self.expected_bytes += expected_bytes;
+        self.push_slot(Slot { state: State::UnderWay { expected_bytes }, purpose, version, bytes });
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
@@ -137,16 +156,28 @@ impl Replies {
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
             self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
             self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
-            slot.reply = Some(reply_of(outcome));
+            let before = std::mem::replace(&mut slot.state, State::Arrived(outcome));
+            if let State::UnderWay { expected_bytes } = before {
+                self.expected_bytes -= expected_bytes;
+            }
         }
+        self.arrived.shrink_to(SPARE_SLOTS);
     }
 
     /// The oldest reply, if it has come.
     pub fn pop(&mut self) -> Option<(Reply, Purpose, Version)> {
-        let slot = self.slots.pop_front_if(|slot| slot.reply.is_some())?;
+        let slot = self.slots.pop_front_if(|slot| !matches!(slot.state, State::UnderWay { .. }))?;
         self.first_ticket += 1;
         self.bytes -= slot.bytes;
-        Some((slot.reply?, slot.purpose, slot.version))
+        if self.slots.capacity() > SPARE_SLOTS.max(4 * self.slots.len()) {
+            self.slots.shrink_to(SPARE_SLOTS.max(2 * self.slots.len()));
+        }
+        let reply = match slot.state {
+            State::UnderWay { .. } => unreachable!("it was not taken"),
+            State::Arrived(outcome) => reply_of(outcome),
+            State::Made(reply) => reply,
+        };
+        Some((reply, slot.purpose, slot.version))
     }
 
     pub fn len(&self) -> usize {
@@ -158,7 +189,12 @@ impl Replies {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.slots.len() * size_of::<Slot>()
+    }
+
+    /// The size that the replies are likely to have once all have come.
+    pub fn likely_bytes(&self) -> usize {
+        self.bytes + self.expected_bytes
     }
 }
 
@@ -177,4 +213,48 @@ pub fn reply_of(outcome: Outcome) -> Reply {
 
 pub async fn page(asked: Pending) -> Result<ScanPage, Reply> {
     ScanPage::from_reply(reply_of(asked.await))
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_client::{Completion, Error, Path};
+    use onetrip_transport::IoPool;
+
+    use super::*;
+
+    fn expect(replies: &mut Replies) -> impl FnOnce(Outcome) + use<> {
+        let (recipient, ticket) = replies.expect(Purpose::Answer, Version::Resp2, 0);
+        move |outcome| recipient.complete(ticket, outcome)
+    }
+
+    fn collect(replies: &mut Replies) {
+        replies.collect(&Context::from_waker(Waker::noop()));
+    }
+
+    #[tokio::test]
+    async fn a_waiting_reply_takes_no_more_memory_than_it_is_charged() {
+        let mut replies = Replies::new(IoPool::current().pick().clone());
+        let nils = Reply::Array(vec![Reply::Nil; 10_000]);
+        let _unanswered = expect(&mut replies);
+        expect(&mut replies)(Ok(Completion { reply: nils.encode(), path: Path::Fast }));
+        replies.push(nils, Version::Resp2);
+        collect(&mut replies);
+        let memory_bytes = replies.slots.iter().map(|slot| match &slot.state {
+            State::Arrived(Ok(completion)) => completion.reply.len(),
+            State::Made(Reply::Array(items)) => size_of_val(&items[..]),
+            _ => 0,
+        });
+        let charged_bytes = replies.held_bytes();
+        assert!((charged_bytes - 1000..=charged_bytes).contains(&memory_bytes.sum()));
+    }
+
+    #[tokio::test]
+    async fn a_pipeline_that_has_been_answered_leaves_no_long_queue() {
+        let mut replies = Replies::new(IoPool::current().pick().clone());
+        (0..5000).for_each(|_| expect(&mut replies)(Err(Error::TryAgain("busy"))));
+        collect(&mut replies);
+        while replies.pop().is_some() {}
+        let inbox = replies.inbox.state.lock().as_ref().unwrap().0.capacity();
+        assert!(replies.slots.capacity() + replies.arrived.capacity() + inbox <= 3 * SPARE_SLOTS);
+    }
 }

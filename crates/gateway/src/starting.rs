@@ -14,13 +14,13 @@ use onetrip_transport::{Access, BoxFuture, Security, Socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::resp::{Parsed, Parser, Version, encode};
+use crate::resp::{Parsed, Parser, RequestLimit, Version, encode};
 
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
 const MOST_CONNECTIONS: usize = 1024;
-const MOST_REQUEST_BYTES: usize = 4096;
 
 /// A node that has no cluster yet.
 pub trait Starting: Send + Sync + 'static {
@@ -67,9 +67,12 @@ async fn serve_one(tcp: TcpStream, security: &Security, node: &dyn Starting) -> 
     let mut access = security.users.anonymous();
     let is = |word: &Bytes, name: &str| word.eq_ignore_ascii_case(name.as_bytes());
     let last_reply = loop {
-        let words = match parser.next(&mut input, MOST_REQUEST_BYTES) {
+        let words = match parser.next(&mut input, RequestLimit::BEFORE_LOGIN) {
             Ok(None) if socket.read_buf(&mut input).await? == 0 => return Ok(()),
-            Ok(None) => continue,
+            Ok(None | Some(Parsed::Nothing)) => {
+                yield_now().await;
+                continue;
+            }
             Ok(Some(Parsed::Command(words))) => words,
             Ok(Some(Parsed::TooLarge)) | Err(_) => Vec::new(),
         };

@@ -4,12 +4,16 @@ use bytes::Bytes;
 
 use super::ProtocolError;
 
-pub fn split(mut line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
+/// `None` if the line has more than `most_words`.
+pub fn split(mut line: &[u8], most_words: usize) -> Result<Option<Vec<Bytes>>, ProtocolError> {
     let mut words = Vec::new();
     loop {
         line = line.trim_ascii_start();
         if line.is_empty() {
-            return Ok(words);
+            return Ok(Some(words));
+        }
+        if words.len() == most_words {
+            return Ok(None);
         }
         let plain = line
             .iter()

@@ -9,4 +9,4 @@ mod tests;
 
 pub use encode::{Version, encode};
 pub use error::ProtocolError;
-pub use parse::{Parsed, Parser};
+pub use parse::{Parsed, Parser, RequestLimit};

@@ -1,7 +1,8 @@
 //! Bytes to commands.
 //!
 //! A request is a flat array of strings, so nothing here recurses. The parser keeps its place
-//! between calls, and allocates for what has arrived rather than for what a header announces.
+//! between calls, and allocates for what has arrived rather than for what a header announces. One
+//! call does a bounded amount of work, so that its caller can take turns with other connections.
 
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_commands::parse_integer;
@@ -17,6 +18,20 @@ const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
 const MAX_ANNOUNCED_WORDS: i64 = i32::MAX as i64;
 /// What a word counts for on top of its bytes, so that empty ones are bounded too.
 const WORD_OVERHEAD_BYTES: usize = 8;
+/// The headers and words that one call takes: about as much work as starting a command.
+const PIECES_A_CALL: usize = 64;
+
+/// How large a request may be.
+#[derive(Clone, Copy)]
+pub struct RequestLimit {
+    pub bytes: usize,
+    pub words: usize,
+}
+
+impl RequestLimit {
+    /// Enough for the longest HELLO. Thousands of strangers may each hold this much.
+    pub const BEFORE_LOGIN: RequestLimit = RequestLimit { bytes: 4 << 10, words: 16 };
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Parsed {
@@ -24,11 +39,15 @@ pub enum Parsed {
     Command(Vec<Bytes>),
     /// A request is over the limit. The rest of it will be skipped, and the next one read as usual.
     TooLarge,
+    /// Some input was taken, and it completed no request. There may be more to take.
+    Nothing,
 }
 
 #[derive(Default)]
 pub struct Parser {
     words: Vec<Bytes>,
+    /// How many of `words` have been copied out of the input.
+    copied: usize,
     /// Words of the current request that have yet to be read. Zero between requests.
     words_left: usize,
     /// What is left of the word whose header has been read, its line break included.
@@ -44,12 +63,28 @@ impl Parser {
     pub fn next(
         &mut self,
         input: &mut BytesMut,
-        limit_bytes: usize,
+        limit: RequestLimit,
     ) -> Result<Option<Parsed>, ProtocolError> {
-        while let Some(&first) = input.first() {
+        let parsed = self.take_pieces(input, limit);
+        // A word that shares the input's memory keeps all of that alive, and the rest of its
+        // request may never come.
+        for word in self.words.iter_mut().skip(self.copied) {
+            *word = Bytes::copy_from_slice(word);
+        }
+        self.copied = self.words.len();
+        parsed
+    }
+
+    fn take_pieces(
+        &mut self,
+        input: &mut BytesMut,
+        limit: RequestLimit,
+    ) -> Result<Option<Parsed>, ProtocolError> {
+        for _ in 0..PIECES_A_CALL {
+            let Some(&first) = input.first() else { return Ok(None) };
             if self.bytes_left > 0 {
                 if !self.take_word(input)? {
-                    break;
+                    return Ok(None);
                 }
                 self.words_left -= 1;
                 if self.words_left == 0 && !self.skipping {
@@ -63,32 +98,33 @@ impl Parser {
                 let Some(length) =
                     header(input, 0..=MAX_ANNOUNCED_BYTES, ProtocolError::BadLength)?
                 else {
-                    break;
+                    return Ok(None);
                 };
                 self.bytes_left = length + 2;
-                if self.exceeds(length, limit_bytes) {
+                if self.exceeds(length, limit) {
                     return Ok(Some(Parsed::TooLarge));
                 }
             } else if first == b'*' {
                 let Some(count) =
                     header(input, i64::MIN..=MAX_ANNOUNCED_WORDS, ProtocolError::BadCount)?
                 else {
-                    break;
+                    return Ok(None);
                 };
                 (self.words_left, self.skipping, self.request_bytes) = (count, false, 0);
                 self.words.reserve_exact(count.min(16));
-                if self.exceeds(count * WORD_OVERHEAD_BYTES, limit_bytes) {
+                if self.exceeds(count * WORD_OVERHEAD_BYTES, limit) {
                     return Ok(Some(Parsed::TooLarge));
                 }
             } else {
-                match self.take_line(input)?.map(|line| inline::split(&line)).transpose()? {
-                    None => break,
-                    Some(words) if words.is_empty() => {}
-                    Some(words) => return Ok(Some(Parsed::Command(words))),
-                }
+                let Some(line) = self.take_line(input, limit)? else { return Ok(None) };
+                return Ok(Some(match inline::split(&line, limit.words)? {
+                    None => Parsed::TooLarge,
+                    Some(words) if words.is_empty() => Parsed::Nothing,
+                    Some(words) => Parsed::Command(words),
+                }));
             }
         }
-        Ok(None)
+        Ok(Some(Parsed::Nothing))
     }
 
     /// About how much memory the unfinished request holds.
@@ -100,12 +136,12 @@ impl Parser {
     }
 
     /// True the one time that a request goes over the limit.
-    fn exceeds(&mut self, more_bytes: usize, limit_bytes: usize) -> bool {
+    fn exceeds(&mut self, more_bytes: usize, limit: RequestLimit) -> bool {
         if self.skipping {
             return false;
         }
         self.request_bytes += more_bytes;
-        if self.request_bytes > limit_bytes {
+        if self.request_bytes > limit.bytes || self.words_left > limit.words {
             (self.skipping, self.request_bytes, self.words) = (true, 0, Vec::new());
         }
         self.skipping
@@ -128,11 +164,16 @@ impl Parser {
         Ok(self.bytes_left == 0)
     }
 
-    fn take_line(&mut self, input: &mut BytesMut) -> Result<Option<BytesMut>, ProtocolError> {
-        let window = &input[..input.len().min(MAX_INLINE_BYTES)];
+    fn take_line(
+        &mut self,
+        input: &mut BytesMut,
+        limit: RequestLimit,
+    ) -> Result<Option<BytesMut>, ProtocolError> {
+        let most_bytes = limit.bytes.min(MAX_INLINE_BYTES);
+        let window = &input[..input.len().min(most_bytes)];
         match window[self.searched..].iter().position(|&byte| byte == b'\n') {
             Some(end) => Ok(Some(input.split_to(std::mem::take(&mut self.searched) + end + 1))),
-            None if window.len() == MAX_INLINE_BYTES => Err(ProtocolError::InlineTooLarge),
+            None if window.len() == most_bytes => Err(ProtocolError::InlineTooLarge),
             None => {
                 self.searched = window.len();
                 Ok(None)

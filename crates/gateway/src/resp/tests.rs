@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-const LIMIT_BYTES: usize = 256;
+const LIMIT: RequestLimit = RequestLimit { bytes: 256, words: 16 };
 
 /// Feeds `bytes` to a parser in pieces, and returns all that it says.
 fn parse(
@@ -16,13 +16,13 @@ fn parse(
     let (mut parser, mut input, mut said) = (Parser::default(), BytesMut::new(), Vec::new());
     while !bytes.is_empty() {
         input.extend_from_slice(bytes.split_off(..piece_bytes().min(bytes.len())).unwrap());
-        while let Some(result) = parser.next(&mut input, LIMIT_BYTES).transpose() {
-            said.push(result);
-            if said.last().unwrap().is_err() {
+        while let Some(result) = parser.next(&mut input, LIMIT).transpose() {
+            said.extend(Some(result).filter(|result| *result != Ok(Parsed::Nothing)));
+            if said.last().is_some_and(Result::is_err) {
                 return said;
             }
         }
-        assert!(parser.held_bytes() <= 10 * LIMIT_BYTES);
+        assert!(parser.held_bytes() <= 10 * LIMIT.bytes);
     }
     said
 }
@@ -51,6 +51,36 @@ fn a_request_over_the_limit_is_reported_at_once_and_skipped() {
     assert_eq!(whole(b"*2\r\n$300\r\n"), [Ok(Parsed::TooLarge)]);
     let bytes = [&b"*2\r\n$300\r\n"[..], &[b'\n'; 300], b"\r\n$1\r\nx\r\nPING\r\n"].concat();
     assert_eq!(whole(&bytes), [Ok(Parsed::TooLarge), command(&[b"PING"])]);
+}
+
+#[test]
+fn inline_requests_have_the_same_limits() {
+    assert_eq!(whole(&[b'a'; 257]), [Err(ProtocolError::InlineTooLarge)]);
+    for many_words in [b"a ".repeat(17), [&b"*17\r\n"[..], &b"$0\r\n\r\n".repeat(17)].concat()] {
+        let bytes = [&many_words[..], b"\nPING\n"].concat();
+        assert_eq!(whole(&bytes), [Ok(Parsed::TooLarge), command(&[b"PING"])]);
+    }
+}
+
+#[test]
+fn one_call_takes_little_of_input_that_holds_no_command() {
+    let skipped = [&b"*1000000\r\n"[..], &b"$0\r\n\r\n".repeat(10_000)].concat();
+    for bytes in [b"\n".repeat(60_000), b"*0\r\n".repeat(15_000), skipped] {
+        let (mut parser, mut input) = (Parser::default(), BytesMut::from(&bytes[..]));
+        while !input.is_empty() {
+            let before = input.len();
+            parser.next(&mut input, LIMIT).unwrap();
+            assert!((1..=256).contains(&(before - input.len())));
+        }
+    }
+}
+
+#[test]
+fn an_unfinished_request_keeps_none_of_the_input_alive() {
+    let (mut parser, mut input) = (Parser::default(), BytesMut::with_capacity(2048));
+    input.extend_from_slice(b"*3\r\n$1\r\na\r\n$1\r\nb\r\n");
+    assert_eq!(parser.next(&mut input, LIMIT), Ok(None));
+    assert!(input.try_reclaim(2048));
 }
 
 #[test]

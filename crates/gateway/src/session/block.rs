@@ -5,13 +5,15 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use onetrip_commands::{Op, Reply, Watch};
 
-/// What an op takes in memory beyond its words.
-const OP_OVERHEAD_BYTES: usize = 160;
+/// What a watched key takes in memory beyond its name: its places in two lists, and its mark.
+const WATCH_OVERHEAD_BYTES: usize = 192;
 
 #[derive(Default)]
 pub struct Block {
     pub ops: Vec<Op>,
+    /// What the ops add to a request.
     pub bytes: usize,
+    memory_bytes: usize,
     pub doomed: bool,
 }
 
@@ -20,8 +22,13 @@ impl Block {
         *self = Block { doomed: true, ..Block::default() };
     }
 
+    pub fn push(&mut self, op: Op) {
+        self.memory_bytes += op.memory_bytes();
+        self.ops.push(op);
+    }
+
     pub fn held_bytes(&self) -> usize {
-        self.bytes + self.ops.len() * OP_OVERHEAD_BYTES
+        self.memory_bytes + self.ops.capacity() * size_of::<Op>()
     }
 }
 
@@ -41,7 +48,7 @@ pub struct Watches {
 
 impl Watches {
     pub fn held_bytes(&self) -> usize {
-        self.key_bytes
+        self.key_bytes + self.keys.len() * WATCH_OVERHEAD_BYTES
     }
 
     /// Returns the reply to the WATCH, with its last key.

@@ -18,7 +18,7 @@ mod verbs;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use onetrip_commands::{Once, Op, Reply};
+use onetrip_commands::{Once, Op, Reply, words_memory_bytes};
 use onetrip_transport::Access;
 
 use self::block::Block;
@@ -28,6 +28,9 @@ use self::verbs::{InBlock, Verb, wrong_arity};
 use crate::replies::Purpose;
 use crate::resp::{self, Parsed, ProtocolError};
 use crate::{flush, scan};
+
+/// Replies grow as they are written out, so the budget must be asked again after this much.
+const OUTPUT_BYTES_A_TURN: usize = 256 << 10;
 
 impl Session {
     /// Carries on with a suspended command, as far as it can.
@@ -47,6 +50,7 @@ impl Session {
     /// Appends the replies whose turn has come.
     pub fn write_replies(&mut self, cx: &Context, output: &mut Vec<u8>) {
         self.replies.collect(cx);
+        let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
         while let Some((reply, purpose, version)) = self.replies.pop() {
             let answer = match purpose {
                 Purpose::Answer => Some(reply),
@@ -68,12 +72,24 @@ impl Session {
                 self.shared.errors.note(error);
             }
             answer.inspect(|answer| resp::encode(answer, version, output));
+            if output.len() >= end_bytes {
+                return cx.waker().wake_by_ref();
+            }
         }
     }
 
     pub fn handle(&mut self, request: Parsed) {
         let handled = match request {
-            Parsed::Command(words) => self.dispatch(words),
+            Parsed::Nothing => Ok(()),
+            Parsed::Command(words) => {
+                let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
+                self.command_bytes = words_memory_bytes(&words);
+                let handled = self.dispatch(words);
+                if self.block.is_none() {
+                    self.command_bytes += block_bytes;
+                }
+                handled
+            }
             Parsed::TooLarge if self.is_logged_in() => Err(too_large()),
             Parsed::TooLarge => Err(login_required()),
         };

@@ -10,7 +10,7 @@ use onetrip_transport::{Access, BoxFuture, IoThread};
 
 use super::block::{Block, Watches};
 use crate::replies::{Purpose, Replies};
-use crate::resp::Version;
+use crate::resp::{RequestLimit, Version};
 use crate::shared::Shared;
 
 /// About what the client charges for a command beyond its program.
@@ -18,7 +18,8 @@ const COMMAND_OVERHEAD_BYTES: usize = 448;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
 
-const REQUEST_BYTES_BEFORE_LOGIN: usize = 4 << 10;
+/// The bytes bound the words too.
+const USERS_LIMIT: RequestLimit = RequestLimit { bytes: limits::REQUEST_BYTES, words: usize::MAX };
 
 /// An error ends the command, and is its reply.
 pub(super) type Handled = Result<(), Reply>;
@@ -43,6 +44,9 @@ pub struct Session {
     pub(super) block: Option<Block>,
     pub(super) watches: Watches,
     pub(super) suspended: Option<Suspended>,
+    /// The memory of the latest command, and of the block that it may have ended. Both are held
+    /// while it is suspended.
+    pub(super) command_bytes: usize,
     pub(super) closing: bool,
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
@@ -60,6 +64,7 @@ impl Session {
             block: None,
             watches: Watches::default(),
             suspended: None,
+            command_bytes: 0,
             closing: false,
             is_shedding: false,
         }
@@ -72,7 +77,7 @@ impl Session {
         let most_commands =
             if self.is_logged_in() { bounds.max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
         let has_room = self.replies.len() < most_commands
-            && self.replies.held_bytes() < bounds.max_pending_bytes / 2;
+            && self.replies.likely_bytes() < bounds.max_pending_bytes / 2;
         has_room && !self.closing && self.suspended.is_none()
     }
 
@@ -94,14 +99,15 @@ impl Session {
         self.access.is_some()
     }
 
-    pub fn request_limit_bytes(&self) -> usize {
-        if self.is_logged_in() { limits::REQUEST_BYTES } else { REQUEST_BYTES_BEFORE_LOGIN }
+    pub fn request_limit(&self) -> RequestLimit {
+        if self.is_logged_in() { USERS_LIMIT } else { RequestLimit::BEFORE_LOGIN }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.replies.held_bytes()
             + self.watches.held_bytes()
             + self.block.as_ref().map_or(0, Block::held_bytes)
+            + if self.suspended.is_some() { self.command_bytes } else { 0 }
     }
 
     /// Whether a suspended command was only waiting for its turn, which has come.
@@ -186,7 +192,7 @@ impl Session {
             if block.bytes > limits::REQUEST_BYTES {
                 return Err(too_large());
             }
-            block.ops.push(op);
+            block.push(op);
         }
         self.answer(Reply::Status(Bytes::from_static(b"QUEUED")))
     }

@@ -13,7 +13,7 @@ use crate::common::RAM_DISK;
 use crate::wire::Wire;
 
 /// A counter of the node's process, from a file of `/proc/PID`.
-fn process_counter(cluster: &Cluster, file: &str, name: &str) -> u64 {
+pub fn process_counter(cluster: &Cluster, file: &str, name: &str) -> u64 {
     let text =
         std::fs::read_to_string(format!("/proc/{}/{file}", cluster.node(0).pid.unwrap())).unwrap();
     let line = text.lines().find(|line| line.starts_with(name)).unwrap();

@@ -1,6 +1,7 @@
 //! What clients see of a running cluster, on the Redis port and on the native one.
 
 mod budgets;
+mod buffers;
 #[path = "../common/mod.rs"]
 mod common;
 mod differential;

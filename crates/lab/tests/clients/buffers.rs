@@ -1,0 +1,134 @@
+//! The memory that connections to the Redis port can make a node hold.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use onetrip_commands::limits;
+use onetrip_lab::resp::encode;
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::Cluster;
+use crate::budgets::process_counter;
+use crate::wire::Wire;
+
+fn small_node() -> Cluster {
+    Cluster::start("single-node", |options| {
+        options.set("memory_mb", 256).set("shards", 1).set("request_timeout_ms", 50_000)
+    })
+}
+
+fn peak_mb(cluster: &Cluster) -> u64 {
+    process_counter(cluster, "status", "VmHWM") >> 10
+}
+
+fn is_open(wire: &mut Wire) -> bool {
+    wire.write(b"PING\r\n").is_ok() && wire.read().is_some()
+}
+
+#[test]
+fn a_strangers_inline_request_may_not_be_longer_than_any_other() {
+    let cluster = Cluster::start("single-node", |options| UpOptions {
+        password: Some("secret".into()),
+        ..options
+    });
+    let (address, echo) = (cluster.node(0).resp, format!("ECHO {}", "a".repeat(5000)));
+    let mut stranger = Wire::open(&address);
+    stranger.write(echo.as_bytes()).unwrap();
+    assert_eq!(stranger.read().unwrap().text, "-ERR Protocol error: too big inline request");
+    Wire::open(&address).expect(&[("AUTH secret", "+OK"), (&echo, "$aaa")]);
+}
+
+/// Each sends one large request, reads its reply, and leaves the first byte of the next.
+#[test]
+fn quiet_connections_keep_nothing_of_a_large_request() {
+    let cluster = small_node();
+    let mut request = Vec::new();
+    encode(&mut request, &["SELECT", &"x".repeat(2 << 20)]);
+    request.push(b'*');
+    let quiet = (0..200).map(|_| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        wire.write(&request).unwrap();
+        wire.read().unwrap();
+        wire
+    });
+    let _quiet: Vec<_> = quiet.collect();
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+#[test]
+fn blocks_are_charged_for_the_memory_of_their_words() {
+    let cluster = small_node();
+    let mut words = vec![""; 100_000];
+    words[..2].copy_from_slice(&["SADD", "set"]);
+    let mut requests = b"MULTI\r\n".to_vec();
+    (0..8).for_each(|_| encode(&mut requests, &words));
+    let blocks = (0..16).map(|_| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        let is_queued = wire.write(&requests).is_ok() && (0..9).all(|_| wire.read().is_some());
+        (is_queued && is_open(&mut wire), wire)
+    });
+    let blocks: Vec<_> = blocks.collect();
+    assert!(blocks[0].0, "a block that fits was refused");
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+/// Each connection's first command waits for the log, and its other replies wait for that one.
+#[test]
+fn replies_that_wait_for_an_earlier_one_stay_small() {
+    const LONG_WRITE: &str = "for _ = 1, 100000 do end return redis.call('INCR', KEYS[1])";
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("memory_mb", 256).set("shards", 1).set("request_timeout_ms", 200_000)
+    });
+    let address = cluster.node(0).resp;
+    Wire::open(&address).expect(&[("INCR n", ":1")]);
+    cluster.fault(Fault::StallLog).unwrap();
+    let waiting = (0..24).map(|connection| {
+        let (mut wire, mut requests) = (Wire::open(&address), Vec::new());
+        encode(&mut requests, &["EVAL", LONG_WRITE, "1", &format!("long:{connection}")]);
+        let keys: Vec<_> = (0..30).map(|key| format!("{connection}:{key}")).collect();
+        let mut nils = vec![""; 16_000];
+        for key in &keys {
+            nils[..2].copy_from_slice(&["HMGET", key]);
+            encode(&mut requests, &nils);
+        }
+        wire.write(&requests).unwrap();
+        // Only to let the replies pile up. Nothing below depends on how many have.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        wire
+    });
+    let mut waiting: Vec<_> = waiting.collect();
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+    cluster.fault(Fault::Heal).unwrap();
+    assert_eq!(waiting[0].read().unwrap().text, ":1");
+    assert_eq!(waiting[0].read().unwrap().items.len(), 15_998);
+}
+
+#[test]
+fn a_watch_of_many_keys_is_not_charged_for_earlier_long_replies() {
+    let cluster = small_node();
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    assert_eq!(wire.call(&["SET", "save", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
+    wire.call(&["GET", "save"]);
+    let keys: Vec<_> = (0..1000).map(|key| key.to_string()).collect();
+    let watch: Vec<_> = ["WATCH"].into_iter().chain(keys.iter().map(String::as_str)).collect();
+    assert_eq!(wire.call(&watch).text, "+OK");
+}
+
+/// Users who want the thread all at once are refused after a while. Strangers must not count.
+#[test]
+fn strangers_who_send_blank_lines_have_no_users_pipeline_refused() {
+    let cluster = Cluster::start("single-node", |options| {
+        let options = options.set("io_threads", 1).set("request_timeout_ms", 50_000);
+        UpOptions { password: Some("secret".into()), ..options }
+    });
+    let address = cluster.node(0).resp;
+    let mut user = Wire::open(&address);
+    user.expect(&[("AUTH secret", "+OK")]);
+    let strangers: Vec<_> = (0..200).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    strangers.iter().for_each(|stranger| stranger.set_nonblocking(true).unwrap());
+    let lines = vec![b'\n'; 1 << 20];
+    for _ in 0..10 {
+        strangers.iter().for_each(|mut stranger| drop(stranger.write(&lines)));
+        user.expect(&[("INCR n", ":"); 2000]);
+    }
+}
