@@ -293,7 +293,7 @@ fn the_sweep_of_a_deleted_set_stops_among_deleted_cells_and_never_goes_back() {
     shard.run(&format!("SADD source{members}"));
     let mut steps = 0;
     // The set is replaced again after each of the first steps.
-    while steps < 20 || shard.cells.keys().any(|cell| onetrip_commands::restore::is_index(cell)) {
+    while steps < 20 || shard.cells.keys().any(|cell| matches!(cell[0], 0x20 | 0x28)) {
         let place = |shard: &Shard| {
             shard.cells.range(vec![0x28]..).next().map(|(_, reached)| reached.clone())
         };

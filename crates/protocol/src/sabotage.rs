@@ -149,6 +149,10 @@ breaks! {
     FlushRefusalIsFast,
     /// A new leader does not take up the flush that its log has begun.
     FlushForgotten,
+    /// A new leader shuts a restore's gate before it has replayed the backlog.
+    GateBeforeReplay,
+    /// A write takes the fast path though the opening of a restore's gate is uncommitted.
+    FastBehindGate,
     /// A replay expires keys by the new leader's clock, though the first run found them alive.
     ReplayByOwnClock,
     /// A write may be fast though it found a key alive that has expired by its client's clock.

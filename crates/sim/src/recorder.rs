@@ -1,5 +1,6 @@
 //! Sends operations through the gateways, and keeps the [`History`] of their answers.
 
+use onetrip_commands::restore::{Gate, GateState};
 use onetrip_commands::{Command, Key, Moment, Reply};
 use onetrip_protocol::client::{Completion, Failure};
 
@@ -115,6 +116,18 @@ impl Recorder {
         self.submit(world, command.expect("keys are short"), caller, None)
     }
 
+    /// Changes shard 0's gate, as a restore does.
+    pub fn change_gate(
+        &mut self,
+        world: &mut World,
+        from: GateState,
+        to: GateState,
+        caller: Caller,
+    ) {
+        let command = Gate::new(0, world.map.shards()).change(from, to);
+        self.submit(world, command, caller, None);
+    }
+
     fn submit(
         &mut self,
         world: &mut World,
@@ -146,6 +159,7 @@ impl Recorder {
         let outcome = match result {
             // A leader whose log is half full refuses long pipelined reads in the reply itself.
             Ok(completion) if only_reads && says_try_again(completion) => Outcome::TryAgain,
+            Ok(completion) if completion.reply == Gate::refusal() => Outcome::TryAgain,
             Ok(completion) if self.is_refused_by_token(operation, completion) => {
                 world.env.coverage.count(Stat::TokensFoundInUse);
                 Outcome::TryAgain

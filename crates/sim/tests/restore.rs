@@ -1,7 +1,9 @@
 //! A restore writes cells that its commands do not name, so recovery can't tell what waits for
 //! them.
 
-use onetrip_commands::restore::Gate;
+use onetrip_commands::changes::is_note;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
 use onetrip_commands::{Cells, Command, Executor, Moment, Outcome, Reply};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
@@ -29,23 +31,88 @@ fn answer(world: &mut World, timeout_us: u64) -> Option<Reply> {
     Some(Reply::decode(&result.unwrap().reply))
 }
 
+/// Writes the cells that this command leaves in an empty shard.
+fn write_of(words: &[&str]) -> Command {
+    let outcome = Executor::default().execute(&command(words), Default::default(), 0, &Empty);
+    let Outcome::Done { effects, .. } = outcome else { panic!("nothing holds the key") };
+    let cells = effects.iter().filter(|(cell, _)| !is_note(cell));
+    let cells = cells.map(|(cell, value)| (&cell[..], value.as_deref().unwrap()));
+    Gate::new(0, 1).write(1, cells.collect())
+}
+
+fn call(world: &mut World, command: Command) -> Reply {
+    world.submit(1, 0, command, 0);
+    answer(world, 1_000_000).expect("the cluster is calm")
+}
+
+fn contents(world: &mut World) -> Contents {
+    let reply = call(world, Gate::new(0, 1).inspect(b""));
+    Inspection::from_reply(&reply).unwrap_or_else(|| panic!("{reply:?}")).contents
+}
+
+#[test]
+fn users_are_kept_out_of_half_a_restore_by_every_leader() {
+    let (setup, mut executor) = (Setup::calm(3), Executor::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    let (gate, loading) = (Gate::new(0, 1), GateState::Loading { restore: 1, file: 2 });
+    let (shut, write) = (gate.change(GateState::Unused, loading), write_of(&["SET", "x", "100"]));
+    assert_eq!(call(&mut world, shut.clone()), Reply::OK);
+    assert_eq!(call(&mut world, write.clone()), Reply::OK);
+
+    let assert_refused = |world: &mut World| {
+        let (read, write) = (command(&["GET", "x"]), command(&["INCR", "x"]));
+        for command in [read, write, Flush::command(0, 1), Command::fetch_script(b"sha")] {
+            assert_eq!(call(world, command).encode(), Gate::refusal());
+        }
+    };
+    assert_refused(&mut world);
+    world.cut_power(world.leader(0).unwrap().0);
+    world.run_until(world.env.now_us + 10_000_000);
+    assert_refused(&mut world);
+
+    assert_eq!(call(&mut world, gate.change(loading, GateState::Done { restore: 1 })), Reply::OK);
+    assert_eq!(call(&mut world, command(&["INCR", "x"])), Reply::Int(101));
+    for late_repeat in [shut, write] {
+        assert!(call(&mut world, late_repeat).is_error());
+    }
+    assert_eq!(call(&mut world, command(&["INCR", "x"])), Reply::Int(102));
+}
+
+#[test]
+fn a_shard_is_not_empty_until_the_fields_of_a_deleted_hash_are_gone() {
+    let (setup, mut executor) = (Setup::calm(3), Executor::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    let fields: Vec<_> = (0..2_000).map(|field| field.to_string()).collect();
+    let mut words = vec!["HSET", "items"];
+    words.extend(fields.iter().flat_map(|field| [field, "1"]));
+    assert_eq!(call(&mut world, command(&words)), Reply::Int(2_000));
+    assert_eq!(contents(&mut world), Contents::Keys);
+
+    // The look is right behind the deletion, so no sweep comes between them.
+    world.submit(1, 0, command(&["DEL", "items"]), 0);
+    world.submit(1, 0, Gate::new(0, 1).inspect(b""), 1);
+    let replies = [(); 2].map(|()| answer(&mut world, 1_000_000).unwrap());
+    let found = replies.iter().find_map(Inspection::from_reply);
+    assert_eq!(found.unwrap().contents, Contents::Unsettled);
+    world.run_until(world.env.now_us + 5_000_000);
+    assert_eq!(contents(&mut world), Contents::Empty);
+}
+
 #[test]
 fn a_finished_restore_is_seen_by_a_leader_that_serves_while_it_replays() {
     let (setup, mut executor) = (Setup::calm(3), Executor::default());
-    let set = executor.execute(&command(&["SET", "x", "restored"]), Default::default(), 0, &Empty);
-    let Outcome::Done { effects, .. } = set else { panic!("nothing holds the key") };
-    let cells =
-        effects.iter().map(|(cell, value)| (&cell[..], value.as_deref().unwrap())).collect();
-
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
-    let (gate, (leader, _)) = (Gate::new(0, 1, 1), world.leader(0).unwrap());
-    world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
-    for step in [gate.open(), gate.write(cells)] {
+    let (gate, (leader, _)) = (Gate::new(0, 1), world.leader(0).unwrap());
+    let loading = GateState::Loading { restore: 1, file: 2 };
+    for step in [gate.change(GateState::Unused, loading), write_of(&["SET", "x", "restored"])] {
         world.submit(1, 0, step, 0);
-        assert_eq!(answer(&mut world, 300_000), Some(Reply::OK), "it completes by the fast path");
+        assert_eq!(answer(&mut world, 1_000_000), Some(Reply::OK));
     }
-    world.submit(1, 0, gate.close(), 0);
+    world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+    world.submit(1, 0, gate.change(loading, GateState::Done { restore: 1 }), 0);
     let closed = answer(&mut world, 300_000);
     world.cut_power(leader);
     world.heal();

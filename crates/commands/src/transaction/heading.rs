@@ -12,7 +12,9 @@ use crate::{Command, Key, limits};
 mod tag {
     pub const LOCK: u8 = 0;
     pub const DECIDE: u8 = 1;
+    pub const RESOLVE: u8 = 2;
     pub const RELEASE: u8 = 3;
+    pub const FORGET: u8 = 4;
     pub const SCAN_LEDGER: u8 = 5;
     pub const DECIDE_EARLY: u8 = 6;
     pub const READ: u8 = 7;
@@ -72,6 +74,12 @@ impl Step {
 
     pub fn is_release(command: &Command) -> bool {
         matches!(body(command), Some([tag::RELEASE, ..]))
+    }
+
+    /// Whether the command is a step that only finds or ends attempts that are under way.
+    pub(crate) fn cleans_up(command: &Command) -> bool {
+        use tag::{FORGET, RELEASE, RESOLVE, SCAN_LEDGER, VERIFY};
+        matches!(body(command), Some([RESOLVE | RELEASE | FORGET | SCAN_LEDGER | VERIFY, ..]))
     }
 
     /// Whether the command is a decision or no step at all. The other steps are about the locks
@@ -143,6 +151,8 @@ mod tests {
                 tag::DECIDE,
             ),
             (Step::Release { id: id.clone(), changes: vec![] }, tag::RELEASE),
+            (Step::Resolve, tag::RESOLVE),
+            (Step::Forget, tag::FORGET),
             (Step::ScanLedger, tag::SCAN_LEDGER),
             (
                 Step::Stage { id: id.clone(), receipts: vec![], requests: vec![], carried: vec![] },

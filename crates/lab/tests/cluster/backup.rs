@@ -1,7 +1,9 @@
 //! Backups of a cluster that is busy with trades.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use onetrip_lab::resp::Value;
@@ -304,4 +306,68 @@ fn a_backup_in_the_first_format_restores_with_its_tokens_and_scripts() {
     assert!(call("ONCE trade MSET {p0}:friend p1 {p1}:friend p0".into()).is_ok());
     assert_eq!(call("GET {p1}:friend".into()).bytes().unwrap(), b"nobody");
     assert_eq!(call("DBSIZE".into()).int(), Some(62));
+}
+
+#[test]
+fn a_backups_cursor_replaces_no_file() {
+    let cluster = TestCluster::on("single-node");
+    let (node, dir) = (&cluster.names()[0], cluster.dir().display());
+    let backup = |to: &str, cursor: &str| {
+        let (to, cursor) = (format!("{dir}/{to}"), format!("{dir}/{cursor}"));
+        let output = cluster.onetrip(node, &["backup", "--to", &to, "--cursor", &cursor]);
+        output.unwrap().status.success()
+    };
+    assert!(!backup("first", "./first") && !cluster.dir().join("first").exists());
+    assert!(backup("cursor.partial", "cursor"));
+    let cursor = fs::read(cluster.dir().join("cursor")).unwrap();
+    assert!(!backup("second", "cursor") && !backup("second", "cursor.partial"));
+    assert_eq!(fs::read(cluster.dir().join("cursor")).unwrap(), cursor);
+    onetrip(&cluster, node, ["restore", "--from"], &cluster.dir().join("cursor.partial")).unwrap();
+}
+
+/// The tool reads its file twice, so a pipe that runs dry the second time holds it halfway.
+#[test]
+fn a_restore_that_breaks_off_keeps_users_out_until_it_is_run_again() {
+    let [old, new] = [(); 2].map(|()| TestCluster::on("single-node"));
+    let node = &old.names()[0];
+    let [file, other, pipe] = ["backup", "other", "pipe"].map(|name| old.dir().join(name));
+    onetrip(&old, node, ["backup", "--to"], &other).unwrap();
+    let value = "x".repeat(1_000_000);
+    for key in 0..24 {
+        assert!(old.insist(node, &["SET", &format!("key{key}"), &value]).is_ok());
+    }
+    onetrip(&old, node, ["backup", "--to"], &file).unwrap();
+
+    let (whole, folder) = (fs::read(&file).unwrap(), old.dir());
+    let make_pipe = |path: &Path| Command::new("mkfifo").arg(path).status().unwrap().success();
+    assert!(make_pipe(&pipe) && make_pipe(&folder.join("next")));
+    std::thread::scope(|scope| {
+        let restore = scope.spawn(|| onetrip(&new, node, ["restore", "--from"], &pipe));
+        let mut first = fs::File::options().write(true).open(&pipe).unwrap();
+        fs::rename(folder.join("next"), &pipe).unwrap();
+        first.write_all(&whole).unwrap();
+        drop(first);
+        scope.spawn(|| fs::write(&pipe, &whole[..20_000_000]));
+        let broken = restore.join().unwrap().unwrap_err();
+        // If the tool never came to it, the writer is still waiting for a reader.
+        _ = fs::File::options().read(true).write(true).open(&pipe);
+        assert!(broken.contains("broke off"), "{broken}");
+    });
+
+    let requests = ["GET key0", "INCR gold", "MGET key0 key1 key2 key3", "MSET a 1 b 2 c 3"];
+    for request in requests.into_iter().chain(["ONCE t INCR gold", "DBSIZE", "SCAN 0", "FLUSHDB"]) {
+        eventually(&format!("{request} is refused for the restore's sake"), || {
+            let reply = new.client(node).call(&words(request)).unwrap();
+            assert!(is_unsettled(&reply), "{request} was answered");
+            (reply.is_error("TRYAGAIN") && reply.to_string().contains("restored")).then_some(())
+        });
+    }
+    let half = onetrip(&new, node, ["backup", "--to"], &folder.join("half")).unwrap_err();
+    assert!(half.contains("only a part"), "{half}");
+    let mixed = onetrip(&new, node, ["restore", "--from"], &other).unwrap_err();
+    assert!(mixed.contains("another backup"), "{mixed}");
+
+    onetrip(&new, node, ["restore", "--from"], &file).unwrap();
+    assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(24));
+    assert_eq!(new.insist(node, &["ONCE", "t", "INCR", "gold"]).int(), Some(1));
 }

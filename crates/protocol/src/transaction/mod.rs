@@ -32,6 +32,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::transaction::StepReply;
 use onetrip_commands::{Command, Key};
 
@@ -194,7 +195,11 @@ impl<T> Coordinator<T> {
         let reply = result.and_then(|Completion { reply, path }| {
             let unreadable =
                 Failure::Unknown("a shard did not understand a step of the transaction");
-            Ok((StepReply::decode(&reply).ok_or(unreadable)?, path))
+            match StepReply::decode(&reply) {
+                Some(reply) => Ok((reply, path)),
+                None if reply == Gate::refusal() => Err(Failure::TryAgain(RESTORING)),
+                None => Err(unreadable),
+            }
         });
         match ticket.purpose {
             Purpose::Attempt(serial) => self.handle_step(cx, serial, ticket.shard, reply),

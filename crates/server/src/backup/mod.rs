@@ -30,6 +30,7 @@ mod take;
 mod uploads;
 
 use bytes::Bytes;
+pub use load::Begun;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -51,12 +52,13 @@ pub enum Request {
     Renew { backup: u64 },
     /// Frees the cells that were kept for the backup.
     Drop { backup: u64 },
-    /// Refused unless the cluster has no keys. Answers its number of shards.
-    BeginRestore { id: u64 },
+    /// Refused unless the cluster is empty, or has a part of this very backup. `file` is the
+    /// backup's checksum. Answers [`Begun`].
+    BeginRestore { file: u64 },
     /// Chunks of cells, each with the shard that they belong to. Repeating it is harmless.
     Restore { id: u64, chunks: Vec<(ShardId, Bytes)> },
-    /// After this, requests with this `id` are refused.
-    FinishRestore { id: u64 },
+    /// Lets users in. After this, chunks with this `id` are refused.
+    FinishRestore { id: u64, file: u64 },
     /// A stretch of an encoded request that is longer than [`PART_BYTES`].
     Part { upload: u64, offset: u64, bytes: Bytes },
     /// Stands for the request whose parts have all been sent to this node, and answers as that
@@ -87,11 +89,11 @@ pub async fn answer(
         Request::Drop { backup } => {
             codec::encode(&take::tell_all(server, BackupQuestion::Drop { backup }).await)
         }
-        Request::BeginRestore { id } => codec::encode(&load::begin(server, id).await?),
+        Request::BeginRestore { file } => codec::encode(&load::begin(server, file).await?),
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
-        Request::FinishRestore { id } => {
+        Request::FinishRestore { id, file } => {
             uploads.clear();
-            codec::encode(&load::finish(server, id).await?)
+            codec::encode(&load::finish(server, id, file).await?)
         }
     })
 }

@@ -1,7 +1,7 @@
 //! `onetrip backup`.
 
 use std::fs::{self, File};
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,7 +11,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::HumanBytes;
-use onetrip_commands::restore::FIRST_CELL;
+use onetrip_commands::restore::{FIRST_CELL, GATE_CELL, GateState};
 use onetrip_protocol::ids::ShardId;
 
 use super::connection::{Connection, Target};
@@ -19,7 +19,7 @@ use super::progress::bytes_bar;
 use crate::backup::file::{Summary, Writer};
 use crate::backup::{Plan, Request};
 use crate::feed::Cursor;
-use crate::shards::{BACKUP_LEASE, Page, ReadPage};
+use crate::shards::{BACKUP_LEASE, Page, ReadPage, chunks};
 
 const SHARDS_AT_ONCE: usize = 4;
 
@@ -30,20 +30,29 @@ pub struct Args {
     /// The file to write. It must not exist yet
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
-    /// Also writes the cursor from which `onetrip feed` gives the changes that the backup lacks
+    /// Also writes the cursor from which `onetrip feed` gives the changes that the backup lacks,
+    /// to another file that must not exist yet
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
 }
 
 pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
-    ensure!(
-        !to.exists(),
-        "{} exists already; nothing was changed. Choose another name",
-        to.display()
-    );
-    let mut connection = target.connect()?;
     // Under another name until it is whole, so that half a backup is never taken for one.
     let partial = to.with_added_extension("partial");
+    for path in [Some(&to), cursor_path.as_ref()].into_iter().flatten() {
+        ensure!(
+            path.symlink_metadata().is_err(),
+            "{} exists already; nothing was changed. Choose another name",
+            path.display()
+        );
+    }
+    if let Some(path) = &cursor_path {
+        ensure!(
+            full_name(path)? != full_name(&to)?,
+            "--to and --cursor name the same file; nothing was changed"
+        );
+    }
+    let mut connection = target.connect()?;
     let file =
         File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(
             || {
@@ -57,11 +66,29 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
     let (bytes, cursor) =
         outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
     fs::rename(&partial, &to)?;
-    File::open(to.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new(".")))?
-        .sync_all()?;
+    File::open(folder_of(&to))?.sync_all()?;
     println!("backed up {} to {}", HumanBytes(bytes), to.display());
     println!("the change feed goes on from {cursor}");
-    cursor_path.map_or(Ok(()), |path| super::feed::save(&path, &cursor))
+    let Some(path) = cursor_path else { return Ok(()) };
+    // It replaces nothing, whatever has taken the name meanwhile. A torn cursor fails its checksum.
+    let write = || {
+        let mut file = File::create_new(&path)?;
+        writeln!(file, "{cursor}")?;
+        file.sync_data()?;
+        File::open(folder_of(&path))?.sync_all()
+    };
+    write().with_context(|| format!("the backup is whole, but cannot write {}", path.display()))
+}
+
+/// Of a file that need not exist.
+fn full_name(path: &Path) -> Result<PathBuf> {
+    let folder = folder_of(path).canonicalize();
+    let folder = folder.with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(folder.join(path.file_name().unwrap_or_default()))
+}
+
+pub(super) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Returns the size of the file, and its place in the feed.
@@ -124,8 +151,16 @@ fn read_shards(
         while let Some(from) = next {
             let page = ReadPage { backup: plan.backup, shard: shard as ShardId, from };
             let page: Page = connection.backup(&Request::Read { from: source, page })?;
+            ensure!(
+                !chunks::parse(&page.cells)?.iter().any(is_half_restored),
+                "this cluster holds only a part of a backup that is being restored"
+            );
             next = page.next;
             send.send(Ok(page.cells)).ok().context("the backup has failed")?;
         }
     }
+}
+
+fn is_half_restored(&(name, value): &chunks::NamedValue) -> bool {
+    name == GATE_CELL && GateState::decode(value).is_none_or(GateState::is_loading)
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use onetrip_commands::{Key, slot_of_tag};
+use onetrip_commands::restore::{Gate, GateState, RESTORING};
+use onetrip_commands::{Key, Reply, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 
 use super::words::Words;
@@ -41,6 +42,16 @@ impl Calls {
     /// `words` are those after the gateway's name.
     pub fn send(&mut self, world: &mut World, gateway: usize, mut words: Words) {
         let mut verb = words.word();
+        if ["shut-gate", "open-gate"].contains(&verb) {
+            let states = [
+                GateState::Unused,
+                GateState::Reserved { attempt: 1 },
+                GateState::Abandoned { attempt: 1 },
+            ];
+            let (at, caller) = (usize::from(verb == "open-gate"), Caller { gateway, stream: 0 });
+            self.lines.push(words.line.into());
+            return self.recorder.change_gate(world, states[at], states[at + 1], caller);
+        }
         let stream = if verb == "aside" { 2 } else { 1 };
         verb = if verb == "aside" { words.word() } else { verb };
         let (once, shares_token) = (verb == "once", verb == "briefly");
@@ -107,12 +118,21 @@ impl Calls {
         result: &Result<Completion, Failure>,
     ) -> Result<String, Violation> {
         self.recorder.record(world, ticket, result)?;
-        let send = &self.recorder.history.sends
-            [self.recorder.calls[ticket].send.expect("stories do not watch")];
+        let Some(send) = self.recorder.calls[ticket].send else {
+            let is_ok = result.as_ref().is_ok_and(|done| Reply::decode(&done.reply) == Reply::OK);
+            return Ok(format!(
+                "{} -> {}",
+                self.lines[ticket],
+                if is_ok { "OK" } else { "failed" }
+            ));
+        };
+        let send = &self.recorder.history.sends[send];
         let seen = send.acknowledgement().into_iter().flat_map(|(_, seen)| seen);
         let seen = seen.map(|seen| self.describe(seen)).collect::<Vec<_>>().join(", ");
         let seen = if send.was_refused() { "the token is in use".into() } else { seen };
         let answer = match result {
+            Ok(done) if done.reply == Gate::refusal() => "TRYAGAIN the gate is shut".into(),
+            Err(Failure::TryAgain(RESTORING)) => "TRYAGAIN the gate is shut".into(),
             Ok(Completion { path: Path::Fast, .. }) => format!("{seen} (fast)"),
             Ok(Completion { path: Path::Ordered, .. }) => format!("{seen} (ordered)"),
             Err(Failure::TryAgain(why)) => format!("TRYAGAIN {why}"),

@@ -87,7 +87,8 @@ impl Leader {
     ) -> Leader {
         // Raft has just appended the empty entry with which every leader begins.
         let epoch = LeaderEpoch { term: core.term(), first_index: core.raft.last_index() };
-        let shard = Shard::inherit(core, cx.now);
+        let mut shard = Shard::inherit(core, cx.now);
+        shard.gate.refresh(cx, &shard.tail, epoch.first_index);
         let state = shard.tail.state();
         // A handoff keeps the term, so a transferee's log has a barrier of this term already. It
         // also has every write of the term, so there is nothing to recover.

@@ -69,7 +69,7 @@ impl Sweeper {
     ) {
         let now = cx.now;
         (self.step_at_us, self.is_busy) = (now.mono_us + IDLE_GAP_US, false);
-        if !may_run {
+        if !may_run || shard.gate.is_loading() {
             return;
         }
         if now.mono_us >= self.restart_at_us && !is_warmed {

@@ -4,6 +4,7 @@
 //! may log is the removal of keys that should be gone before the command sees them: those that are
 //! past their time to live, and those that a FLUSHDB has not reached yet.
 
+use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Beneath, StepReply};
 use onetrip_commands::{Cells, Command, Key, Outcome, Postponed};
 
@@ -38,6 +39,9 @@ impl Pipeline<'_, '_> {
         mode: ExecutionMode,
     ) -> Result<Output, Blocker> {
         self.cx.store.allow_disk_reads(mode.may_read_disk);
+        if self.shard.gate.turns_away(command) {
+            return Ok(Output::reply_only(Gate::refusal()));
+        }
         if self.phase.replay().is_some_and(|replay| replay.turns_away(command))
             || self.flusher.turns_away(self.core, self.cx, self.shard, command)?
         {

@@ -17,7 +17,9 @@ impl Pipeline<'_, '_> {
             WriteResult::NotRun
         };
 
-        let (client, is_open) = (read.session.client, self.phase.is_fast_path_open(self.core));
+        let client = read.session.client;
+        let is_open =
+            self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);
         let position = match commit_rule::for_read(self.core, self.shard, is_open, read) {
             Some(commit_rule) => {
                 Position { view: self.shard.views.version(), index: None, commit_rule }

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Step};
 use onetrip_commands::{Key, Reply, changes, token};
 
@@ -129,7 +130,7 @@ impl Pipeline<'_, '_> {
     }
 
     fn choose_commit_rule(&mut self, request: &Request, executed: &Executed) -> CommitRule {
-        if !executed.is_replayable {
+        if !executed.is_replayable || !self.shard.gate.allows_fast_path(self.core) {
             return commit_rule::ordered(&self.core.settings);
         }
         let is_open = self.phase.is_fast_path_open(self.core);
@@ -163,6 +164,11 @@ impl Pipeline<'_, '_> {
         }
         if Flush::is_command(&request.command) {
             self.flusher.begin(self.cx, self.shard);
+        }
+        if Gate::is_command(&request.command)
+            && self.shard.gate.refresh(self.cx, &self.shard.tail, index)
+        {
+            self.shard.peeked.forget_all();
         }
 
         // The entry may stay open for more writes only if nobody is waiting for it to commit, which

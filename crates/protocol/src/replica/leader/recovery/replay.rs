@@ -13,6 +13,7 @@
 //! Those never stall, so two recovering shards cannot wait for each other.
 
 use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Outcome};
 
@@ -97,7 +98,9 @@ impl Replay {
 
     /// A write that can be replayed now, and has to be before `command` runs.
     pub fn needed_before(&self, command: &Command) -> Option<RequestId> {
-        if Flush::is_command(command) && !broken(Break::FlushBeforeReplay) {
+        if Flush::is_command(command) && !broken(Break::FlushBeforeReplay)
+            || Gate::is_command(command) && !broken(Break::GateBeforeReplay)
+        {
             return self.backlog.first();
         }
         self.backlog.next_before(&command.keys).filter(|_| !broken(Break::ServeBeforeReplay))
@@ -108,7 +111,9 @@ impl Replay {
         if self.needed_before(command).is_some() {
             return Err(Blocker::Leader);
         }
-        let is_stalled = match command.keys.is_empty() || Flush::is_command(command) {
+        let is_on_all_keys =
+            command.keys.is_empty() || Flush::is_command(command) || Gate::is_command(command);
+        let is_stalled = match is_on_all_keys {
             true => self.backlog.has_stalled(),
             false => self.backlog.is_stalled_on(&command.keys),
         };
@@ -203,6 +208,8 @@ impl Replay {
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);
         let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold) {
+            // Had it completed, the log would have it before the gate was shut.
+            true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {
                 run_again(core, cx, shard, flusher, &request, self.watermarks(&request))

@@ -7,6 +7,7 @@
 
 mod conflicts;
 mod flush;
+mod gate;
 mod homes;
 mod peeked;
 mod tag_collection;
@@ -18,6 +19,7 @@ use onetrip_commands::{Effects, Key, Reply};
 
 use self::conflicts::Conflicts;
 pub use self::flush::Flusher;
+use self::gate::Gatekeeper;
 use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::peeked::Peeked;
@@ -43,6 +45,7 @@ pub struct Shard {
     pub tail: Tail,
     pub views: Views,
     pub conflicts: Conflicts,
+    pub gate: Gatekeeper,
     pub homes: Homes,
     pub peeked: Peeked,
     pub parked: Parked,
@@ -90,6 +93,7 @@ impl Shard {
             views: Views::new(core, tail.state()),
             tail,
             conflicts: Conflicts::default(),
+            gate: Gatekeeper::default(),
             homes: Homes::default(),
             peeked: Peeked::default(),
             parked: Parked::default(),

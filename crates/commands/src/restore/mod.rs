@@ -1,28 +1,20 @@
 //! Carrying the cells of a backup into another cluster.
 
+mod gate;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::changes::Note;
-use crate::flush::Flush;
-use crate::key::{Space, tag_in_shard};
+pub(crate) use self::gate::run;
+pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
 use crate::keyspace::{Header, Slot, Value, layout};
-use crate::lua::Allowance;
-use crate::program::kind;
 use crate::token::{self, TokenId};
 use crate::transaction::{AttemptId, Receipt, Step, StepReply, is_record};
-use crate::wire::{Put, Reader};
-use crate::{Cell, Cells, Command, Executor, Key, Outcome, Reply, Version};
+use crate::{Cell, Cells, Executor, Key, Outcome, Version};
 
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
-
-/// Whether it is a cell that has the sweep look at a key. It must not be written before that key's
-/// own.
-pub fn is_index(cell: &[u8]) -> bool {
-    matches!(cell.first(), Some(&(layout::EXPIRY_INDEX | layout::GARBAGE_INDEX)))
-}
 
 fn is_header(cell: &[u8]) -> bool {
     layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len())
@@ -175,97 +167,4 @@ impl Cells for Loose {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.range(from.to_vec()..).all(|(cell, value)| &cell[..] < until && visit(cell, value));
     }
-}
-
-/// One of the cluster's own keys, which lets one restore write raw cells to one shard.
-///
-/// Those writes name no other key. That is safe because they conflict with each other on this one,
-/// and nothing else uses the cluster yet. Closing it waits for the log to commit them, since
-/// recovery would not know that a user's request must come after them. Once it is closed, a late
-/// repeat can overwrite nothing.
-pub struct Gate {
-    key: Key,
-    restore: u64,
-}
-
-const OPEN: u8 = 0;
-const WRITE: u8 = 1;
-const CLOSE: u8 = 2;
-
-impl Gate {
-    pub fn new(shard: u16, shards: u16, restore: u64) -> Gate {
-        Gate { key: Key::hidden(Space::System, &tag_in_shard(shard, shards), b"restore"), restore }
-    }
-
-    /// Shuts out any other restore. Like the next two, it answers OK or an error.
-    pub fn open(&self) -> Command {
-        self.command(OPEN, Vec::new())
-    }
-
-    pub fn write(&self, cells: Vec<(&[u8], &[u8])>) -> Command {
-        self.command(WRITE, cells)
-    }
-
-    pub fn close(&self) -> Command {
-        self.command(CLOSE, Vec::new())
-    }
-
-    fn command(&self, step: u8, cells: Vec<(&[u8], &[u8])>) -> Command {
-        let mut program = vec![kind::RESTORE, step];
-        program.put_bytes(&self.restore.to_be_bytes());
-        for (cell, value) in cells {
-            program.put_bytes(cell);
-            program.put_bytes(value);
-        }
-        Command { keys: vec![self.key.clone()], read_only: false, program: program.into() }
-    }
-}
-
-/// `None` if the command is malformed. Only nodes may name a gate.
-pub(crate) fn run(
-    mut gate: Slot,
-    mut body: Reader,
-    cells: &dyn Cells,
-    allowance: &mut Allowance,
-) -> Option<Outcome> {
-    let (step, restore) = (body.byte()?, body.bytes()?);
-    if !gate.key.is_system() {
-        return None;
-    }
-    let mut effects = vec![Note::Restore.effect()];
-    match (step, gate.hidden_string().ok()?) {
-        // Raw cells get no marks, so the flush would delete them.
-        (OPEN, _) if Flush::under_way(cells).is_some() => {
-            allowance.insist_on_the_log();
-            let why = "ERR a FLUSHDB is still deleting keys; restore once it has finished";
-            return Some(Outcome::answer(&Reply::error(why)));
-        }
-        (OPEN, _) => gate.header.value = Value::String(Bytes::copy_from_slice(restore)),
-        (WRITE, Some(open)) if open == restore => {
-            while !body.0.is_empty() {
-                let (cell, value) = (body.bytes()?, Bytes::copy_from_slice(body.bytes()?));
-                if TokenId::of_restored_cell(cell).is_some() {
-                    token::life_ms(&value)?;
-                } else if let key = key_of(cell)?
-                    && is_header(cell)
-                {
-                    // The old shard's age means nothing here, so its timers stay behind and start
-                    // afresh.
-                    effects.extend(Header::decode(&value)?.timer.map(|timer| timer.effect(&key)));
-                }
-                effects.push((cell.to_vec(), Some(value)));
-            }
-        }
-        (CLOSE, open) if open.as_ref().is_none_or(|open| open == restore) => {
-            allowance.insist_on_the_log();
-            gate.header.value = Value::Absent
-        }
-        _ => {
-            return Some(Outcome::answer(&Reply::error(
-                "ERR this restore is not the one under way",
-            )));
-        }
-    }
-    gate.flush(&mut effects);
-    Some(Outcome::Done { reply: Reply::OK.encode(), effects })
 }

@@ -1,0 +1,240 @@
+//! Each shard's gate, which lets a restore in and keeps users out.
+//!
+//! A restore writes raw cells, in commands that name only the gate's key. That is safe because
+//! those commands conflict with each other, and the shard's leader runs no user's command while the
+//! gate is shut. The gate is a cell in the shard, so it stays shut if the restore breaks off.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{is_header, key_of};
+use crate::changes::Note;
+use crate::flush::Flush;
+use crate::key::{Space, tag_in_shard};
+use crate::keyspace::{Header, Value, layout};
+use crate::lua::Allowance;
+use crate::pace::Stopwatch;
+use crate::program::kind;
+use crate::scan::Walk;
+use crate::token::{self, TokenId};
+use crate::transaction::Step;
+use crate::wire::{Put, Reader};
+use crate::{Cells, Command, Key, Outcome, Reply};
+
+/// The cell that holds the shard's [`GateState`].
+pub const GATE_CELL: &[u8] = &[layout::GATE];
+
+/// What users are told while a gate is shut, after `TRYAGAIN`.
+pub const RESTORING: &str = "a backup is being restored into this cluster; if `onetrip restore` \
+                             has broken off, run it again";
+
+const INSPECT: u8 = 0;
+const CHANGE: u8 = 1;
+const WRITE: u8 = 2;
+
+const INSPECTED_KEYS: usize = 1_000;
+
+/// Every change names the state that it replaces, and the ids are random. So no state comes twice,
+/// and a late repeat of a command can neither shut a gate nor overwrite a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum GateState {
+    #[default]
+    Unused,
+    /// Users are kept out, so that a shard that is found empty stays so.
+    Reserved { attempt: u64 },
+    /// That attempt wrote nothing, and users are let in again.
+    Abandoned { attempt: u64 },
+    /// The shard has a part of the backup whose checksum is `file`, and nothing else.
+    Loading { restore: u64, file: u64 },
+    /// Every shard has all of its part, and users are let in.
+    Done { restore: u64 },
+}
+
+impl GateState {
+    pub fn of(cells: &dyn Cells) -> GateState {
+        let decode =
+            |value: Bytes| GateState::decode(&value).expect("a stored gate is well formed");
+        cells.get(GATE_CELL).map(decode).unwrap_or_default()
+    }
+
+    /// `value` is that of [`GATE_CELL`].
+    pub fn decode(value: &[u8]) -> Option<GateState> {
+        postcard::from_bytes(value).ok()
+    }
+
+    pub fn is_shut(self) -> bool {
+        matches!(self, GateState::Reserved { .. } | GateState::Loading { .. })
+    }
+
+    pub fn is_loading(self) -> bool {
+        matches!(self, GateState::Loading { .. })
+    }
+
+    /// Whether `command` must be answered with [`Gate::refusal`]. The cluster's own keys are in no
+    /// backup, and a transaction that has locks already must be able to finish.
+    pub fn turns_away(self, command: &Command) -> bool {
+        let is_on_own_keys = || {
+            !command.keys.is_empty()
+                && command.keys.iter().all(Key::is_system)
+                && !Flush::is_command(command)
+        };
+        self.is_shut() && !is_on_own_keys() && !Step::cleans_up(command)
+    }
+}
+
+/// What one step of a look through a shard has found.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspection {
+    pub state: GateState,
+    pub contents: Contents,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Contents {
+    Empty,
+    /// Look on from this cell.
+    EmptySoFar(Bytes),
+    /// A flush or the sweep is still deleting cells, or a transaction holds a key. Restored keys
+    /// would be deleted too, or would take the old cells for their own.
+    Unsettled,
+    Keys,
+}
+
+impl Inspection {
+    pub fn from_reply(reply: &Reply) -> Option<Inspection> {
+        let Reply::Bulk(bytes) = reply else { return None };
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// Makes the commands for one shard's gate.
+pub struct Gate(Key);
+
+impl Gate {
+    pub fn new(shard: u16, shards: u16) -> Gate {
+        Gate(Key::hidden(Space::System, &tag_in_shard(shard, shards), b"restore"))
+    }
+
+    /// Answers an [`Inspection`]. `from` is empty at first.
+    pub fn inspect(&self, from: &[u8]) -> Command {
+        Command { read_only: true, ..self.command([&[kind::RESTORE, INSPECT], from].concat()) }
+    }
+
+    /// Answers OK, or an error if the gate is in neither state.
+    pub fn change(&self, from: GateState, to: GateState) -> Command {
+        let program = postcard::to_extend(&(from, to), vec![kind::RESTORE, CHANGE]);
+        self.command(program.expect("writing to memory cannot fail"))
+    }
+
+    /// Answers OK, or an error unless the gate is loading that restore.
+    pub fn write(&self, restore: u64, cells: Vec<(&[u8], &[u8])>) -> Command {
+        let mut program = vec![kind::RESTORE, WRITE];
+        program.put_bytes(&restore.to_be_bytes());
+        for (cell, value) in cells {
+            program.put_bytes(cell);
+            program.put_bytes(value);
+        }
+        self.command(program)
+    }
+
+    /// Whether it is one of those three. Its key is one that only nodes may name, so no client can
+    /// forge it.
+    pub fn is_command(command: &Command) -> bool {
+        command.program.first() == Some(&kind::RESTORE)
+            && matches!(&command.keys[..], [key] if key.is_system())
+    }
+
+    /// The encoded reply to a command that is turned away.
+    pub fn refusal() -> Bytes {
+        Reply::error(format!("TRYAGAIN {RESTORING}")).encode()
+    }
+
+    fn command(&self, program: Vec<u8>) -> Command {
+        Command { keys: vec![self.0.clone()], read_only: false, program: program.into() }
+    }
+}
+
+/// Runs a command of a [`Gate`]. `None` if it is malformed.
+pub(crate) fn run(
+    mut body: Reader,
+    cells: &dyn Cells,
+    stopwatch: Option<Stopwatch>,
+    allowance: &mut Allowance,
+) -> Option<Outcome> {
+    let state = GateState::of(cells);
+    let effects = match body.byte()? {
+        INSPECT => {
+            let inspection = Inspection { state, contents: inspect(body.0, cells, stopwatch) };
+            return Some(Outcome::answer(&Reply::Bulk(encode(&inspection))));
+        }
+        CHANGE => {
+            // It decides the fate of commands on all keys, so it must never be replayed among them.
+            allowance.insist_on_the_log();
+            let (from, to): (GateState, GateState) = postcard::from_bytes(body.0).ok()?;
+            // The feed cannot tell of a restore, so it must end here even if no cell was written.
+            let note = matches!(to, GateState::Done { .. }).then(|| Note::Restore.effect());
+            let change = (GATE_CELL.to_vec(), Some(encode(&to)));
+            match state {
+                _ if state == from => Some(note.into_iter().chain([change]).collect()),
+                _ => (state == to).then(Vec::new),
+            }
+        }
+        WRITE => match (state, body.bytes()?) {
+            (GateState::Loading { restore, .. }, id) if id == restore.to_be_bytes() => {
+                Some(write(body)?)
+            }
+            _ => None,
+        },
+        _ => return None,
+    };
+    Some(match effects {
+        Some(effects) => Outcome::Done { reply: Reply::OK.encode(), effects },
+        None => Outcome::answer(&Reply::error("ERR this restore is not the one under way")),
+    })
+}
+
+fn inspect(from: &[u8], cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Contents {
+    if Flush::under_way(cells).is_some() {
+        return Contents::Unsettled;
+    }
+    let mut found = None;
+    let walk = Walk { from, until: None, keys: INSPECTED_KEYS, stopwatch };
+    let next = walk.run(cells, &mut |_, _, header| {
+        if header.value != Value::Absent {
+            found = Some(Contents::Keys);
+        } else if header.holder.is_some() || header.claimant.is_some() {
+            found = Some(Contents::Unsettled);
+        }
+        found.is_none().then_some(0)
+    });
+    found.or(next.map(|next| Contents::EmptySoFar(next.into()))).unwrap_or_else(|| {
+        // This comes last, since only a key can become garbage, and now there is none.
+        let mut contents = Contents::Empty;
+        cells.scan_names(&[layout::GARBAGE_INDEX], &[layout::GARBAGE_INDEX + 1], &mut |_| {
+            contents = Contents::Unsettled;
+            false
+        });
+        contents
+    })
+}
+
+fn write(mut cells: Reader) -> Option<crate::Effects> {
+    let mut effects = vec![Note::Restore.effect()];
+    while !cells.0.is_empty() {
+        let (cell, value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
+        if TokenId::of_restored_cell(cell).is_some() {
+            token::life_ms(&value)?;
+        } else if let key = key_of(cell)?
+            && is_header(cell)
+        {
+            // The old shard's age means nothing here, so its timers stay behind and start afresh.
+            effects.extend(Header::decode(&value)?.timer.map(|timer| timer.effect(&key)));
+        }
+        effects.push((cell.to_vec(), Some(value)));
+    }
+    Some(effects)
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("writing to memory cannot fail").into()
+}
