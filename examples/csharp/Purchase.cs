@@ -1,7 +1,10 @@
 // A purchase that is safe to retry, with StackExchange.Redis.
 
+using System.Diagnostics;
 using StackExchange.Redis;
 
+// Half of a token's life. Once the token has gone, a repeat would be applied again.
+var repeatFor = TimeSpan.FromSeconds(int.Parse(Environment.GetEnvironmentVariable("ONCE_TTL_S") ?? "600") / 2.0);
 var url = new Uri(Environment.GetEnvironmentVariable("REDIS_URL") ?? "redis://127.0.0.1:7001");
 var options = new ConfigurationOptions
 {
@@ -41,20 +44,25 @@ Check((long)await store.StringGetAsync(gold), 30);
 Check((long)await store.HashGetAsync(items, "sword"), 1);
 Console.WriteLine("StackExchange.Redis: ordered twice, paid once");
 
-// The order's id is the ONCE token, so however often this is sent, the player pays once.
+// The order's id is the ONCE token, so the player pays once however often this sends it.
 async Task<long> Buy(string order, string item, int price)
 {
-    for (var attempt = 1; ; attempt++)
+    var watch = Stopwatch.StartNew();
+    var last = "";
+    for (var tries = 0; tries < 20 && watch.Elapsed < repeatFor; tries++)
     {
         try
         {
             return (long)await store.ExecuteAsync("ONCE", order, "EVAL", script, 2, gold, items, item, price);
         }
-        catch (Exception error) when (IsWorthRetrying(error) && attempt < 20)
+        catch (Exception error) when (IsWorthRetrying(error))
         {
+            last = error.Message;
             await Task.Delay(200);
         }
     }
+    // TRYAGAIN speaks only of its own send. An earlier one may have been applied.
+    throw new TimeoutException($"{order} may or may not have gone through; its last send got: {last}");
 }
 
 static bool IsWorthRetrying(Exception error) =>

@@ -16,17 +16,24 @@ import (
 
 var script = must(os.ReadFile("../buy.lua"))
 
-// The order's id is the ONCE token, so however often this is sent, the player pays once.
+// Half of a token's life. Once the token has gone, a repeat would be applied again.
+var repeatFor = must(time.ParseDuration(cmp.Or(os.Getenv("ONCE_TTL_S"), "600")+"s")) / 2
+
+// The order's id is the ONCE token, so the player pays once however often this sends it.
 func buy(ctx context.Context, store *redis.Client, order, player, item string, price int) (left int, err error) {
 	wallet, inventory := "{"+player+"}:gold", "{"+player+"}:items"
-	for range 20 {
+	// The library's own repeats end with the context too.
+	ctx, cancel := context.WithTimeout(ctx, repeatFor)
+	defer cancel()
+	for tries := 0; tries < 20 && ctx.Err() == nil; tries++ {
 		left, err = store.Do(ctx, "ONCE", order, "EVAL", script, 2, wallet, inventory, item, price).Int()
 		if !worthRetrying(err) {
-			break
+			return left, err
 		}
 		time.Sleep(200 * time.Millisecond)
 	}
-	return left, err
+	// TRYAGAIN speaks only of its own send. An earlier one may have been applied.
+	return 0, fmt.Errorf("%s may or may not have gone through; its last send got: %v", order, err)
 }
 
 func worthRetrying(err error) bool {

@@ -5,11 +5,13 @@
                                                          all writes first
     python3 compare.py REDIS_URL ONETRIP_URL --repair    also copies those keys again
 
+With --back, Onetrip is taken to be right, and it is the Redis that --repair changes.
+
 It exits with 1 if it listed anything. It needs redis-py.
 """
 
 import sys
-from itertools import islice
+from itertools import compress, islice
 
 import redis
 
@@ -98,36 +100,53 @@ def copy_again(target, key, description, value):
         ask(target, commands[first : first + KEYS_AT_ONCE])
 
 
-def differences(source, target, repairs):
+def differences(source, target, names, repairs):
     for keys in batches(source):
         theirs, ours = describe(source, keys), describe(target, keys)
         values = zip(contents(source, keys, theirs), contents(target, keys, ours))
+        differing = []
         for key, there, here, (their_value, our_value) in zip(keys, theirs, ours, values):
             is_close = abs(there[2] - here[2]) < EXPIRY_SLACK_MS
             expires_alike = (there[2] < 0) == (here[2] < 0) and is_close
             if there[:2] != here[:2] or their_value != our_value or not expires_alike:
-                yield (
-                    f"{key!r} differs: type, size and expiry are {there} in Redis, "
-                    f"and {here} in Onetrip"
-                )
-                if repairs:
-                    copy_again(target, key, there, their_value)
+                differing.append((key, there, here, their_value))
+        # Keys go on expiring when writes have stopped. One that is still there was read whole.
+        found = ask(source, [("EXISTS", key) for key, *_ in differing])
+        for key, there, here, their_value in compress(differing, found):
+            yield (
+                f"{key!r} differs: type, size and expiry are {there} in {names[0]}, "
+                f"and {here} in {names[1]}"
+            )
+            if repairs:
+                copy_again(target, key, there, their_value)
     for keys in batches(target):
         found = ask(source, [("EXISTS", key) for key in keys])
-        for key in [key for key, exists in zip(keys, found) if not exists]:
-            yield f"{key!r} is only in Onetrip"
+        extra = [key for key, exists in zip(keys, found) if not exists]
+        for key, left_ms in zip(extra, ask(target, [("PTTL", key) for key in extra])):
+            if left_ms == -1 or left_ms >= EXPIRY_SLACK_MS:
+                yield f"{key!r} is only in {names[1]}"
             if repairs:
                 target.delete(key)
 
 
-urls = [url for url in sys.argv[1:] if url != "--repair"]
-stores = [redis.from_url(url, socket_timeout=15, protocol=2) for url in urls]
-if len(stores) not in (1, 2):
-    sys.exit(__doc__)
-findings = 0
-repairs = "--repair" in sys.argv
-for finding in misfits(*stores) if len(stores) == 1 else differences(*stores, repairs=repairs):
-    findings += 1
-    print(finding)
-print(f"{stores[0].dbsize()} keys in Redis, {findings} findings")
-sys.exit(findings > 0)
+def main(arguments):
+    urls = [url for url in arguments if url not in ("--repair", "--back")]
+    stores = [redis.from_url(url, socket_timeout=15, protocol=2) for url in urls]
+    if len(stores) == 1:
+        found = misfits(*stores)
+    elif len(stores) == 2:
+        order = -1 if "--back" in arguments else 1
+        names = ["Redis", "Onetrip"][::order]
+        found = differences(*stores[::order], names, repairs="--repair" in arguments)
+    else:
+        return __doc__
+    findings = 0
+    for finding in found:
+        findings += 1
+        print(finding)
+    print(f"{stores[0].dbsize()} keys in Redis, {findings} findings")
+    return findings > 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

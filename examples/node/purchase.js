@@ -7,20 +7,31 @@ import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
 const BUY = readFileSync("../buy.lua", "utf8");
-const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001", { commandTimeout: 15_000 });
+// Half of a token's life. Once the token has gone, a repeat would be applied again.
+const REPEAT_FOR_MS = (Number(process.env.ONCE_TTL_S ?? 600) * 1000) / 2;
+const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001", {
+  commandTimeout: 15_000,
+  socketTimeout: 15_000,
+  // Otherwise ioredis sends old commands when it reconnects, even those that have timed out.
+  autoResendUnfulfilledCommands: false,
+  maxRetriesPerRequest: 0,
+});
 
-// The order's id is the ONCE token, so however often this is sent, the player pays once. That matters
-// even without this loop: ioredis sends unanswered commands again by itself when it reconnects.
+// The order's id is the ONCE token, so the player pays once however often this sends it.
 async function buy(order, player, item, price) {
-  for (let attempt = 1; ; attempt++) {
+  const deadline = performance.now() + REPEAT_FOR_MS;
+  let last;
+  for (let tries = 0; tries < 20 && performance.now() < deadline; tries++) {
     try {
       return await store.call("ONCE", order, "EVAL", BUY, 2, `{${player}}:gold`, `{${player}}:items`, item, price);
     } catch (error) {
-      const worthRetrying = error.name !== "ReplyError" || /^(TRYAGAIN|UNKNOWN)/.test(error.message);
-      if (!worthRetrying || attempt === 20) throw error;
+      if (error.name === "ReplyError" && !/^(TRYAGAIN|UNKNOWN)/.test(error.message)) throw error;
+      last = error.message;
       await sleep(200);
     }
   }
+  // TRYAGAIN speaks only of its own send. An earlier one may have been applied.
+  throw new Error(`${order} may or may not have gone through; its last send got: ${last}`);
 }
 
 const player = randomUUID();

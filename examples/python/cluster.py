@@ -6,15 +6,22 @@ import uuid
 from pathlib import Path
 
 import redis
+from redis.backoff import NoBackoff
 from redis.exceptions import RedisClusterException, TryAgainError
+from redis.retry import Retry
 
 BUY = Path("../buy.lua").read_text()
 SECONDS = float(os.environ.get("SECONDS_TO_SHOP", 1))
+# Half of a token's life. Once the token has gone, a repeat would be applied again.
+REPEAT_FOR_S = float(os.environ.get("ONCE_TTL_S", 600)) / 2
 url = os.environ.get("REDIS_URL", "redis://127.0.0.1:7001")
-store = redis.RedisCluster.from_url(url, decode_responses=True)
+# The library's own repeats are turned off, since they know of no such limit.
+store = redis.RedisCluster.from_url(
+    url, decode_responses=True, socket_timeout=15, retry=Retry(NoBackoff(), 0))
 
 
 def until_answered(send):
+    deadline = time.monotonic() + REPEAT_FOR_S
     for _ in range(100):
         try:
             return send()
@@ -24,7 +31,9 @@ def until_answered(send):
             if not str(error).startswith(("TRYAGAIN", "UNKNOWN", "TTL exhausted")):
                 raise
         time.sleep(0.2)
-    raise TimeoutError("it may or may not have gone through; send it again later")
+        if time.monotonic() > deadline:
+            break
+    raise TimeoutError("it may or may not have gone through")
 
 
 def once(token, key, *command):

@@ -7,9 +7,17 @@ import uuid
 from pathlib import Path
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
+# Half of a token's life. Once the token has gone, a repeat would be applied again.
+REPEAT_FOR_S = float(os.environ.get("ONCE_TTL_S", 600)) / 2
 url = os.environ.get("REDIS_URL", "redis://127.0.0.1:7001")
-store = redis.Redis.from_url(url, decode_responses=True, socket_timeout=15)
+# The library's own repeats are turned off, since they know of no such limit. The feed shows every
+# key of the store, and so values that are not UTF-8.
+store = redis.Redis.from_url(
+    url, decode_responses=True, encoding_errors="surrogateescape", socket_timeout=15,
+    retry=Retry(NoBackoff(), 0))
 GAME = uuid.uuid4().hex[:8]  # So that one run does not meet the keys of another.
 BOARD = f"{GAME}:board"
 
@@ -18,6 +26,9 @@ BUY = Path("../buy.lua").read_text()
 # KEYS: the seller's gold and items, the buyer's gold and items, and the receipt. The players are in
 # different shards, and it still happens entirely or not at all.
 TRADE = """
+if not ARGV[2]:match('^%d+$') or #ARGV[2] > 14 then
+  return redis.error_reply('PRICE not a whole number of gold')
+end
 local item, price = ARGV[1], tonumber(ARGV[2])
 if tonumber(redis.call('HGET', KEYS[2], item) or 0) < 1 then
   return redis.error_reply('SOLD the seller has none')
@@ -35,6 +46,7 @@ return redis.call('DECRBY', KEYS[3], price)
 
 def send(*command):
     """Sends a command until it is answered. That is safe for a read, and for a write under ONCE."""
+    deadline = time.monotonic() + REPEAT_FOR_S
     for _ in range(50):
         try:
             return store.execute_command(*command)
@@ -44,7 +56,9 @@ def send(*command):
             if not str(error).startswith(("TRYAGAIN", "UNKNOWN")):
                 raise
         time.sleep(0.2)
-    raise TimeoutError(f"no answer to {command[:2]}; send it again later")
+        if time.monotonic() > deadline:
+            break
+    raise TimeoutError(f"{command[:2]} may or may not have gone through")
 
 
 def gold(player):
@@ -59,7 +73,8 @@ def win_match(match, player, points, reward):
     """A leaderboard is everybody's key. Writing it by itself keeps the player's own write to
     one round trip."""
     send("ONCE", f"{GAME}-{match}", "INCRBY", gold(player), reward)
-    send("ONCE", f"{GAME}-{match}-score", "ZINCRBY", BOARD, points, player)
+    # A token belongs to its key's tag, and all of a match's winners write to this one.
+    send("ONCE", f"{GAME}-{match}-score-{player}", "ZINCRBY", BOARD, points, player)
 
 
 def buy(order, player, item, price):
@@ -78,19 +93,27 @@ class Auditor:
 
     def __init__(self):
         self.cursor = send("FEED", "NOW")  # A real one would save this along with its books.
-        self.wallets, self.scores, self.suspects = {}, {}, []
+        self.wallets, self.scores, self.suspects, self.unreadable = {}, {}, [], []
 
     def catch_up(self):
         end = send("FEED", "NOW")
         while self.cursor != end:
-            self.cursor, changes = send("FEED", "READ", self.cursor, "BLOCK", 1000, "UNTIL", end)
-            for change in changes:
-                self.note(dict(zip(change[::2], change[1::2])))
+            cursor, changes = send("FEED", "READ", self.cursor, "BLOCK", 1000, "UNTIL", end)
+            for words in changes:
+                change = dict(zip(words[::2], words[1::2]))
+                try:
+                    self.note(change)
+                except (ValueError, KeyError, TypeError):
+                    # Junk in one key must not keep the auditor from all the changes behind it.
+                    self.unreadable.append(change)
+            self.cursor = cursor
 
     def note(self, change):
         key, kind = change["key"], change["change"]
         if kind == "set" and key.startswith(f"{GAME}:gold:"):
             self.wallets[key] = int(change["value"])
+        elif kind in ("del", "expired"):
+            self.wallets.pop(key, None)
         elif kind == "zadd" and key == BOARD:
             self.scores[change["member"]] = float(change["score"])
         elif kind == "set" and key.startswith(f"{GAME}:receipt:"):

@@ -9,6 +9,9 @@ use std::time::{Duration, Instant};
 use onetrip_client::{Client, Error, Options, Pipeline, Reply};
 
 const BUY: &str = "
+    if not ARGV[2]:match('^%d+$') or #ARGV[2] > 14 then
+        return redis.error_reply('PRICE not a whole number of gold')
+    end
     local price = tonumber(ARGV[2])
     if tonumber(redis.call('GET', KEYS[1]) or 0) < price then
         return redis.error_reply('POOR not enough gold')
@@ -16,7 +19,11 @@ const BUY: &str = "
     redis.call('HINCRBY', KEYS[2], ARGV[1], 1)
     return redis.call('DECRBY', KEYS[1], price)";
 
-/// The order's id is the token, so however often this is repeated, the player pays once.
+/// Half of a token's life, with the default `once_ttl_s`. Once the token has gone, a repeat would
+/// be applied again.
+const REPEAT_FOR: Duration = Duration::from_secs(300);
+
+/// The order's id is the token, so the player pays once however often this sends it.
 async fn buy(
     store: &Pipeline,
     order: &str,
@@ -25,14 +32,16 @@ async fn buy(
     price: &str,
 ) -> Result<Reply, Error> {
     let (wallet, inventory) = (format!("{{{player}}}:gold"), format!("{{{player}}}:items"));
-    let mut attempts = 0;
-    loop {
+    let began = Instant::now();
+    for _ in (0..10).take_while(|_| began.elapsed() < REPEAT_FOR) {
         match store.once(order, &["EVAL", BUY, "2", &wallet, &inventory, item, price]).await {
-            Err(Error::TryAgain(_) | Error::Unknown(_)) if attempts < 10 => attempts += 1,
-            for_cluster => return for_cluster,
+            Err(Error::TryAgain(_) | Error::Unknown(_)) => {}
+            answer => return answer,
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    // TRYAGAIN speaks only of its own send. An earlier one may have been applied.
+    Err(Error::Unknown("the order may or may not have gone through"))
 }
 
 #[tokio::main]

@@ -16,10 +16,16 @@ import (
 
 var script = must(os.ReadFile("../buy.lua"))
 
+// Half of a token's life. Once the token has gone, a repeat would be applied again.
+var repeatFor = must(time.ParseDuration(cmp.Or(os.Getenv("ONCE_TTL_S"), "600")+"s")) / 2
+
 // Sends a command until it is answered. The library does not know ONCE, so it is told where the key is.
 // Otherwise it would pick a node by the token, which works too but may cost a hop.
 func send(ctx context.Context, store *redis.ClusterClient, keyPosition int8, args ...any) int {
-	for range 100 {
+	// The library's own repeats end with the context too.
+	ctx, cancel := context.WithTimeout(ctx, repeatFor)
+	defer cancel()
+	for tries := 0; tries < 100 && ctx.Err() == nil; tries++ {
 		command := redis.NewCmd(ctx, args...)
 		command.SetFirstKeyPos(keyPosition)
 		err := store.Process(ctx, command)
@@ -29,7 +35,7 @@ func send(ctx context.Context, store *redis.ClusterClient, keyPosition int8, arg
 		}
 		time.Sleep(200 * time.Millisecond)
 	}
-	log.Fatal("it may or may not have gone through; send it again later")
+	log.Fatal("it may or may not have gone through")
 	return 0
 }
 
