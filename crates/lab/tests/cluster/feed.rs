@@ -1,10 +1,14 @@
 //! The change feed, through `onetrip feed` and through the Redis protocol.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use onetrip_lab::feed::{Change, Consumer, Copy, Held, read_store};
+use onetrip_lab::process::{binary, spawn_tied};
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 use rand::prelude::*;
@@ -298,7 +302,7 @@ fn a_cursor_is_good_after_a_crash_that_follows_it_at_once() {
     let (node, absent) = (&cluster.names()[0], consumer(&cluster, "cursor"));
     let cursor = text(&cluster.insist(node, &["FEED", "NOW"]));
     cluster.apply(Fault::kill([node]));
-    std::fs::write(&absent.cursor, cursor).unwrap();
+    fs::write(&absent.cursor, cursor).unwrap();
     cluster.apply(Fault::start([node]));
     let written = write_much(&cluster, node);
     assert_eq!(read(&cluster, node, &absent).len(), written);
@@ -310,7 +314,7 @@ fn a_cursor_that_is_too_old_foreign_or_from_before_a_restore_is_refused() {
     let (node, slow) = (&cluster.names()[0], consumer(&cluster, "cursor"));
     read(&cluster, node, &slow);
     write_much(&cluster, node);
-    let cursor = std::fs::read_to_string(&slow.cursor).unwrap();
+    let cursor = fs::read_to_string(&slow.cursor).unwrap();
     eventually("the log is given up", || {
         cluster.insist(node, &["FEED", "READ", &cursor]).is_error("FEEDGAP").then_some(())
     });
@@ -328,4 +332,41 @@ fn a_cursor_that_is_too_old_foreign_or_from_before_a_restore_is_refused() {
         &Consumer { backup: Some(backup), ..consumer(&other, "new") },
         "another cluster",
     );
+}
+
+#[test]
+fn a_cursor_from_beyond_the_logs_end_is_refused() {
+    let cluster = TestCluster::on("single-node");
+    let (node, ahead) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    let (data, copy) = (cluster.node(node).data, cluster.dir().join("copy"));
+    cluster.apply(Fault::term([node]));
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.apply(Fault::start([node]));
+    // Each adds an entry to every log, and the restart below adds only a few.
+    let cursor = (0..50).map(|_| text(&cluster.insist(node, &["FEED", "NOW"]))).last().unwrap();
+    fs::write(&ahead.cursor, &cursor).unwrap();
+
+    cluster.apply(Fault::kill([node]));
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+    cluster.apply(Fault::start([node]));
+    assert!(cluster.insist(node, &["SET", "gold", "7"]).is_ok());
+    assert_refused(&cluster, node, &ahead, "beyond the end");
+    let reply = cluster.insist(node, &["FEED", "READ", &cursor]);
+    assert!(reply.is_error("FEEDGAP"), "{reply}");
+}
+
+#[test]
+fn a_cursor_passes_no_change_that_a_dead_consumer_left_unused() {
+    let cluster = TestCluster::on("single-node");
+    let (node, dying) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    read(&cluster, node, &dying);
+    assert!(cluster.insist(node, &["MSET", "{a}1", "1", "{a}2", "1", "{a}3", "1"]).is_ok());
+
+    let mut command = Command::new(binary("onetrip").unwrap());
+    command.args(["feed", "--at", &cluster.node(node).resp, "--cursor"]).arg(&dying.cursor);
+    command.stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut tool = spawn_tied(command).unwrap();
+    BufReader::new(tool.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    assert!(!tool.wait().unwrap().success());
+    assert_eq!(read(&cluster, node, &dying).len(), 3);
 }

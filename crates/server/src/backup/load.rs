@@ -8,7 +8,7 @@
 //! 3. It sets the gate to *done*, which lets users in.
 //!
 //! So users see an empty shard, a refusal, or all of the shard's part of the backup. The gates show
-//! how far a restore had got when it broke off, and another of the same file takes it up from there.
+//! how far a restore had got when it broke off, and another of the same file carries on from there.
 
 use std::time::{Duration, Instant};
 

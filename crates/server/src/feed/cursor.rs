@@ -8,6 +8,14 @@ use onetrip_protocol::ids::{Index, ShardId};
 /// Begins the error that tells a consumer that it cannot go on without missing changes.
 pub const GAP: &str = "FEEDGAP";
 
+/// The error for a cursor whose place in `shard` is one that the log has never reached.
+pub fn beyond_the_log(shard: ShardId) -> String {
+    format!(
+        "{GAP} this cursor is beyond the end of the log of shard {shard}, so the cluster has gone \
+         back to an earlier copy of its disks. Start again from a new backup, or from now"
+    )
+}
+
 const PREFIX: &str = "feed1";
 
 /// For each of a run of shards, the last log entry whose changes the consumer has had.

@@ -40,6 +40,8 @@ pub struct Gathered {
     pub has_more: bool,
     /// A shard that nobody could serve. The cursor stays where it was in that one.
     pub unreachable: Option<ShardId>,
+    /// The shards in which the cursor is ahead of every replica that answered.
+    pub ahead_in: Vec<ShardId>,
 }
 
 /// One shard, on its way from node to node.
@@ -50,6 +52,8 @@ struct Search {
     compacted_in: Vec<Region>,
     /// A node that is up did not answer, and may have them.
     is_in_doubt: bool,
+    /// A replica has not got as far as the cursor.
+    is_ahead: bool,
 }
 
 /// Moves `cursor` past the changes that it returns, and no further than `until`.
@@ -69,6 +73,7 @@ pub async fn gather(
             asked: vec![],
             compacted_in: vec![],
             is_in_doubt: false,
+            is_ahead: false,
         })
     };
     let mut searches: Vec<_> = cursor.shards().filter_map(search).collect();
@@ -78,14 +83,19 @@ pub async fn gather(
     while !searches.is_empty() {
         let mut by_node = BTreeMap::<NodeId, Vec<Search>>::new();
         for search in searches.drain(..) {
-            let may_wait =
-                gathered.count > 0 && began.elapsed() > HOLD_BACK && search.compacted_in.is_empty();
+            let may_wait = gathered.count > 0
+                && began.elapsed() > HOLD_BACK
+                && search.compacted_in.is_empty()
+                && !search.is_ahead;
             match search.next_node(&feed.server, &node_state, map).filter(|_| !may_wait) {
                 Some(node) => by_node.entry(node).or_default().push(search),
                 None if search.is_lost(map) => {
                     return Err(fell_behind(feed, search.wanted.shard));
                 }
-                None => gathered.unreachable = Some(search.wanted.shard),
+                None => {
+                    gathered.unreachable = Some(search.wanted.shard);
+                    gathered.ahead_in.extend(search.is_ahead.then_some(search.wanted.shard));
+                }
             }
         }
         let mut calls = JoinSet::new();
@@ -115,6 +125,14 @@ pub async fn gather(
                     Some(Progress::Restored) => return Err(restored()),
                     Some(Progress::Compacted) => {
                         search.compacted_in.extend(map.node(node).map(|node| node.region))
+                    }
+                    Some(Progress::Behind { keeps_up }) => {
+                        search.is_ahead = true;
+                        // The others need then only confirm the cursor. Changes from them would
+                        // keep it ahead of this region.
+                        if keeps_up {
+                            search.wanted.through = search.wanted.after;
+                        }
                     }
                     Some(Progress::Unable) => {}
                     None => search.is_in_doubt = true,

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use cursor::{Cursor, GAP};
+pub use cursor::{Cursor, GAP, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
 pub use shared::Feed;
 use tokio::time::{Instant, sleep_until};
@@ -108,10 +108,13 @@ async fn read(
     let (began, mut wait) = (Instant::now(), LEAST_WAIT);
     loop {
         let asked = Instant::now();
-        let Gathered { changes, count, has_more, unreachable } = {
+        let Gathered { changes, count, has_more, unreachable, ahead_in } = {
             let _permit = feed.readers.acquire().await.expect("it is never closed");
             gather::gather(feed, &mut cursor, options.until.as_ref(), options.count).await?
         };
+        if !ahead_in.is_empty() {
+            now::check_is_within_log(feed, &cursor, &ahead_in).await?;
+        }
         if !has_more {
             sleep_until(asked + if count > 0 { LEAST_WAIT } else { wait }).await;
             wait = (2 * wait).min(LONGEST_WAIT);

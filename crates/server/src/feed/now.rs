@@ -6,7 +6,7 @@
 //! the transactions that hold locks, and then has each leader commit an entry, the *fence*, behind
 //! all that it has run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onetrip_client::Client;
@@ -16,12 +16,13 @@ use onetrip_protocol::ids::{Index, ShardId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Cursor, Feed};
+use super::{Cursor, Feed, beyond_the_log};
 use crate::node::{Answer, Question, Server, ask_all};
 
 /// Long enough for an election, and for the lock of a dead gateway to be released.
 const KEEP_TRYING: Duration = Duration::from_secs(10);
 const TRY_EVERY: Duration = Duration::from_millis(50);
+const CHECK_WITHIN: Duration = Duration::from_secs(2);
 
 pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
     let server = &feed.server;
@@ -34,7 +35,7 @@ pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
         let scans =
             (0..client.map().shards()).map(|shard| outlast_transactions(client.clone(), shard));
         JoinSet::from_iter(scans).join_all().await;
-        fence_all(server, client.map().shards()).await
+        fence_all(server, &Vec::from_iter(0..client.map().shards())).await
     };
     match timeout(KEEP_TRYING, find).await {
         Ok(indexes) => Ok(Cursor::new(client.map().cluster, indexes)),
@@ -69,18 +70,35 @@ async fn outlast_transactions(client: Client, shard: ShardId) {
     }
 }
 
-/// The index of a committed fence in each shard.
-async fn fence_all(server: &Server, shards: u16) -> Vec<Index> {
-    let mut fences = vec![None; shards.into()];
+/// Fails if the cursor is beyond the end of one of these shards' logs. A replica that is behind it
+/// may merely lag, but a fence is behind every entry that was ever committed.
+pub async fn check_is_within_log(
+    feed: &Feed,
+    cursor: &Cursor,
+    shards: &[ShardId],
+) -> Result<(), Reply> {
+    let find = async {
+        let _permit = feed.finders.acquire().await.expect("it is never closed");
+        fence_all(&feed.server, shards).await
+    };
+    // Without a fence nothing is known, and the cursor stays where it is.
+    let fences = timeout(CHECK_WITHIN, find).await.unwrap_or_default();
+    match shards.iter().zip(fences).find(|&(&shard, fence)| cursor.index(shard) >= Some(fence)) {
+        Some((&shard, _)) => Err(Reply::error(beyond_the_log(shard))),
+        None => Ok(()),
+    }
+}
+
+/// The index of a committed fence in each of `shards`.
+async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Index> {
+    let mut fences = BTreeMap::new();
     loop {
-        let missing = (0..shards).filter(|&shard| fences[usize::from(shard)].is_none()).collect();
+        let missing = shards.iter().copied().filter(|shard| !fences.contains_key(shard)).collect();
         for answer in ask_all(server, Question::Fence(missing)).await.into_values() {
             let Answer::Fences(committed) = answer else { continue };
-            committed
-                .into_iter()
-                .for_each(|(shard, index)| fences[usize::from(shard)] = Some(index));
+            fences.extend(committed);
         }
-        if let Some(indexes) = fences.iter().copied().collect() {
+        if let Some(indexes) = shards.iter().map(|shard| fences.get(shard).copied()).collect() {
             return indexes;
         }
         sleep(TRY_EVERY).await;

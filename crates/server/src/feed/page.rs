@@ -49,6 +49,9 @@ pub enum Progress {
     Compacted,
     /// The next entry is part of a restore.
     Restored,
+    /// It has not committed the entry that the cursor is at. If it `keeps_up`, it soon will, unless
+    /// there is no such entry.
+    Behind { keeps_up: bool },
     /// It has no replica, or one that has nothing new and may well be behind.
     Unable,
 }
@@ -70,6 +73,10 @@ impl PageRequest {
             let (done, found) = oneshot::channel::<Found>();
             finding.push(found);
             let Ok(recent) = recent.await else { continue };
+            if recent.committed < wanted.after {
+                _ = done.send(Err(Progress::Behind { keeps_up: recent.keeps_up }));
+                continue;
+            }
             let last = recent.committed.min(wanted.through);
             if last <= wanted.after && last < wanted.through && !recent.keeps_up {
                 continue;

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufReader, Write};
+use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,6 +11,7 @@ use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::restore;
 use onetrip_protocol::ids::ShardId;
 
+use super::{Output, UNDELIVERED};
 use crate::backup::file::{Reader, Summary};
 use crate::cli::feed_json::Changes;
 use crate::cli::restore::{read_file, survey};
@@ -30,7 +31,7 @@ fn summary(path: &Path) -> Result<Summary> {
 }
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
-pub fn print(path: &Path, cursor: &Cursor, out: &mut impl Write) -> Result<()> {
+pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
     let (plan, _) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut printer = Printer {
         cursor,
@@ -73,12 +74,12 @@ impl Printer<'_> {
         });
     }
 
-    fn flush(&mut self, out: &mut impl Write) -> Result<()> {
+    fn flush(&mut self, out: &mut Output) -> Result<()> {
         let (mut rest, mut lines) = (&self.encoded[..], Vec::new());
         while !rest.is_empty() {
             Changes::new(&mut rest).convert(&mut lines)?;
         }
         self.encoded.clear();
-        out.write_all(&lines).and_then(|()| out.flush()).context("cannot write the changes")
+        out.write_lines(&lines).context(UNDELIVERED)
     }
 }

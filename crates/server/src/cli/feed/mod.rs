@@ -1,22 +1,26 @@
 //! `onetrip feed`.
 //!
-//! The cursor is saved only after the changes before it have been written out. So however the
-//! program ends, the next run skips nothing, and it repeats something only if this one was killed
-//! outright.
+//! The cursor is saved only after the changes before it have been [delivered](Output::deliver). So
+//! however the program ends, the next run skips nothing. It repeats something only if this one was
+//! killed outright, or its reader went away.
 
 mod contents;
+mod output;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
+use self::output::Output;
+use super::backup::folder_of;
 use super::connection::{Connection, Rejection, Target};
 use super::progress::Notice;
-use crate::feed::{Cursor, GAP};
+use crate::feed::{Cursor, GAP, beyond_the_log};
 
 /// How long the node may wait for changes, and so about how long a signal takes to be noticed.
 const BLOCK_MS: &str = "200";
@@ -27,6 +31,7 @@ const KEEP_TRYING: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The exit code that says that the cursor is of no more use.
 const EXIT_GAP: u8 = 3;
+const UNDELIVERED: &str = "cannot write the changes";
 
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
@@ -67,7 +72,8 @@ pub fn run(args: Args) -> Result<u8> {
 }
 
 fn print(args: &Args) -> Result<()> {
-    let (mut source, mut out) = (Source::connect(args)?, io::stdout().lock());
+    let mut source = Source::connect(args)?;
+    let mut out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
     let share = |cursor: Cursor| match args.part {
         Some((part, parts)) => cursor.split(parts).map(|mut all| all.swap_remove(part - 1)),
         None => Ok(cursor),
@@ -79,6 +85,7 @@ fn print(args: &Args) -> Result<()> {
             // A backup that cannot be gone on from is refused before any of it is printed.
             source.keep_trying(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
             contents::print(backup, &cursor, &mut out)?;
+            out.deliver().context(UNDELIVERED)?;
             save(&args.cursor, &cursor)?;
             cursor
         }
@@ -92,8 +99,17 @@ fn print(args: &Args) -> Result<()> {
         }
     };
     let end = if args.follow { None } else { Some(source.keep_trying(Connection::feed_now)?) };
+    // In one history, the log never ends before a place that it has reached.
+    if let Some((shard, _)) = end.as_ref().and_then(|end| {
+        cursor.shards().find(|&(shard, index)| {
+            end.cluster == cursor.cluster && end.index(shard).is_some_and(|fence| fence <= index)
+        })
+    }) {
+        bail!(beyond_the_log(shard));
+    }
     stop_on_signals();
     let outcome = print_from(&mut source, &mut cursor, end, &args.cursor, &mut out);
+    out.deliver().context(UNDELIVERED)?;
     outcome.and(save(&args.cursor, &cursor))
 }
 
@@ -103,7 +119,7 @@ fn print_from(
     cursor: &mut Cursor,
     end: Option<Cursor>,
     path: &Path,
-    out: &mut impl Write,
+    out: &mut Output,
 ) -> Result<()> {
     let until = end.as_ref().map(Cursor::to_string);
     let mut options = vec!["BLOCK", BLOCK_MS];
@@ -115,7 +131,7 @@ fn print_from(
                 Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
                 page => page?,
             };
-        out.write_all(&lines).and_then(|()| out.flush()).context("cannot write the changes")?;
+        out.write_lines(&lines).context(UNDELIVERED)?;
         if std::mem::replace(cursor, next) != *cursor {
             moved_at = Instant::now();
         }
@@ -129,6 +145,7 @@ fn print_from(
             );
         }
         if saved != *cursor && saved_at.elapsed() >= SAVE_EVERY {
+            out.deliver().context(UNDELIVERED)?;
             save(path, cursor)?;
             (saved, saved_at) = (cursor.clone(), Instant::now());
         }
@@ -188,7 +205,7 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
 }
 
 /// Replaces the file in one step, so that it always holds a whole cursor.
-pub(super) fn save(path: &Path, cursor: &Cursor) -> Result<()> {
+fn save(path: &Path, cursor: &Cursor) -> Result<()> {
     let partial = path.with_added_extension("partial");
     let write = || {
         let mut file = File::create(&partial)?;
@@ -198,8 +215,7 @@ pub(super) fn save(path: &Path, cursor: &Cursor) -> Result<()> {
         fs::rename(&partial, path)?;
         // An older cursor that came back after a power loss would only repeat changes, but none
         // would skip them.
-        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        if is_first { File::open(dir)?.sync_all() } else { Ok(()) }
+        if is_first { File::open(folder_of(path))?.sync_all() } else { Ok(()) }
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
