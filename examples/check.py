@@ -109,7 +109,7 @@ class Game(unittest.TestCase):
     def test_no_script_takes_a_price_that_is_not_a_whole_amount(self):
         game = self.game
         game.win_match("match", "ana", 1, 100)
-        game.win_match("match", "bo", 1, 100)
+        game.win_match("rematch", "bo", 1, 100)
         game.buy("order", "ana", "sword", 70)
         keys = [game.gold("ana"), game.items("ana"), game.gold("bo"), game.items("bo")]
         readme = dict(re.findall(r"^(BUY|TRADE)='(.*?)'$", (HERE / "../README.md").read_text(),

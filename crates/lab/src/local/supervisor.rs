@@ -331,6 +331,9 @@ fn plan_bootstrap_if_nothing_is_left(dir: &Path, members: &[Member]) -> Result<(
         fs::read_dir(&member.node.data).is_ok_and(|mut files| files.next().is_some())
     };
     if members.iter().all(|member| member.node.pid.is_none() && !has_data(member)) {
+        for member in members {
+            _ = fs::remove_file(member.node.config.with_added_extension("grown"));
+        }
         fs::write(dir.join(BOOTSTRAP_DUE), "")?;
     }
     Ok(())

@@ -343,7 +343,7 @@ fn a_cursor_from_beyond_the_logs_end_is_refused() {
     assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
     cluster.apply(Fault::start([node]));
     // Each adds an entry to every log, and the restart below adds only a few.
-    let cursor = (0..50).map(|_| text(&cluster.insist(node, &["FEED", "NOW"]))).last().unwrap();
+    let [.., cursor] = [(); 50].map(|()| text(&cluster.insist(node, &["FEED", "NOW"])));
     fs::write(&ahead.cursor, &cursor).unwrap();
 
     cluster.apply(Fault::kill([node]));

@@ -11,7 +11,8 @@
 //! has a new disk id, and so joins like any other new node.
 //!
 //! In case the operator is mistaken, a bootstrap node listens for a while before it says that it
-//! knows of no cluster, and does not say so while a peer speaks of one.
+//! knows of no cluster, and does not say so while a peer speaks of one, or while it has a note
+//! that its cluster gained other nodes.
 
 use serde::{Deserialize, Serialize};
 

@@ -21,6 +21,9 @@ pub struct NodeSettings {
     /// It has set data aside, so a cluster exists. Even if every node did that at once, they must
     /// not create an empty one and answer from it.
     pub has_lost_data: bool,
+    /// The name of a file which says that its cluster gained other nodes. The cluster may live on
+    /// in those, however empty the bootstrap nodes are.
+    pub grown_note: Option<String>,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
     /// Between heartbeats when there is no news.
@@ -49,6 +52,7 @@ impl NodeSettings {
             region,
             bootstrap_config,
             has_lost_data: false,
+            grown_note: None,
             shards_on_disk: Vec::new(),
             heartbeat_us: 500_000,
             news_gap_us: 100_000,

@@ -10,6 +10,7 @@ use indicatif::HumanBytes;
 use super::connection::{Connection, Target};
 use super::progress::progress_bar;
 use crate::admin::ClusterStatus;
+use crate::serve::grown;
 
 const POLL_EVERY: Duration = Duration::from_millis(300);
 /// Between lines of progress when there is no terminal for a bar.
@@ -64,6 +65,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     connection.change_map(request)?;
+    if let Some(note) = coming.and(args.target.grown_note())
+        && let Err(error) = grown::write(&note)
+    {
+        eprintln!(
+            "cannot write {}, which would keep `onetrip bootstrap` from creating a second cluster: \
+             {error}",
+            note.display()
+        );
+    }
     if args.no_wait {
         println!("the shards are moving; `onetrip status` shows how far they have got");
         return Ok(());

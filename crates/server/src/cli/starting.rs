@@ -3,15 +3,17 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::ids::majority;
 
 use super::connection::{Rejection, Target};
 use super::progress::Notice;
 use crate::admin::ShardStatus;
+use crate::serve::grown;
 
 /// Well within the time for which a node keeps the request.
 const ASK_EVERY: Duration = Duration::from_millis(200);
+const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
 
 #[derive(clap::Args)]
 pub struct BootstrapArgs {
@@ -33,6 +35,17 @@ pub struct TrustArgs {
 
 pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait);
+    if let Some(note) = args.target.grown_note().filter(|note| grown::exists(note)) {
+        args.target.connect().and_then(|mut node| node.status()).with_context(|| {
+            format!(
+                "no cluster was created: {} says that this one gained other nodes, and it may live \
+                 on in them. Delete that file only if all of them have been stopped and emptied",
+                note.display()
+            )
+        })?;
+        println!("{EXISTS}");
+        return Ok(());
+    }
     let mut was_empty = false;
     keep_trying(deadline, || {
         let outcome = args.target.connect()?.bootstrap();
@@ -40,7 +53,7 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
         outcome
     })?;
     if !was_empty {
-        println!("this node belongs to a cluster already; nothing was changed");
+        println!("{EXISTS}");
     }
     let status = keep_trying(deadline, || {
         let status = args.target.connect()?.status()?;

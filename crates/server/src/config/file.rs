@@ -59,6 +59,9 @@ pub struct Config {
     /// be carrying on without it, and it creates its own unasked.
     #[serde(skip)]
     pub is_standalone: bool,
+    /// Where the file was read from.
+    #[serde(skip)]
+    pub path: PathBuf,
 }
 
 /// One of the nodes that the cluster began with.
@@ -121,6 +124,7 @@ impl Default for Config {
             log_level: "info".into(),
             log_format: LogFormat::Text,
             is_standalone: false,
+            path: PathBuf::new(),
         }
     }
 }

@@ -29,6 +29,7 @@ impl Config {
             .with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Config::parse(&text)
             .with_context(|| format!("{} is not a valid config", path.display()))?;
+        config.path = path.into();
         let tls_files =
             [&mut config.tls_ca, &mut config.tls_cert, &mut config.tls_key].into_iter().flatten();
         for relative in tls_files.chain([&mut config.data_dir]) {

@@ -210,6 +210,7 @@ impl Driver {
                     version = map.version,
                     "cluster map"
                 );
+                super::grown::note(&server.config, map);
                 server.take_map(map);
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();

@@ -12,6 +12,7 @@ mod dispatcher;
 mod driver;
 mod fail_stop;
 mod folder;
+pub(crate) mod grown;
 pub(crate) mod heap;
 mod joining;
 mod node_file;
@@ -148,6 +149,7 @@ async fn start_node(
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         has_lost_data: !folder.copies_aside()?.is_empty(),
+        grown_note: grown::find(&config).map(|note| note.display().to_string()),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         ..config.node_settings(id)
     };

@@ -69,6 +69,12 @@ impl Node {
                  `shards` and `[[nodes]]` agree; it is known to: {}",
                 members.unwrap_or("a node that was added to it".into())
             ))
+        } else if let Some(note) = &self.settings.grown_note {
+            Some(format!(
+                "{note} says that this node's cluster gained other nodes, and it may live on in \
+                 them. If all of them have been stopped and emptied, delete that file for each \
+                 node in `nodes`, and start the nodes again"
+            ))
         } else {
             let why = "data has been set aside, so there was a cluster, yet no node that knows it \
                        answers";
@@ -122,6 +128,7 @@ impl Node {
     pub(super) fn may_bootstrap(&self, now_us: u64) -> bool {
         self.phase == Phase::Unformed
             && now_us >= self.started_us + self.settings.listen_us
+            && self.settings.grown_note.is_none()
             && !(self.settings.has_lost_data || self.has_heard_of_cluster(now_us))
     }
 

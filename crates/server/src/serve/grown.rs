@@ -1,0 +1,60 @@
+//! The note that a bootstrap node's cluster has gained other nodes.
+//!
+//! A bootstrap needs every node in `nodes` to be empty. That proves that no cluster is left only if
+//! there never was any other node. So each bootstrap node notes that there is one, outside its data
+//! folder, and takes part in no bootstrap until the operator has deleted the note.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use onetrip_protocol::node::ClusterMap;
+
+use crate::config::Config;
+
+/// The name of the note that goes with this file or folder.
+pub fn beside(path: &Path) -> PathBuf {
+    path.components().collect::<PathBuf>().with_added_extension("grown")
+}
+
+/// The config outlives the data's disk, but its folder may be read-only.
+fn places(config: &Config) -> [PathBuf; 2] {
+    [beside(&config.path), beside(&config.data_dir)]
+}
+
+/// A note that cannot be looked for may be there.
+pub fn exists(note: &Path) -> bool {
+    note.try_exists().unwrap_or(true)
+}
+
+pub fn find(config: &Config) -> Option<PathBuf> {
+    places(config).into_iter().find(|note| exists(note))
+}
+
+/// Leaves the note, if the map calls for it.
+pub fn note(config: &Config, map: &ClusterMap) {
+    let has_grown = map.nodes.len() > config.nodes.len();
+    if has_grown && config.bootstrap_id().is_some() && find(config).is_none() {
+        let [first, second] = places(config);
+        if let Err(error) = write(&first).or_else(|_| write(&second)) {
+            tracing::warn!(
+                %error,
+                "cannot write {}, which would keep `onetrip bootstrap` from creating a second \
+                 cluster; create that file by hand",
+                first.display()
+            );
+        }
+    }
+}
+
+pub fn write(note: &Path) -> io::Result<()> {
+    let mut file = File::create(note)?;
+    writeln!(
+        file,
+        "This cluster has gained nodes, and may live on in them when its first nodes are empty.\n\
+         So `onetrip bootstrap` is refused while this file exists. Delete it only once every node\n\
+         of the cluster has been stopped and emptied."
+    )?;
+    file.sync_all()?;
+    File::open(note.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()
+}

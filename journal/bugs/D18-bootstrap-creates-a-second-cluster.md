@@ -1,0 +1,37 @@
+# D18: a repeated bootstrap created a second cluster
+
+## How it showed
+
+The first machines had been replaced, and came back empty with their first configs. `onetrip
+bootstrap` made a cluster of them, and one key then answered 1 there and 101 in the real one.
+
+## The cause
+
+A bootstrap needs every node in `nodes` to be empty. That proves that no cluster is left only if the
+cluster never had another node, and the only record of that was in the data folders.
+
+## The fix
+
+The fact is noted in two more places, and either note refuses a bootstrap. Each first node writes
+one beside its config, which outlives its disk. `onetrip node add` and `replace` write one beside
+the operator's password file, which outlives the machines. A cluster that never grew can still be
+created anew with no further step, since its empty nodes do prove that it is gone.
+
+We weighed a permit from `onetrip init` that a bootstrap uses up. It does nothing for configs that
+are written by hand, and a copy of it in an image would be as dangerous as the command was. We also
+weighed a note in the operator's home folder. It could be filed only by address, and would refuse a
+true first bootstrap wherever addresses are used again.
+
+What is left is a cluster whose first machines were all built anew, and an operator who uses no
+password file, or a copy without the note. Nothing on either side then differs from a first start.
+
+## The test
+
+`emptied_bootstrap_nodes_start_no_second_cluster_while_the_members_are_paused` and
+`a_lone_bootstrap_node_that_was_drained_and_emptied_starts_no_second_cluster` now run the command
+too. `the_operator_starts_no_second_cluster_on_a_machine_that_was_built_anew` tests the other note.
+
+## The cost
+
+The service may write to its config's folder, though not to the config. To use a grown cluster's
+machines again, the operator must delete the notes.
