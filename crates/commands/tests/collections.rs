@@ -151,6 +151,48 @@ fn a_scan_meets_every_member_that_stays_however_the_rest_changes() {
 }
 
 #[test]
+fn a_scan_meets_every_member_that_is_removed_and_added_again_in_one_step() {
+    let members = String::from_iter((0..300).map(|n| format!(" p{n}")));
+    let reversed = String::from_iter((0..300).rev().map(|n| format!(" p{n}")));
+    let (add, add_other) = (format!("SADD k{members}"), format!("SADD other{reversed}"));
+    let steps: [&[&str]; 7] = [
+        &["SADD other x", "SUNIONSTORE k other k"],
+        &[&add_other, "RENAME other k"],
+        &[&add_other, "COPY other k REPLACE"],
+        &["RENAME k other", "RENAME other k"],
+        &["SREM k p0 p150 p299", "SADD k p299 p150 p0"],
+        &["SMOVE k other p7", "SMOVE other k p7"],
+        &["DEL k", &add],
+    ];
+    // Each step runs after one page of a scan, or after every page from that one on.
+    for (step, page) in steps.iter().flat_map(|step| (0..8).map(move |page| (step, page))) {
+        for when in [page..=page, page..=usize::MAX] {
+            let (mut shard, mut cursor) = (Shard::default(), "0".to_owned());
+            let mut missing = BTreeSet::from_iter((0..300).map(|n| format!("p{n}").into_bytes()));
+            shard.run(&add);
+            for page in 0.. {
+                let [Reply::Bulk(next), Reply::Array(found)] =
+                    &array(shard.run(&format!("SSCAN k {cursor} COUNT 40")))[..]
+                else {
+                    panic!("not a page")
+                };
+                missing.retain(|member| !found.contains(&Reply::bulk(member)));
+                cursor = String::from_utf8(next.to_vec()).unwrap();
+                if cursor == "0" {
+                    break;
+                }
+                assert!(page < 20, "the scan does not end");
+                if when.contains(&page) {
+                    let block = Command::block(&ops(step), &[], None, Moment::default()).unwrap();
+                    assert!(!array(shard.submit(&block)).iter().any(Reply::is_error));
+                }
+            }
+            assert_eq!(missing.len(), 0, "{} after pages {when:?}", step[1]);
+        }
+    }
+}
+
+#[test]
 fn random_members_are_uniform_and_depend_only_on_the_seed() {
     let mut shard = Shard::default();
     shard.run(&format!("SADD set{}", String::from_iter((0..200).map(|n| format!(" {n}")))));

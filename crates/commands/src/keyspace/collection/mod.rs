@@ -9,8 +9,11 @@
 //!
 //! A member gets its *serial number* when it is added, and keeps it whatever becomes of its score.
 //! So a serial number is a scan's cursor that any node understands, and changing a score leaves
-//! that tree alone. The effects on the fields that start with `m` say which members were added,
-//! given a new score, or removed.
+//! that tree alone. A request that removes a member and adds it again, as RENAME and the STORE
+//! commands do, gives it a [number that depends on its name alone](FIRST_BY_NAME).
+//!
+//! The effects on the fields that start with `m` say which members were added, given a new score,
+//! or removed.
 
 mod node;
 mod saving;
@@ -19,6 +22,7 @@ mod tree;
 use std::ops::Range;
 
 use bytes::Bytes;
+use siphasher::sip::SipHasher13;
 
 pub use self::node::Entry;
 use self::tree::Tree;
@@ -29,6 +33,10 @@ use crate::wire::{Put, Reader};
 use crate::{Reply, limits};
 
 const MEMBER: u8 = b'm';
+/// Serial numbers from this one up to twice it are hashes of their members, and the count never
+/// gets so far. A scan visits them after all the others, so a member that gets one moves ahead of
+/// the scan's cursor, or stays where it was.
+pub const FIRST_BY_NAME: u64 = 1 << 40;
 /// Up to this many members are removed by name, however few are left.
 const REMOVED_ONE_BY_ONE: usize = 1_000;
 
@@ -159,6 +167,20 @@ impl Storage<'_, '_> {
         self.written.insert(field.into(), value);
     }
 
+    /// For a member that is being added.
+    fn serial_for(&mut self, member: &[u8]) -> u64 {
+        let (slot, field) = (self.slot, member_field(member));
+        let may_have_been_removed = self.base != Base::Slot
+            || !slot.has_stored_collection()
+            || slot.edits.contains_key(&field[..])
+            || self.written.contains_key(&field[..]);
+        if slot.stored.value.is_collection() && may_have_been_removed {
+            FIRST_BY_NAME + SipHasher13::new().hash(member) % FIRST_BY_NAME
+        } else {
+            self.next_number()
+        }
+    }
+
     fn next_number(&mut self) -> u64 {
         self.summary.last_number = self.summary.last_number.wrapping_add(1);
         self.summary.last_number
@@ -283,7 +305,7 @@ impl<'s, 'a> Collection<'s, 'a> {
         let member = Bytes::copy_from_slice(member);
         match found {
             None => {
-                let serial = self.storage.next_number();
+                let serial = self.storage.serial_for(&member);
                 self.add(member, Record { serial, score })
             }
             Some(old) if self.kind() == Kind::Sorted => {

@@ -8,11 +8,13 @@ pub mod ranges;
 pub mod sets;
 pub mod sorted;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use super::{Answer, Call, count, picking, scanning};
 use crate::keyspace::Slot;
-use crate::keyspace::collection::{Collection, Entry, Kind, Order};
+use crate::keyspace::collection::{Collection, Entry, FIRST_BY_NAME, Kind, Order};
 use crate::meter::{Meter, cost};
 use crate::table::Verb;
 use crate::{Reply, text};
@@ -157,8 +159,37 @@ pub fn random_members(call: Call) -> Answer {
     listing(picked.into_iter().map(Entry::into_scored), with_scores, call.meter)
 }
 
-/// SSCAN and ZSCAN. The cursor is the serial number of the oldest member seen so far. A scan goes
-/// from the newest member to the oldest, so it ends however fast members are added.
+/// The ranks of the page at `cursor`, by serial number, and the next cursor.
+///
+/// A scan goes down through the counted numbers, from the newest member to the oldest, so it ends
+/// however fast members are added. Then it goes down through [those by name](FIRST_BY_NAME). Its
+/// cursor is the number at which it has stopped.
+fn page_at(
+    collection: &mut Collection,
+    cursor: u64,
+    count: usize,
+) -> Result<(Range<usize>, u64), Reply> {
+    let below = |collection: &mut Collection, order| {
+        collection.rank(Order::BySerial, &Entry { order, member: Bytes::new() })
+    };
+    let counted = below(collection, FIRST_BY_NAME)?;
+    let after_counted = if counted < collection.len() { 2 * FIRST_BY_NAME } else { 0 };
+    let (lowest, end, after_lowest) = match cursor {
+        0 if counted == 0 => (0, collection.len(), 0),
+        0 => (0, counted, after_counted),
+        ..FIRST_BY_NAME => (0, below(collection, cursor)?, after_counted),
+        _ => (counted, below(collection, cursor)?, 0),
+    };
+    let start = end.saturating_sub(count);
+    if start <= lowest {
+        return Ok((lowest..end, after_lowest));
+    }
+    // A cursor cannot point between two members that share a number.
+    let next = collection.range(Order::BySerial, start..start + 1)?.pop().unwrap_or_default().order;
+    Ok((below(collection, next)?..end, next))
+}
+
+/// SSCAN and ZSCAN.
 pub fn scan(call: Call) -> Answer {
     let cursor = scanning::cursor(call.args[0])?;
     let mut collection = call.open()?;
@@ -166,17 +197,12 @@ pub fn scan(call: Call) -> Answer {
         return Ok(scanning::page(0, Vec::new()));
     }
     let options = scanning::Options::parse(&call.args[1..])?;
-    let (order, ranks) = if collection.len() <= SCANNED_AT_ONCE {
-        (collection.natural_order(), 0..collection.len())
+    let (order, (ranks, next)) = if collection.len() <= SCANNED_AT_ONCE {
+        (collection.natural_order(), (0..collection.len(), 0))
     } else {
-        let end = match cursor {
-            0 => collection.len(),
-            order => collection.rank(Order::BySerial, &Entry { order, member: Bytes::new() })?,
-        };
-        (Order::BySerial, end.saturating_sub(options.count)..end)
+        (Order::BySerial, page_at(&mut collection, cursor, options.count)?)
     };
-    let entries = collection.range(order, ranks.clone())?;
-    let next = entries.first().filter(|_| ranks.start > 0).map_or(0, |oldest| oldest.order);
+    let entries = collection.range(order, ranks)?;
     let mut items = Vec::new();
     for entry in entries {
         if !options.matches(&entry.member, call.meter)? {
