@@ -1,10 +1,12 @@
 /* The `bit` table: operations on signed 32-bit integers. */
 
-#include <math.h>
-
 #include "guest.h"
 
-static uint32_t word(lua_State *L, int at) { return (int64_t)rint(luaL_checknumber(L, at)); }
+/* As in Redis, the low bits of the sum's mantissa. Up to 2^51 they are those of the nearest integer. */
+static uint32_t word(lua_State *L, int at) {
+  union { double value; uint64_t bits; } sum = {luaL_checknumber(L, at) + 0x1.8p52};
+  return sum.bits;
+}
 
 static int give(lua_State *L, uint32_t word) {
   lua_pushnumber(L, (int32_t)word);

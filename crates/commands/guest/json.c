@@ -7,14 +7,20 @@
 /* The characters that have a short escape, and the letters of those escapes. */
 static const char ESCAPED[] = "\"\\/\b\f\n\r\t", LETTERS[] = "\"\\/bfnrt";
 
+/* As in Redis. The functions that recurse keep nothing on the small stack. */
+#define MAX_JSON_NESTING 1000
+#define LEAF __attribute__((noinline))
+
+LEAF static void too_deep(lua_State *L, const char *format, int depth) { luaL_error(L, format, depth); }
+
 /* Neither direction runs a script's code, so one buffer serves every call. */
 static Buffer out;
 
 static void encode_value(lua_State *L, int depth);
 
-static void cannot_serialise(lua_State *L, const char *why) { luaL_error(L, "Cannot serialise %s", why); }
+LEAF static void cannot_serialise(lua_State *L, const char *why) { luaL_error(L, "Cannot serialise %s", why); }
 
-static void encode_number(lua_State *L, double number) {
+LEAF static void encode_number(lua_State *L, double number) {
   if (!isfinite(number)) cannot_serialise(L, "number: must not be NaN or Inf");
   char digits[NUMBER_BYTES];
   buffer_add(&out, digits, format_number(digits, number, 14));
@@ -24,7 +30,7 @@ static int is_plain(unsigned char byte) {
   return byte >= ' ' && byte != 127 && byte != '"' && byte != '\\' && byte != '/';
 }
 
-static void encode_string(lua_State *L, int index) {
+LEAF static void encode_string(lua_State *L, int index) {
   size_t size;
   const char *at = lua_tolstring(L, index, &size), *end = at + size;
   buffer_add_byte(&out, '"');
@@ -48,7 +54,7 @@ static int array_length(lua_State *L) {
   double items = 0, length = 0;
   for (lua_pushnil(L); lua_next(L, -2); lua_pop(L, 1), items++) {
     double index = lua_type(L, -2) == LUA_TNUMBER ? lua_tonumber(L, -2) : 0;
-    if (index < 1 || index != trunc(index)) {
+    if (index < 1 || index > INT32_MAX || index != trunc(index)) {
       lua_pop(L, 2);
       return 0;
     }
@@ -79,8 +85,8 @@ static void encode_object(lua_State *L, int depth) {
 }
 
 static void encode_table(lua_State *L, int depth) {
-  if (depth > MAX_NESTING || !lua_checkstack(L, 8))
-    luaL_error(L, "Cannot serialise, excessive nesting (%d)", depth);
+  if (depth > MAX_JSON_NESTING || !lua_checkstack(L, 8))
+    too_deep(L, "Cannot serialise, excessive nesting (%d)", depth);
   int length = array_length(L);
   if (length == 0) return encode_object(L, depth);
   for (int index = 1; index <= length; index++) {
@@ -121,7 +127,7 @@ typedef struct {
 
 static void decode_value(Decoder *json, int depth);
 
-static void expected(Decoder *json, const char *what) {
+LEAF static void expected(Decoder *json, const char *what) {
   const char *found = json->at < json->end ? "invalid token" : "T_END";
   luaL_error(json->L, "Expected %s but found %s at character %d", what, found, json->at - json->start + 1);
 }
@@ -183,6 +189,8 @@ static void decode_string(Decoder *json) {
 }
 
 static void decode_table(Decoder *json, int depth) {
+  if (depth > MAX_JSON_NESTING || !lua_checkstack(json->L, 8))
+    too_deep(json->L, "Found too many nested data structures (%d)", depth);
   int is_object = *json->at++ == '{';
   lua_newtable(json->L);
   for (int count = 1; !eat(json, is_object ? "}" : "]"); count++) {
@@ -200,20 +208,17 @@ static void decode_table(Decoder *json, int depth) {
   }
 }
 
-static void decode_number(Decoder *json) {
-  const char *last = json->at;
-  while (isdigit(*last) || *last == '.' || *last == '-' || *last == '+' || (*last | 32) == 'e') last++;
+LEAF static void decode_number(Decoder *json) {
+  /* As in Redis, all that strtod reads is a number, infinities and hexadecimals too, unless a point is first. */
   char *end;
   double number = strtod(json->at, &end);
-  if (end == json->at || end != last) expected(json, "value");
+  if (end == json->at || *json->at == '.') expected(json, "value");
   json->at = end;
   lua_pushnumber(json->L, number);
 }
 
 /* Pushes the next value. */
 static void decode_value(Decoder *json, int depth) {
-  if (depth > MAX_NESTING || !lua_checkstack(json->L, 8))
-    luaL_error(json->L, "Found too many nested data structures (%d)", depth);
   char first = peek(json);
   if (first == '"')
     decode_string(json);

@@ -2,12 +2,22 @@
 
 #include <ctype.h>
 #include <stddef.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
+/* C leaves a conversion open if the number does not fit, and scripts rely on what x86-64 does. For signed
+ * integers, ./build has the compiler do the same. */
+static inline unsigned long long to_unsigned(double number) {
+  if (number >= 0x1p64) return 0;
+  return number >= 0x1p63 ? (unsigned long long)number : (unsigned long long)(signed long long)number;
+}
+
 /* `long` has 32 bits here. These keep string.format('%d') and tonumber(text, 16) at 64, as in Redis. */
 #define LUA_USELONGLONG
+/* This is Lua's integer. A script's argument is cut down to an `int` only from 64 bits, as in Redis. */
+#define ptrdiff_t int64_t
 #ifdef WIDEN_LONG
 #define long long long
 #define strtoul strtoull
@@ -18,3 +28,15 @@ double quick_strtod(const char *text, char **end);
 int quick_sprintf(char *out, const char *format, ...);
 #define strtod quick_strtod
 #define sprintf quick_sprintf
+
+#ifdef STRING_LIBRARY
+/* Its own positions stay at 32 bits, or each match would take more of the stack. See standard.c. */
+#include "lua.h"
+#undef ptrdiff_t
+#define luaL_checkinteger check_position
+#define luaL_optinteger optional_position
+/* string.format converts its argument `arg` itself, so it is converted again here. */
+#undef sprintf
+#define sprintf(out, format, value) \
+  quick_sprintf(out, format, _Generic(value, unsigned long long: to_unsigned(lua_tonumber(L, arg)), default: value))
+#endif

@@ -4,18 +4,23 @@
 
 #include "guest.h"
 
-uint64_t random_state;
+/* The generator of drand48, which Redis uses. Only the low 48 bits matter. */
+static uint64_t random_state;
 
-/* SplitMix64, from the command's seed. */
+/* Seeds that differ little must still give unrelated numbers, so they are mixed as in SplitMix64. */
+void seed_random(uint64_t seed) {
+  seed = (seed ^ seed >> 30) * 0xbf58476d1ce4e5b9;
+  seed = (seed ^ seed >> 27) * 0x94d049bb133111eb;
+  random_state = seed ^ seed >> 31;
+}
+
 static int math_random(lua_State *L) {
-  uint64_t bits = random_state += 0x9e3779b97f4a7c15;
-  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
-  bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
-  double result = ((bits ^ bits >> 31) >> 11) * 0x1p-53;
+  random_state = random_state * 0x5deece66d + 11;
+  double result = (double)((random_state >> 17 & INT32_MAX) % INT32_MAX) / INT32_MAX;
   int count = lua_gettop(L);
   if (count > 2) return luaL_error(L, "wrong number of arguments");
   if (count > 0) {
-    double low = count == 1 ? 1 : trunc(luaL_checknumber(L, 1)), high = trunc(luaL_checknumber(L, count));
+    int low = count == 1 ? 1 : luaL_checkint(L, 1), high = luaL_checkint(L, count);
     luaL_argcheck(L, low <= high, count, "interval is empty");
     result = floor(result * (high - low + 1)) + low;
   }
@@ -24,8 +29,33 @@ static int math_random(lua_State *L) {
 }
 
 static int math_randomseed(lua_State *L) {
-  random_state = (int64_t)luaL_checknumber(L, 1);
+  random_state = (uint64_t)(uint32_t)luaL_checkint(L, 1) << 16 | 0x330e;
   return 0;
+}
+
+/* The C library here rounds the last digit otherwise than GNU's, which adds these three parts. */
+static int math_log10(lua_State *L) {
+  double number = luaL_checknumber(L, 1), result;
+  if (number > 0 && isfinite(number)) {
+    int exponent = ilogb(number);
+    exponent += exponent < 0;
+    result = exponent * 0x1.9fef311f12b36p-42 + 0x1.bcb7b1526e50ep-2 * log(scalbn(number, -exponent));
+    result += exponent * 0x1.34413509f6p-2;
+  } else {
+    result = log10(number);
+  }
+  lua_pushnumber(L, result);
+  return 1;
+}
+
+/* The string library's positions have 32 bits. Any that is greater is beyond every string's end. */
+lua_Integer check_position(lua_State *L, int at) {
+  lua_Integer position = luaL_checkinteger(L, at);
+  return position > INT32_MAX ? INT32_MAX : position < -INT32_MAX ? -INT32_MAX : position;
+}
+
+lua_Integer optional_position(lua_State *L, int at, lua_Integer otherwise) {
+  return luaL_opt(L, check_position, at, otherwise);
 }
 
 /* As in Redis, a command's error is caught as a string. */
@@ -57,7 +87,9 @@ static int string_rep(lua_State *L) {
 }
 
 void replace_standard_functions(lua_State *L) {
-  luaL_register(L, "math", (luaL_Reg[]){{"random", math_random}, {"randomseed", math_randomseed}, {0}});
+  static const luaL_Reg math[] = {
+      {"random", math_random}, {"randomseed", math_randomseed}, {"log10", math_log10}, {NULL, NULL}};
+  luaL_register(L, "math", math);
   luaL_register(L, "string", (luaL_Reg[]){{"rep", string_rep}, {0}});
   lua_register(L, "pcall", pcall);
 }

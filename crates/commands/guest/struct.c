@@ -75,7 +75,7 @@ static void pack_number(Buffer *out, const Format *format, double value) {
   else if (format->letter == 'f')
     number.narrow = value;
   else
-    number.bits = value < 0 ? (uint64_t)(int64_t)value : (uint64_t)value;
+    number.bits = to_unsigned(value);
   char *at = buffer_extend(out, format->size);
   for (size_t rank = 0; rank < format->size; rank++, number.bits >>= 8) at[place(format, rank)] = number.bits;
 }

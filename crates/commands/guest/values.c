@@ -97,6 +97,16 @@ static void write_items(lua_State *L, Buffer *out, char kind, int depth) {
   memcpy(out->bytes + count_at, &count, 4);
 }
 
+/* The text of a big number or a verbatim string, if the table on top is one. */
+static const char *special_text(lua_State *L, size_t *size) {
+  const char *text = string_field(L, "big_number", size);
+  if (text) return text;
+  if (push_field(L, "verbatim_string") == LUA_TTABLE && string_field(L, "format", NULL))
+    text = string_field(L, "string", size);
+  lua_pop(L, 1);
+  return text;
+}
+
 static void write_table(lua_State *L, Buffer *out, int depth) {
   /* The host refuses the reply when it sees this one level too many. */
   if (depth > MAX_NESTING) return write_head(out, ARRAY, 0);
@@ -110,7 +120,9 @@ static void write_table(lua_State *L, Buffer *out, int depth) {
     write_text(out, STATUS, text, size);
   } else if (push_field(L, "double") == LUA_TNUMBER) {
     write_number(out, DOUBLE, lua_tonumber(L, -1));
-  } else if (lua_pop(L, 1), push_field(L, "map") == LUA_TTABLE) {
+  } else if (lua_pop(L, 1), (text = special_text(L, &size))) {
+    write_text(out, BULK, text, size);
+  } else if (push_field(L, "map") == LUA_TTABLE) {
     write_items(L, out, MAP, depth);
   } else if (lua_pop(L, 1), push_field(L, "set") == LUA_TTABLE) {
     write_items(L, out, SET, depth);

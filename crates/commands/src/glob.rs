@@ -2,6 +2,10 @@
 
 /// Takes no more than the product of the two lengths, since only the last `*` is ever retried.
 pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+    // As in Redis, no other run of stars matches an empty text.
+    if text.is_empty() {
+        return matches!(pattern, b"" | b"*");
+    }
     let mut last_star: Option<(&[u8], &[u8])> = None;
     loop {
         if let [b'*', rest @ ..] = pattern {
@@ -34,15 +38,17 @@ fn match_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
     };
     let mut found = false;
     loop {
-        let (low, high, rest) = match class {
+        let (from, to, rest) = match class {
             [] | [b']', ..] => {
                 return (found != negated).then(|| class.get(1..).unwrap_or_default());
             }
             [b'\\', one, rest @ ..] => (one, one, rest),
-            [from, b'-', to, rest @ ..] => (from.min(to), from.max(to), rest),
+            [from, b'-', to, rest @ ..] => (from, to, rest),
             [one, rest @ ..] => (one, one, rest),
         };
-        found |= (low..=high).contains(&&byte);
+        // Redis on x86-64 compares bytes as signed numbers.
+        let [from, to, byte] = [*from, *to, byte].map(u8::cast_signed);
+        found |= (from.min(to)..=from.max(to)).contains(&byte);
         class = rest;
     }
 }

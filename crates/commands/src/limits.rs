@@ -20,7 +20,7 @@ pub const REQUEST_KEYS: usize = 10_240;
 /// Its arguments, with each command counting as four.
 pub const REQUEST_WORDS: usize = 1 << 18;
 pub const REPLY_BYTES: usize = 8 << 20;
-/// How deeply arrays may nest in a reply, and in a script's JSON.
+/// How deeply arrays may nest in a reply, and in what a script unpacks from MessagePack.
 pub const NESTING: usize = 64;
 /// The strings that one request may name.
 pub const READ_BYTES: usize = 64 << 20;

@@ -16,9 +16,11 @@ pub fn integer(text: &[u8]) -> Result<i64, Reply> {
     parse_integer(text).ok_or_else(|| Reply::error("ERR value is not an integer or out of range"))
 }
 
-/// Whether `word` is this option's name, in any case.
+/// Whether `word` is this option's name, in any case. As in Redis, a NUL ends it.
 pub fn is(word: &[u8], name: &str) -> bool {
-    word.eq_ignore_ascii_case(name.as_bytes())
+    word.split_at_checked(name.len()).is_some_and(|(start, rest)| {
+        start.eq_ignore_ascii_case(name.as_bytes()) && matches!(rest, [] | [0, ..])
+    })
 }
 
 pub fn syntax_error() -> Reply {

@@ -101,6 +101,18 @@ fn scripts_agree() {
     }
 }
 
+/// These are what Redis answers over RESP2.
+#[test]
+fn a_scripts_rare_replies_keep_their_text() {
+    for (script, reply) in [
+        ("return {big_number = '12345678901234567890'}", Reply::bulk("12345678901234567890")),
+        ("return {verbatim_string = {format = 'txt', string = 'hi'}}", Reply::bulk("hi")),
+        ("return {ok = '\\255'}", Reply::Status(b"\xff"[..].into())),
+    ] {
+        assert_eq!(Shard::default().eval(script), reply);
+    }
+}
+
 #[test]
 fn errors_for_missing_commands_start_as_in_redis_and_name_the_command() {
     let (mut redis, mut shard) = (Redis::start(), Shard::default());

@@ -124,3 +124,25 @@ return struct.pack('!3i', 1)
 return struct.pack('c99999999999', 'a')
 return struct.size('s')
 return struct.size('c0')
+-- Numbers that do not fit an integer are converted as on x86-64.
+return {string.format('%08x %X %o %u', bit.bxor(0xdeadbeef, 1), -1.5, -8, -5), string.format('%x %x %x %x', 2^63, 2^64, -1e30, 0/0)}
+return {string.format('%d %d %i %d', 0/0, 1e30, -1e30, 2^63), string.format('%c%c', 2^32 + 65, 321), string.format('%5s|%5.1f', 1, 2)}
+return {bit.band(0x01000193 * 0x811c9dc5, 0xffffffff), bit.tobit(1103515245 * 1234567891 + 12345), bit.tobit(-2^60 - 2^9), bit.tobit(1/0), bit.tobit(2.5)}
+return {('hello'):sub(2, math.huge), ('hello'):sub(2, 2^40), ('hello'):sub(-2^40, 2), ('ab'):rep(2^32 + 2), ('abc'):byte(2^32 + 1), ('abc'):find('b', 2^33)}
+return {select(2^32 + 2, 'a', 'b', 'c'), unpack({1, 2, 3}, 2^32 + 2, 3), table.concat({1, 2, 3}, ',', 2^32 + 2), math.ldexp(1, 2^32 + 3)}
+return {struct.pack('>I8', 2^64), struct.pack('>I8', 2^63), struct.pack('>i8', -1e30), struct.pack('>I4', -2), struct.pack('>i8', 0/0)}
+local t = {} t[2^31] = 1 t[2^32 + 1] = 2 t[1] = 3 return {t[2^31], t[2^32 + 1], t[1], #t}
+math.randomseed(42) return {math.random(1000), math.random(1000), math.random(-5, 5), tostring(math.random())}
+math.randomseed(1700000000123) local a = math.random(1e9) math.randomseed(-7.9) return {a, math.random(1e10), math.random(-2^31, 2^31 - 1)}
+local sum = '' for i = 1, 500 do sum = redis.sha1hex(sum .. string.format('%.17g %.17g', math.log10(i), math.log10(1 / i))) end return sum
+return {math.log10(1000), math.log10(1e15), math.log10(1e-300), tostring(math.log10(0)), tostring(math.log10(5e-324))}
+-- Corners of the libraries.
+return cjson.encode({[10000000000] = 'a player id as a key'})
+return #cjson.encode(cjson.decode(('['):rep(1000) .. '1' .. (']'):rep(1000)))
+return (pcall(cjson.decode, ('['):rep(1001) .. (']'):rep(1001)))
+local t = {} t[1] = t return {pcall(cjson.encode, t)}
+return {tostring(cjson.decode('Infinity')), tostring(cjson.decode('-inf')), cjson.decode('0x10'), cjson.decode('+1'), cjson.decode('[01]'), (pcall(cjson.decode, '.5')), (pcall(cjson.decode, '1e'))}
+-- Patterns, and a NUL in an option.
+redis.call('DEL', KEYS[1]) redis.call('SADD', KEYS[1], '') return {redis.call('SSCAN', KEYS[1], 0, 'MATCH', '**'), redis.call('SSCAN', KEYS[1], 0, 'MATCH', '*')}
+redis.call('DEL', KEYS[1]) redis.call('SADD', KEYS[1], 'b', 'A') return redis.call('SSCAN', KEYS[1], 0, 'MATCH', '[a-\255]')
+return {redis.call('SET', KEYS[1], 1, 'XX\0y'), redis.call('SET', KEYS[1], 1, 'NX\0')}

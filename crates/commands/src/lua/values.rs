@@ -72,7 +72,7 @@ pub fn read_result(bytes: &[u8], source: &[u8], meter: &Meter) -> Answer {
     };
     let mut reader = Reader { bytes: rest, meter };
     let line = reader.count()?;
-    let text = reader.line(reader.bytes.len())?;
+    let text = reader.text(reader.bytes.len())?;
     Err(Reply::error(format!("{text} script: {}, on @user_script:{line}.", sha1_hex(source))))
 }
 
@@ -94,9 +94,14 @@ impl<'a> Reader<'a> {
         Ok(u32::from_le_bytes(self.array()?) as usize)
     }
 
-    fn line(&mut self, size: usize) -> Result<String, Reply> {
+    fn line(&mut self, size: usize) -> Result<Vec<u8>, Reply> {
         self.meter.charge(2 * size)?;
-        Ok(String::from_utf8_lossy(self.take(size)?).replace(['\r', '\n'], " "))
+        let unbroken = |&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte };
+        Ok(self.take(size)?.iter().map(unbroken).collect())
+    }
+
+    fn text(&mut self, size: usize) -> Result<String, Reply> {
+        Ok(String::from_utf8_lossy(&self.line(size)?).into())
     }
 
     fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T, Reply>) -> Result<Vec<T>, Reply> {
@@ -127,7 +132,7 @@ impl<'a> Reader<'a> {
                 Reply::bulk(self.take(size)?)
             }
             STATUS => Reply::Status(self.count().and_then(|size| self.line(size))?.into()),
-            ERROR => Reply::Error(self.count().and_then(|size| self.line(size))?),
+            ERROR => Reply::Error(self.count().and_then(|size| self.text(size))?),
             ARRAY => Reply::Array(self.list(item)?),
             SET => Reply::Set(self.list(item)?),
             MAP => Reply::Map(self.list(|reader| Ok((item(reader)?, item(reader)?)))?),

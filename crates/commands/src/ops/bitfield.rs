@@ -84,25 +84,26 @@ impl Field {
 fn parse(mut words: &[&[u8]]) -> Result<Vec<(Field, Access)>, Reply> {
     let (mut accesses, mut overflow) = (Vec::new(), Overflow::Wrap);
     while let [name, rest @ ..] = words {
-        let is = |word: &[u8], known: &str| word.eq_ignore_ascii_case(known.as_bytes());
         words = match rest {
-            [mode, rest @ ..] if is(name, "OVERFLOW") => {
+            [mode, rest @ ..] if text::is(name, "OVERFLOW") => {
                 let modes = [
                     ("WRAP", Overflow::Wrap),
                     ("SAT", Overflow::Saturate),
                     ("FAIL", Overflow::Fail),
                 ];
-                let known = modes.into_iter().find(|(known, _)| is(mode, known));
+                let known = modes.into_iter().find(|(known, _)| text::is(mode, known));
                 overflow =
                     known.ok_or_else(|| Reply::error("ERR Invalid OVERFLOW type specified"))?.1;
                 rest
             }
-            [kind, offset, rest @ ..] if is(name, "GET") => {
+            [kind, offset, rest @ ..] if text::is(name, "GET") => {
                 accesses.push((Field::parse(kind, offset)?, Access::Get));
                 rest
             }
-            [kind, offset, number, rest @ ..] if is(name, "SET") || is(name, "INCRBY") => {
-                let access = if is(name, "SET") { Access::Set } else { Access::Add };
+            [kind, offset, number, rest @ ..]
+                if text::is(name, "SET") || text::is(name, "INCRBY") =>
+            {
+                let access = if text::is(name, "SET") { Access::Set } else { Access::Add };
                 accesses
                     .push((Field::parse(kind, offset)?, access(text::integer(number)?, overflow)));
                 rest

@@ -29,8 +29,8 @@ pub(super) fn set_bit_at(bytes: &mut [u8], offset: usize, bit: bool) {
 /// How many bits a position stands for.
 fn parse_unit(word: Option<&&[u8]>) -> Result<usize, Reply> {
     match word {
-        Some(word) if word.eq_ignore_ascii_case(b"BIT") => Ok(1),
-        Some(word) if !word.eq_ignore_ascii_case(b"BYTE") => Err(text::syntax_error()),
+        Some(word) if text::is(word, "BIT") => Ok(1),
+        Some(word) if !text::is(word, "BYTE") => Err(text::syntax_error()),
         _ => Ok(8),
     }
 }

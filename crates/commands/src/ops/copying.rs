@@ -105,10 +105,9 @@ pub fn rename(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
 pub fn copy(scope: &mut Scope, args: &[&[u8]]) -> Answer {
     let (from, to, mut options, mut may_replace) = (args[0], args[1], args[2..].iter(), false);
     while let Some(option) = options.next() {
-        if option.eq_ignore_ascii_case(b"REPLACE") {
+        if text::is(option, "REPLACE") {
             may_replace = true;
-        } else if let Some(database) = options.next().filter(|_| option.eq_ignore_ascii_case(b"DB"))
-        {
+        } else if let Some(database) = options.next().filter(|_| text::is(option, "DB")) {
             match i32::try_from(text::integer(database)?) {
                 Ok(0) => {}
                 Ok(_) => return Err(Reply::error("ERR DB index is out of range")),

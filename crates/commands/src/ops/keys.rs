@@ -33,9 +33,7 @@ fn clock_of(verb: Verb) -> Clock {
 pub fn expire(mut call: Call) -> Answer {
     let mut flags = [false; 4];
     for word in &call.args[1..] {
-        let known = ["NX", "XX", "GT", "LT"]
-            .iter()
-            .position(|flag| word.eq_ignore_ascii_case(flag.as_bytes()));
+        let known = ["NX", "XX", "GT", "LT"].iter().position(|flag| text::is(word, flag));
         let unknown =
             || Reply::error(format!("ERR Unsupported option {}", String::from_utf8_lossy(word)));
         flags[known.ok_or_else(unknown)?] = true;

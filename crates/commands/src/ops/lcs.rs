@@ -25,7 +25,7 @@ impl Options {
     fn parse(words: &[&[u8]]) -> Result<Options, Reply> {
         let (mut options, mut words) = (Options::default(), words.iter());
         while let Some(word) = words.next() {
-            let is = |name: &str| word.eq_ignore_ascii_case(name.as_bytes());
+            let is = |name: &str| text::is(word, name);
             if is("LEN") {
                 options.only_length = true;
             } else if is("IDX") {

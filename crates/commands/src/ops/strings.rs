@@ -24,7 +24,7 @@ impl<'a> Options<'a> {
         let mut options = Options::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
-            let is = |name: &str| word.eq_ignore_ascii_case(name.as_bytes());
+            let is = |name: &str| text::is(word, name);
             if let Some(&(_, clock)) = clocks.iter().find(|(name, _)| is(name))
                 && !options.contrary
                 && options.expiry.is_none_or(|(earlier, _)| earlier == clock)

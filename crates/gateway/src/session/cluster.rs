@@ -15,10 +15,10 @@ use super::verbs::unknown_subcommand;
 use crate::directory::Listing;
 use crate::shared::Shared;
 
-pub fn cluster(shared: &Shared, args: &[Bytes]) -> Reply {
+pub fn cluster(shared: &Shared, args: &[Bytes]) -> Result<Reply, Reply> {
     let (map, own) = (shared.client.map(), shared.directory.own());
     let listings = || shared.directory.listings(&map, Instant::now());
-    match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
+    Ok(match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
         (b"KEYSLOT", [key]) => Reply::Int(slot_of_tag(Key::user(key).tag()).into()),
         (b"MYID", []) => Reply::bulk(id(&map, own)),
         (b"SLOTS", []) => slots(&map, &listings()),
@@ -30,9 +30,10 @@ pub fn cluster(shared: &Shared, args: &[Bytes]) -> Reply {
         }
         (b"INFO", []) => info(&map, &listings()),
         _ => {
-            unknown_subcommand("CLUSTER", &args[0], "SLOTS, SHARDS, NODES, KEYSLOT, INFO and MYID")
+            let supported = "SLOTS, SHARDS, NODES, KEYSLOT, INFO and MYID";
+            return Err(unknown_subcommand("CLUSTER", &args[0], supported));
         }
-    }
+    })
 }
 
 /// Forty hexadecimal digits, as Redis has.

@@ -10,11 +10,11 @@ pub const REDIS_VERSION: &str = "7.0.15";
 /// Bounds the reply to one COMMAND INFO.
 const MAX_NAMES: usize = 1024;
 
-pub fn command(args: &[Bytes]) -> Reply {
+pub fn command(args: &[Bytes]) -> Result<Reply, Reply> {
     let Some((subcommand, names)) = args.split_first() else {
-        return Reply::Array(rows().collect());
+        return Ok(Reply::Array(rows().collect()));
     };
-    match (&subcommand.to_ascii_uppercase()[..], names.len()) {
+    Ok(match (&subcommand.to_ascii_uppercase()[..], names.len()) {
         (b"COUNT", 0) => Reply::Int(all_names().count() as i64),
         (b"LIST", 0) => Reply::Array(all_names().map(Reply::bulk).collect()),
         (b"INFO", 0) => Reply::Array(rows().collect()),
@@ -23,8 +23,14 @@ pub fn command(args: &[Bytes]) -> Reply {
         }
         (b"GETKEYS", 1..) => keys_of(names),
         (b"DOCS", _) => Reply::Map(Vec::new()),
-        _ => unknown_subcommand("COMMAND", subcommand, "COUNT, LIST, INFO, GETKEYS and DOCS"),
-    }
+        _ => {
+            return Err(unknown_subcommand(
+                "COMMAND",
+                subcommand,
+                "COUNT, LIST, INFO, GETKEYS and DOCS",
+            ));
+        }
+    })
 }
 
 /// Of a command under ONCE, only the first: cluster clients route by these keys, and would refuse

@@ -119,8 +119,9 @@ impl Session {
         Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
     }
 
-    pub(super) fn client(&mut self, args: &[Bytes]) -> Reply {
-        match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
+    /// An `Err` is a command that Redis would not queue in a block.
+    pub(super) fn client(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
+        Ok(match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
             (b"ID", []) => Reply::Int(self.stream.0 as i64),
             (b"GETNAME", []) => self.name.clone().into(),
             (b"SETNAME", [name]) => {
@@ -140,13 +141,19 @@ impl Session {
             }
             (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {
                 let name = String::from_utf8_lossy(&args[0]);
-                Reply::error(format!(
+                return Err(Reply::error(format!(
                     "ERR unknown subcommand 'CLIENT {name}': Onetrip does not support \
                      client-side caching"
-                ))
+                )));
             }
-            _ => unknown_subcommand("CLIENT", &args[0], "ID, GETNAME, SETNAME, SETINFO and INFO"),
-        }
+            _ => {
+                return Err(unknown_subcommand(
+                    "CLIENT",
+                    &args[0],
+                    "ID, GETNAME, SETNAME, SETINFO and INFO",
+                ));
+            }
+        })
     }
 
     pub(super) fn reset(&mut self) -> Reply {

@@ -120,6 +120,9 @@ impl Session {
             return self.start(Op::parse(words)?, None);
         };
         let about = verb.about();
+        if verb == Verb::Exec && words.len() > 1 {
+            return self.refuse_exec();
+        }
         if !about.accepts(words.len()) {
             return Err(wrong_arity(about.name));
         }
@@ -154,10 +157,10 @@ impl Session {
             Verb::Ping => handshake::ping(args),
             Verb::Echo => Reply::bulk(&args[0]),
             Verb::Select => handshake::select(&args[0]),
-            Verb::Client => self.client(&args),
-            Verb::Command => describe::command(&args),
+            Verb::Client => self.client(&args)?,
+            Verb::Command => describe::command(&args)?,
             Verb::Info => info::info(&self.shared, &args),
-            Verb::Cluster => cluster::cluster(&self.shared, &args),
+            Verb::Cluster => cluster::cluster(&self.shared, &args)?,
             // These ask a node to serve keys that are not its own, which every node does anyway.
             Verb::ReadOnlyMode | Verb::ReadWriteMode | Verb::Asking => Reply::OK,
             Verb::Multi => self.multi(),

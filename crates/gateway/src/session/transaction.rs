@@ -33,6 +33,16 @@ impl Session {
         self.run_block(block, once)
     }
 
+    /// As in Redis, an EXEC that is malformed still ends the block.
+    pub(super) fn refuse_exec(&mut self) -> Handled {
+        self.block = None;
+        self.watches.take();
+        Err(Reply::error(
+            "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' \
+             command",
+        ))
+    }
+
     fn run_block(&mut self, block: Block, once: Option<Once>) -> Handled {
         let watches = self.watches.take();
         if block.doomed {

@@ -150,3 +150,16 @@ fn walks_over_the_keys_see_a_write_across_shards_that_was_just_answered() {
         wire.expect(&[("DEL a b c d", ":4"), ("KEYS *", "*0"), ("RANDOMKEY", "$-1")]);
     }
 }
+
+#[test]
+fn an_unknown_subcommand_or_a_malformed_exec_discards_the_block() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let begin = [("MULTI", "+OK"), ("INCR n", "+QUEUED")];
+    for command in ["CLIENT NOSUCH", "CLIENT ID 1", "COMMAND NOSUCH", "CLUSTER NOSUCH"] {
+        wire.expect(&begin);
+        wire.expect(&[(command, "-ERR"), ("EXEC", "-EXECABORT")]);
+    }
+    wire.expect(&begin);
+    wire.expect(&[("EXEC x", "-EXECABORT"), ("INCR n", ":1")]);
+}
