@@ -177,7 +177,7 @@ fn page_at(
     let (lowest, end, after_lowest) = match cursor {
         0 if counted == 0 => (0, collection.len(), 0),
         0 => (0, counted, after_counted),
-        ..FIRST_BY_NAME => (0, below(collection, cursor)?, after_counted),
+        1..FIRST_BY_NAME => (0, below(collection, cursor)?, after_counted),
         _ => (counted, below(collection, cursor)?, 0),
     };
     let start = end.saturating_sub(count);
