@@ -38,6 +38,10 @@ tests:
       - { series: 'onetrip_node_slow{instance="good"}', values: 0x20 1 0x28 }
       - { series: 'onetrip_node_stalled{instance="bad"}', values: 0x20 1x29 }
       - { series: 'onetrip_node_slow{instance="bad"}', values: 0x50 }
+      - { series: 'onetrip_clock_error_seconds{instance="good"}', values: 0x20 2 0x28 }
+      - { series: 'onetrip_date_unknown{instance="good"}', values: 1 0x49 }
+      - { series: 'onetrip_clock_error_seconds{instance="bad"}', values: 0x10 -3600x39 }
+      - { series: 'onetrip_date_unknown{instance="bad"}', values: 0x50 }
       - { series: 'onetrip_peer_up{instance="bad", peer="good"}', values: 1x8 0 1x38 0 1 }
       - { series: 'onetrip_peer_up{instance="good", peer="bad"}', values: 1x10 0x40 }
       - { series: 'onetrip_peer_up{instance="bad", peer="bad"}', values: 1x50 }
@@ -83,6 +87,7 @@ tests:
           - { value: 1, labels: '{alertname="OnetripNodeDown", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripNodeCutOff", peer="bad"}' }
           - { value: 1, labels: '{alertname="OnetripNodeUnwell", instance="bad"}' }
+          - { value: 1, labels: '{alertname="OnetripClockWrong", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripRequestsFailing", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripWritesFarFromFloor", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripFrequentElections", shard="1"}' }

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is stalled or slow, and others lead in its place"
 
+      - alert: OnetripClockWrong
+        expr: abs(onetrip_clock_error_seconds) + onetrip_date_unknown > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the majority's, or cannot be compared with it"
+
       - alert: OnetripRequestsFailing
         expr: sum by (instance) (rate(onetrip_request_failures_total[1m])) > 1
         for: 1m

@@ -9,7 +9,7 @@ use onetrip_protocol::node::ClusterMap;
 use onetrip_transport::Endpoint;
 
 use crate::shards::{Network, Shards};
-use crate::{ClientSettings, Pending, Recipient, Stats};
+use crate::{ClientSettings, Clock, Pending, Recipient, Stats};
 
 /// A connection to a whole cluster. Make one for each process, and clone it freely.
 #[derive(Clone)]
@@ -34,19 +34,25 @@ impl StreamId {
 impl Client {
     pub(crate) fn start(
         network: Network,
+        clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: &ClientSettings,
     ) -> Client {
         Client {
-            shards: Shards::start(network, map, settings),
+            shards: Shards::start(network, clock, map, settings),
             settings: Arc::new(settings.clone()),
         }
     }
 
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
-    /// change of the map with [`Client::set_map`].
-    pub fn embedded(host: &Endpoint, map: Arc<ClusterMap>, settings: ClientSettings) -> Client {
-        Client::start(Network::Hosted(host.clone()), map, &settings)
+    /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current.
+    pub fn embedded(
+        host: &Endpoint,
+        clock: Arc<Clock>,
+        map: Arc<ClusterMap>,
+        settings: ClientSettings,
+    ) -> Client {
+        Client::start(Network::Hosted(host.clone()), clock, map, &settings)
     }
 
     /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
@@ -68,6 +74,11 @@ impl Client {
     /// The settings that it was made with.
     pub fn settings(&self) -> &ClientSettings {
         &self.settings
+    }
+
+    /// The cluster's date in milliseconds since 1970, or the best guess at it.
+    pub fn date_ms(&self) -> u64 {
+        self.shards.now().wall_ms
     }
 
     /// How its commands have ended so far.

@@ -53,7 +53,7 @@ impl Client {
                         options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
                     let network =
                         Network::outside(dialer.for_cluster(map.cluster, region), region, access);
-                    return Ok(Client::start(network, map, &options.settings));
+                    return Ok(Client::start(network, Arc::default(), map, &options.settings));
                 }
                 Err(source) => failure = ConnectError::Unreachable { address, source },
             }

@@ -35,6 +35,7 @@
 #![warn(missing_docs)]
 
 mod client;
+mod clock;
 mod connect;
 mod error;
 mod outcome;
@@ -43,6 +44,7 @@ mod shards;
 mod stats;
 
 pub use client::{Client, StreamId};
+pub use clock::Clock;
 pub use connect::Options;
 pub use error::{ConnectError, Error};
 pub use onetrip_commands::Reply;

@@ -9,7 +9,7 @@ use onetrip_commands::{Command, Moment, Once, Op, Reply};
 
 use crate::{Client, Error, Pending, StreamId};
 
-/// The present, as a command is to see it.
+/// The present by this machine's clock. A [`Client`] puts the cluster's date in its place.
 pub fn moment() -> Moment {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Moment { now_ms: now.as_millis() as u64, seed: rand::random() }

@@ -167,6 +167,24 @@ impl Command {
         }
     }
 
+    /// The same command as if it had been made at `date_ms`. Its client calls this before it first
+    /// sends it, since the clock that made it may be wrong.
+    pub fn dated(mut self, date_ms: u64) -> Command {
+        /// Saves a copy of nearly every command.
+        const SAME_MS: u64 = 10;
+        if let Some((&kind @ (kind::SINGLE | kind::BLOCK | kind::WATCH | kind::KEEP), body)) =
+            self.program.split_first()
+            && let mut body = Reader(body)
+            && body.number().is_some_and(|made_ms| made_ms.abs_diff(date_ms) > SAME_MS)
+        {
+            let mut program = vec![kind];
+            program.put_number(date_ms);
+            program.extend_from_slice(body.0);
+            self.program = program.into();
+        }
+        self
+    }
+
     pub fn placement(&self, shards: u16) -> Placement {
         let mut homes = self.keys.iter().map(|key| key.shard(shards));
         match homes.next() {

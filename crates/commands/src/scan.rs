@@ -29,8 +29,6 @@ pub struct Scan {
     pub of_type: Option<Bytes>,
     /// Leaves the names out, for DBSIZE.
     pub count_only: bool,
-    /// Keys due to expire by this time are left out.
-    pub now_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +50,14 @@ impl Scan {
     }
 
     /// A transaction is answered before it has written back its locked keys, so a page ends before
-    /// any such key. If that is its first, the step waits for the lock.
-    pub(crate) fn step(&self, cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Outcome {
+    /// any such key. If that is its first, the step waits for the lock. Keys that are overdue at
+    /// `now_ms` are left out.
+    pub(crate) fn step(
+        &self,
+        now_ms: u64,
+        cells: &dyn Cells,
+        stopwatch: Option<Stopwatch>,
+    ) -> Outcome {
         let pattern_bytes = self.pattern.as_ref().map_or(0, Bytes::len);
         if let Err(error) =
             limits::check("the pattern's size in bytes", pattern_bytes, limits::KEY_BYTES)
@@ -71,9 +75,10 @@ impl Scan {
             }
             is_first = false;
             let name = key.user_name().expect("a walk shows only users' keys");
-            if !flush
-                .as_ref()
-                .is_some_and(|flush| flush.covers(header_cell, |mark| cells.get(mark)))
+            if !header.is_overdue(now_ms)
+                && !flush
+                    .as_ref()
+                    .is_some_and(|flush| flush.covers(header_cell, |mark| cells.get(mark)))
             {
                 self.consider(name, header, &mut page);
             }
@@ -88,7 +93,6 @@ impl Scan {
     fn consider(&self, name: &[u8], header: &Header, page: &mut ScanPage) {
         let type_name = header.value.type_name().as_bytes();
         if header.value != Value::Absent
-            && !header.is_overdue(self.now_ms)
             && self.of_type.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(type_name))
             && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
         {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_client::{Client, moment};
+use onetrip_client::Client;
 use onetrip_commands::Scan;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -83,8 +83,7 @@ pub async fn refresh(key_count: &Arc<KeyCounter>, client: &Client, max_age: Dura
 
 /// `None` if a shard does not answer.
 async fn walk(client: &Client) -> Option<Count> {
-    let step =
-        Scan { limit: u32::MAX, count_only: true, now_ms: moment().now_ms, ..Scan::default() };
+    let step = Scan { limit: u32::MAX, count_only: true, ..Scan::default() };
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };

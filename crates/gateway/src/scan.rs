@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_client::moment;
 use onetrip_commands::{Reply, Scan, ScanPage, limits, parse_integer};
 
 use crate::replies::page;
@@ -47,7 +46,7 @@ pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply>
 }
 
 fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
-    let mut step = Scan { limit: DEFAULT_COUNT, now_ms: moment().now_ms, ..Scan::default() };
+    let mut step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
     for option in options.chunks(2) {
         match (&option[0].to_ascii_uppercase()[..], option.get(1)) {
             (b"MATCH", Some(pattern)) => step.pattern = Some(pattern.clone()),
@@ -96,7 +95,7 @@ pub async fn keys(shared: Arc<Shared>, pattern: Bytes) -> Result<Reply, Reply> {
 /// One of the first keys of a random shard, or of the next one that has any.
 pub async fn random_key(shared: Arc<Shared>) -> Result<Reply, Reply> {
     let (began, shards) = (Instant::now(), shared.client.map().shards());
-    let step = Scan { limit: DEFAULT_COUNT, now_ms: moment().now_ms, ..Scan::default() };
+    let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
     let ask = |shard, from| {
         (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };
@@ -124,7 +123,7 @@ async fn walk_all(
     step: Scan,
     mut visit: impl FnMut(&ScanPage) -> Result<(), Reply>,
 ) -> Result<(), Reply> {
-    let (began, step) = (Instant::now(), Scan { limit: u32::MAX, now_ms: moment().now_ms, ..step });
+    let (began, step) = (Instant::now(), Scan { limit: u32::MAX, ..step });
     let ask = |shard, from| {
         (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };

@@ -30,7 +30,8 @@ pub enum Condition {
     /// It answers far later than its peers, for want of cores, disk or network, or lately did. It
     /// hands its shards to nodes that have room.
     Slow,
-    /// Its disk or one of its workers is stuck, or was a moment ago. The process runs on.
+    /// Its disk or one of its workers is stuck, or was a moment ago, or it cannot learn the date.
+    /// The process runs on.
     Stalled,
     /// It is shutting down.
     Leaving,

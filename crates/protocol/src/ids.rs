@@ -28,13 +28,20 @@ pub type ClientId = u64;
 pub const MAX_REGIONS: usize = 7;
 
 /// Both of a machine's clocks, as of one step.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Now {
     /// Never goes back. Drives timers.
     pub mono_us: u64,
     /// Milliseconds since 1970. May jump: it decides when things expire, never whether replicas
-    /// agree.
+    /// agree. Replicas and clients get [the cluster's date](crate::calendar) here.
     pub wall_ms: u64,
+}
+
+impl Now {
+    /// A replica whose node does not know the date is given zero, by which nothing has expired.
+    pub fn knows_date(self) -> bool {
+        self.wall_ms > 0
+    }
 }
 
 /// One replica's unbroken time as the leader of a shard.

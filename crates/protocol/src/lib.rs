@@ -24,6 +24,7 @@
 //! - [`message`] and [`shard_message`] define what is sent. Start reading at the first.
 //! - [`entry`] lays out a log entry, and [`state`] and [`tokens`] are what the log builds.
 //! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
+//! - [`calendar`] gives the date that a majority agrees on, by which keys expire.
 //! - [`sabotage`] breaks each safety rule on purpose, to show that the checks would notice.
 //!
 //! An `assert!` states an invariant of our own, and stays on in release builds. What a client sends
@@ -34,6 +35,7 @@
 pub mod assignment;
 pub mod bounds;
 mod by_seq;
+pub mod calendar;
 pub mod client;
 pub mod codec;
 pub mod entry;

@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 use crate::client::Role;
 use crate::codec;
 use crate::ids::{
-    ClientId, Index, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
+    ClientId, Index, Now, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
 };
 use crate::replica::raft::{self, MessageType};
 use crate::shard_message::ShardMessage;
@@ -190,6 +190,11 @@ pub enum ToReplica<B = Bytes> {
     },
     /// Asks who leads. The leader also says how far it has committed.
     AskView,
+    /// Asks for the cluster's date. A replica whose node does not know it stays silent.
+    AskDate {
+        /// The client's own clocks, which come back in the answer.
+        asked: Now,
+    },
 }
 
 impl ToReplica {
@@ -287,6 +292,13 @@ pub enum ClientBody {
     View(Arc<View>),
     /// From the leader: it had no room for a request. Send less, and that one again later.
     Full,
+    /// From any replica: the cluster's date. It is for the client's host, not for one session.
+    Date {
+        /// As in the question.
+        asked: Now,
+        /// Milliseconds since 1970.
+        date_ms: u64,
+    },
 }
 
 /// What the leader made of a request.

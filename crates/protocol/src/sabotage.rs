@@ -157,6 +157,10 @@ breaks! {
     ReplayByOwnClock,
     /// A write may be fast though it found a key alive that has expired by its client's clock.
     KeptKeyIsFast,
+    /// A host goes by its own wall clock, whatever the majority's say.
+    OwnDateIsTrusted,
+    /// A leader runs requests while it does not know the date.
+    ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.
     AgeByWallClock,
     /// A token is used again by the fast path, though the drop of its period is uncommitted.

@@ -37,7 +37,7 @@ fn across_a_replay(before: impl FnOnce(&mut World), after: impl FnOnce(&mut Worl
     let (setup, mut executor) = (Setup::calm(5), Executor::default());
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(8_000_000);
-    world.set_wall_error(Host::Gateway(1), -ELEVEN_MINUTES_MS);
+    world.set_date_error(Host::Gateway(1), -ELEVEN_MINUTES_MS);
     let (leader, _) = world.leader(0).unwrap();
     world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
     before(&mut world);
@@ -54,7 +54,7 @@ fn an_acknowledged_exec_is_replayed_though_its_watch_came_from_a_slow_clock() {
         let Reply::Bulk(mark) = call(world, 1, |moment| Command::watch(b"x", moment)) else {
             panic!("no mark")
         };
-        world.set_wall_error(Host::Gateway(1), 0);
+        world.set_date_error(Host::Gateway(1), 0);
         let watches = [Watch { key: "x".into(), mark }];
         let reply =
             call(world, 1, |moment| Command::block(&[op("SET x red")], &watches, None, moment));
@@ -83,7 +83,7 @@ fn a_token_lasts_its_life_and_little_more_while_every_clock_leaps() {
     let born_us = world.env.now_us;
     assert_eq!(call(&mut world, 1, buy), Reply::Int(1));
     for (minute, leaps) in [(1, 1), (5, 100), (9, -100)] {
-        (0..3).for_each(|node| world.set_wall_error(Host::Node(node), leaps * ELEVEN_MINUTES_MS));
+        (0..3).for_each(|node| world.set_date_error(Host::Node(node), leaps * ELEVEN_MINUTES_MS));
         world.run_until(born_us + minute * 66_000_000);
         assert_eq!(call(&mut world, 2, buy), Reply::Int(1));
     }

@@ -72,7 +72,7 @@ impl Validator {
                         &read.command,
                     )?;
                 }
-                ToReplica::Probe { .. } | ToReplica::AskView => {}
+                ToReplica::Probe { .. } | ToReplica::AskView | ToReplica::AskDate { .. } => {}
             }
         }
         Ok(())

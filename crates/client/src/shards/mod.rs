@@ -5,30 +5,33 @@
 //! links. Locks are taken in the order map, coordinator, shard, links, one link; outcomes are
 //! delivered with none held.
 
+mod dating;
 mod network;
 mod transactions;
 mod waiter;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::client::{Failure, Outbox};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, Now, ShardId};
+use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
 use onetrip_protocol::transaction::{Coordinator, Host, Sessions, Token};
 use onetrip_transport::{Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
 use parking_lot::Mutex;
 
+use self::dating::{Dating, Submission};
 use self::network::Links;
 pub(crate) use self::network::Network;
 use self::transactions::Transactions;
 use self::waiter::{Done, Waiter};
 use crate::stats::LiveStats;
-use crate::{Completion, Error, Recipient, Stats};
+use crate::{Clock, Completion, Error, Recipient, Stats};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -41,7 +44,8 @@ pub(crate) struct Shards {
     transactions: Transactions,
     routing: Mutex<Routing>,
     links: Links,
-    born: Instant,
+    clock: Arc<Clock>,
+    dating: Dating,
     stats: LiveStats,
 }
 
@@ -59,7 +63,12 @@ struct Shard {
 }
 
 impl Shards {
-    pub fn start(network: Network, map: Arc<ClusterMap>, settings: &ClientSettings) -> Arc<Shards> {
+    pub fn start(
+        network: Network,
+        clock: Arc<Clock>,
+        map: Arc<ClusterMap>,
+        settings: &ClientSettings,
+    ) -> Arc<Shards> {
         let (id, region) = (network.client_id(), network.region());
         let shard = |shard| {
             let machine =
@@ -72,7 +81,8 @@ impl Shards {
             transactions: Transactions::new(id, map.shards(), settings),
             routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
             links: Links::new(network, Arc::new(Events(weak.clone()))),
-            born: Instant::now(),
+            clock,
+            dating: Dating::new(settings),
             stats: LiveStats::default(),
         });
         shards.links.start(&map);
@@ -160,9 +170,15 @@ impl Shards {
                        user must go through a gateway";
             return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
         }
-        let (now, mut done) = (self.now(), Done::new());
+        let clocks = self.clock.read();
         let waiter =
-            Waiter { recipient, ticket, began_us: now.mono_us, read_only: command.read_only };
+            Waiter { recipient, ticket, began_us: clocks.mono_us, read_only: command.read_only };
+        self.send_or_hold(clocks, Submission { shard, stream, command, waiter });
+    }
+
+    /// `now` has the cluster's date.
+    fn send(&self, now: Now, Submission { shard, stream, command, waiter }: Submission) {
+        let (command, mut done) = (command.dated(now.wall_ms), Done::new());
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
         }
@@ -186,9 +202,8 @@ impl Shards {
         self.stats.read(in_shards + self.transactions.pending())
     }
 
-    fn now(&self) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { mono_us: self.born.elapsed().as_micros() as u64, wall_ms: wall.as_millis() as u64 }
+    pub fn now(&self) -> Now {
+        self.clock.calendar().for_client(self.clock.read())
     }
 
     fn step(
@@ -243,10 +258,13 @@ impl Shards {
                 (Addressee::Node, _) => Ok(()),
                 (_, NODE_CHANNEL) if self.links.network.host().is_some() => Ok(()),
                 (_, NODE_CHANNEL) => codec::decode(message).map(|map| self.set_map(map)),
-                (Addressee::Client, _) => codec::decode(message).map(|message| {
-                    self.step(shard, now, &mut done, |machine, now, out| {
+                (Addressee::Client, _) => codec::decode(message).map(|message| match message {
+                    ToClient { body: ClientBody::Date { asked, date_ms }, .. } => {
+                        self.hear_date(asked, date_ms)
+                    }
+                    message => self.step(shard, now, &mut done, |machine, now, out| {
                         machine.handle(now, message, out)
-                    });
+                    }),
                 }),
                 (Addressee::Forwarding, _) => codec::decode(message).map(|message| {
                     self.step(shard, now, &mut done, |machine, now, out| {
@@ -292,6 +310,7 @@ async fn keep_ticking(shards: Weak<Shards>) {
         let Some(shards) = shards.upgrade() else { return };
         shards.step_all(|machine, now, out| machine.tick(now, out));
         shards.tick_transactions(ticks);
+        shards.tick_dating(ticks);
         if ticks.is_multiple_of(TICKS_PER_PING) {
             shards.links.network.host().inspect(|host| host.ping_pairs());
         }

@@ -67,13 +67,8 @@ fn request(random: &mut StdRng, now_ms: u64) -> Option<Command> {
     let once =
         random.random_ratio(1, 8).then(|| Once { token: pick(random, KEYS).into(), ttl_ms: 5000 });
     match random.random_range(0..21) {
-        20 => Ok(Scan {
-            limit: random.random(),
-            pattern: Some(word(random)),
-            now_ms,
-            ..Scan::default()
-        }
-        .command()),
+        20 => Ok(Scan { limit: random.random(), pattern: Some(word(random)), ..Scan::default() }
+            .command()),
         0 if random.random() => Command::keep_script(&script(random), now_ms),
         0 => Command::store_script(&script(random)),
         1 => Command::watch(pick(random, KEYS).as_bytes(), moment),

@@ -3,7 +3,6 @@
 //! A request always carries its script's source, so EVALSHA is turned into EVAL here.
 
 use bytes::Bytes;
-use onetrip_client::moment;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_transport::Access;
 
@@ -48,7 +47,7 @@ impl Session {
         if self.access < Some(Access::ReadWrite) || source.len() > limits::SCRIPT_BYTES {
             return;
         }
-        let (sha, now_ms) = (Sha::of(source), moment().now_ms);
+        let (sha, now_ms) = (Sha::of(source), self.shared.client.date_ms());
         if !self.shared.scripts.is_fresh(sha, now_ms)
             && let Ok(command) = Command::keep_script(source, now_ms)
         {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onetrip_client::{Client, Error, Options, Reply, moment};
-use onetrip_commands::Command;
+use onetrip_commands::{Command, Moment};
 use onetrip_lab::Fault;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Regions, RequestId, SessionId};
@@ -38,6 +38,19 @@ async fn the_library_outlives_its_seed_and_applies_each_write_once() {
         assert_eq!(increment.await, Ok(Reply::Int(number)));
     }
     Wire::open(&cluster.node(1).resp).expect(&[("GET {a}n", "$500")]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_library_dates_a_command_by_the_clusters_clocks() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let client = Client::connect(Options::new([&cluster.node(0).peer])).await.unwrap();
+    let day_ms = 86_400_000;
+    for now_ms in [0, moment().now_ms - 40 * day_ms, moment().now_ms + 40 * day_ms] {
+        let set = Command::parse(&["SET", "pass", "1", "EX", "86400"], Moment { now_ms, seed: 0 });
+        client.submit(set.unwrap()).await.unwrap();
+        let left = client.pipeline().call(&["TTL", "pass"]).await;
+        assert!(matches!(left, Ok(Reply::Int(80_000..=86_400))), "{left:?}");
+    }
 }
 
 /// Well-formed enough to get past the door, and otherwise arbitrary.

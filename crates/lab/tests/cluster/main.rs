@@ -6,6 +6,7 @@ mod bad_input;
 mod collections;
 #[path = "../common/mod.rs"]
 mod common;
+mod dates;
 mod disks;
 mod everyday;
 mod failures;

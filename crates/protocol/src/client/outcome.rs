@@ -33,6 +33,10 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// For a command that its host could not give the cluster's date.
+    pub const DATE_UNKNOWN: Failure = Failure::TryAgain(
+        "the date is unknown: too few nodes can be reached, or their clocks disagree",
+    );
     pub(crate) const FORGOTTEN: Failure =
         Failure::Unknown("the shard has forgotten this client's session");
     pub(crate) const READ_SESSION_ENDED: Failure = Failure::TryAgain("the client's session ended");

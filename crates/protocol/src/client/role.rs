@@ -35,6 +35,7 @@ impl Role {
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
+            | ClientBody::Date { .. }
             | ClientBody::Full => None,
         }
     }

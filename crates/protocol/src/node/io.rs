@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::bootstrap::{BootstrapConfig, BootstrapRecord};
+use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
 use super::map::{ClusterId, ClusterMap};
@@ -193,6 +194,7 @@ pub struct Heartbeat {
     pub(super) lag: Lag,
     /// By the sender's clock.
     pub(super) sent_us: u64,
+    pub(super) dated: Option<Dated>,
     pub(super) echo: Option<Echo>,
     pub(super) wants_answer: bool,
     /// A hash of its [`BootstrapConfig`].

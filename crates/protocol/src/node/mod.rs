@@ -3,6 +3,7 @@
 //! Nodes exchange [`Heartbeat`]s and nothing else. From them a node learns:
 //! - whether its empty disk is the start of a cluster or the loss of one copy (`bootstrap`);
 //! - whether its disk is an old copy that must not be used (`disks`);
+//! - what date a majority's clocks show (`dates`);
 //! - the newest [`ClusterMap`], and so which replicas to create (`reconcile`);
 //! - who is up, who can work and reach whom, and how far apart the regions are (`peer`, `monitor`,
 //!   `load`, `distances`).
@@ -10,6 +11,7 @@
 //! The host carries out each [`Action`] before it starts the next.
 
 mod bootstrap;
+mod dates;
 mod disks;
 mod distances;
 mod io;

@@ -77,6 +77,9 @@ pub struct NodeStatus {
     pub state: String,
     /// Why it is still starting.
     pub waiting_for: Option<String>,
+    /// How far its wall clock is ahead of the majority's: zero if it is right, and absent if the
+    /// node does not know the date.
+    pub clock_error_ms: Option<i64>,
     pub version: String,
     /// The shards that the map gives it, and how many of those it is a voter of by now.
     pub owns: usize,
@@ -313,6 +316,7 @@ impl NodeStatus {
             up: true,
             state: state.into(),
             waiting_for: report.waiting_for.clone(),
+            clock_error_ms: report.clock_error_ms,
             version: report.version.clone(),
             holds: map.shards_of(member.id).filter(holds).count(),
             leads: shards

@@ -8,6 +8,7 @@ use indicatif::HumanBytes;
 use super::connection::Target;
 use super::progress::Notice;
 use crate::admin::{ClusterStatus, NodeStatus, ShardStatus};
+use crate::node::clock_problem;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -95,6 +96,10 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         text.extend(
             node.waiting_for.iter().map(|why| format!("\n{} is waiting: {why}\n", node.name)),
         );
+        if node.up && node.waiting_for.is_none() {
+            let problem = clock_problem(node.clock_error_ms);
+            text.extend(problem.map(|problem| format!("\n{} {problem}\n", node.name)));
+        }
     }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();

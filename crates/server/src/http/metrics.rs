@@ -209,6 +209,17 @@ impl Reading {
             "1 while this node lags far behind its peers, or lately did.",
             is(Condition::Slow),
         )?;
+        let error_ms = self.report.clock_error_ms;
+        out.gauge(
+            "clock_error_seconds",
+            "How far this node's wall clock is ahead of the majority's, or 0 if they agree.",
+            error_ms.unwrap_or(0) as f64 / 1000.0,
+        )?;
+        out.gauge(
+            "date_unknown",
+            "1 while this node cannot tell what a majority's clocks say.",
+            f64::from(error_ms.is_none()),
+        )?;
         let load = f64::from(own_health.load as u8);
         out.gauge("node_load", "0 if light, 1 if busy enough to spread leaders, 2 if full.", load)?;
         out.gauge("map_version", "The version of the cluster map.", map.version as f64)?;

@@ -143,6 +143,9 @@ fn why_not_ready(server: &Server) -> Option<String> {
     if node_state.health.condition(server.id) == Condition::Leaving {
         return Some("stopping".into());
     }
+    if server.shards.clock().error_ms().is_none() {
+        return Some("the date is unknown: too few nodes answer, or their clocks disagree".into());
+    }
     // Measured afresh too, since the thread that publishes the node state may be what is stuck.
     if !node_state.health.can_work(server.id) || server.vitals().stuck_us >= STALLED_AFTER_US {
         return Some("stalled: the disk or a worker is stuck".into());

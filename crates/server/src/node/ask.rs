@@ -76,6 +76,7 @@ impl NodeReport {
         let node_state = server.node_state();
         let gateway = server.client().map(|client| client.stats()).unwrap_or_default();
         NodeReport {
+            clock_error_ms: server.shards.clock().error_ms(),
             version: env!("CARGO_PKG_VERSION").into(),
             phase: node_state.phase,
             waiting_for: node_state.waiting_for.clone(),

@@ -22,7 +22,7 @@ mod usage;
 pub use ask::{ask_all, ask_each};
 pub use event::Event;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
-pub use report::{DigestReport, NodeReport};
+pub use report::{DigestReport, NodeReport, clock_problem};
 pub use server::Server;
 pub use state::NodeState;
 pub use usage::{Usage, available_memory_bytes};

@@ -17,6 +17,8 @@ pub struct NodeReport {
     pub phase: Phase,
     pub waiting_for: Option<String>,
     pub condition: Condition,
+    /// See [`onetrip_client::Clock::error_ms`].
+    pub clock_error_ms: Option<i64>,
     pub replicas: Vec<ReplicaStatus>,
     pub gateway: onetrip_client::Stats,
     /// The gateway's requests of the last minute, and of each step of the last few.
@@ -36,4 +38,17 @@ pub struct DigestReport {
     pub index: Index,
     pub hash: String,
     pub cells: u64,
+}
+
+/// What is wrong with a running node whose wall clock has this error. It reads on from its name.
+pub fn clock_problem(error_ms: Option<i64>) -> Option<String> {
+    let Some(error_ms) = error_ms else {
+        let why = "does not know the date, since too few nodes answer or their clocks disagree";
+        return Some(format!("{why}; check every node's clock"));
+    };
+    let side = if error_ms > 0 { "ahead of" } else { "behind" };
+    let seconds = error_ms.unsigned_abs() as f64 / 1000.0;
+    (error_ms != 0).then(|| {
+        format!("has a wrong clock, {seconds:.1} s {side} the majority's; it goes by theirs")
+    })
 }

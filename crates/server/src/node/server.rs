@@ -156,6 +156,7 @@ impl Server {
         let embed = || {
             Client::embedded(
                 &self.endpoint,
+                self.shards.clock().clone(),
                 map.clone(),
                 self.config.client_settings(&self.resources),
             )

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use onetrip_protocol::ids::Now;
 use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample};
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
@@ -16,7 +17,7 @@ use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
-use crate::node::{Event, NodeMessage, NodeState, Server};
+use crate::node::{Event, NodeMessage, NodeState, Server, clock_problem};
 use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
@@ -51,6 +52,7 @@ impl Driver {
                 sampler.note_wake_up(now - next_tick);
                 next_tick = now + TICK;
                 let now_us = self.micros(now);
+                self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
                 if self.server.config.is_standalone {
                     self.node.request_bootstrap(now_us);
@@ -67,6 +69,10 @@ impl Driver {
                 }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
+                    if self.node.phase() == Phase::Running {
+                        let problem = clock_problem(self.server.shards.clock().error_ms());
+                        problem.inspect(|problem| tracing::warn!("this node {problem}"));
+                    }
                     self.node
                         .waiting_for(now_us)
                         .inspect(|why| tracing::warn!("not running yet: {why}"));
@@ -81,6 +87,15 @@ impl Driver {
 
     fn micros(&self, time: Instant) -> u64 {
         time.duration_since(self.started).as_micros() as u64
+    }
+
+    /// Shows the node the machine's clocks, and the rest of the process what date it makes of them.
+    fn read_clocks(&mut self) {
+        let clock = self.server.shards.clock();
+        let (clocks, later) = (clock.read(), self.started - clock.started());
+        let mono_us = clocks.mono_us.saturating_sub(later.as_micros() as u64);
+        self.node.handle_clocks(Now { mono_us, ..clocks });
+        clock.set_calendar(self.node.calendar(), self.started);
     }
 
     fn handle(&mut self, event: Event) {

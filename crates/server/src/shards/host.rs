@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
+use onetrip_client::Clock;
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
 use onetrip_protocol::settings::ReplicaSettings;
@@ -61,7 +62,7 @@ pub struct Host {
     pub endpoint: Endpoint,
     pub settings: ShardsSettings,
     pub on_stop: OnStop,
-    pub started: Instant,
+    pub clock: Arc<Clock>,
     /// By worker.
     pub inboxes: Vec<Arc<Inbox>>,
     /// By worker.
@@ -118,7 +119,6 @@ impl Host {
     }
 
     pub fn now(&self) -> Now {
-        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Now { mono_us: self.started.elapsed().as_micros() as u64, wall_ms: wall.as_millis() as u64 }
+        self.clock.calendar().for_replica(self.clock.read())
     }
 }

@@ -51,8 +51,9 @@ mod worker_time;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use onetrip_client::Clock;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
@@ -111,7 +112,7 @@ impl Shards {
             ),
             endpoint,
             on_stop,
-            started: Instant::now(),
+            clock: Arc::default(),
             inboxes: (0..count)
                 .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count)))
                 .collect(),
@@ -130,6 +131,11 @@ impl Shards {
         let threads =
             Mutex::new((0..threads).map(|number| threads::start(&host, number)).collect());
         Arc::new(Shards { threads, host, creating: Mutex::default() })
+    }
+
+    /// What the replicas read the date from. They run no request until it has a calendar.
+    pub fn clock(&self) -> &Arc<Clock> {
+        &self.host.clock
     }
 
     /// Starts every replica on the disk. Call it once, before making any. Blocks.

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_protocol::health::{Condition, Health};

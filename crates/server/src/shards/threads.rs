@@ -28,7 +28,7 @@ pub fn start(host: &Arc<Host>, number: usize) -> JoinHandle<()> {
     spawn(format!("shard-{number}"), move || {
         let running = || workers_of(number).map(|it| host.reports[it].lock().time_spent.running);
         let mut lending = Lending::default();
-        run(&host, number, || lending.review(host.started.elapsed(), running));
+        run(&host, number, || lending.review(host.clock.started().elapsed(), running));
     })
 }
 

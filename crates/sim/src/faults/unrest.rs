@@ -24,7 +24,7 @@ impl Faults {
             2 => {
                 let gateway = Host::Gateway(self.dice.below(world.gateways.len()));
                 let error_ms = 2 * ABORT_RECORD_MS as i64 * self.dice.pick(&[-1, 0, 1]);
-                world.set_wall_error(self.dice.pick(&[Host::Node(victim), gateway]), error_ms);
+                world.set_date_error(self.dice.pick(&[Host::Node(victim), gateway]), error_ms);
             }
             3 => world.env.awaited.push(Cue::Handoff),
             _ => {

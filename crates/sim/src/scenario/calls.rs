@@ -74,7 +74,7 @@ impl Calls {
                     let (_for, time) = (words.word(), words.word());
                     Action::Swap {
                         until_ms: Some(
-                            world.gateway_clock_ms(gateway) + words.duration_us(time) / 1000,
+                            world.gateway_date_ms(gateway) + words.duration_us(time) / 1000,
                         ),
                     }
                 }

@@ -150,10 +150,13 @@ impl<'a> Stage<'a> {
                 }
             }
             "heal" => self.world.heal(),
-            "clock" => {
+            kind @ ("clock" | "wall") => {
                 let (host, error) = (words.word(), words.word());
                 let error_ms = words.duration_us(&error[1..]) as i64 / 1000;
-                self.world.set_wall_error(
+                let set =
+                    if kind == "wall" { World::set_wall_error } else { World::set_date_error };
+                set(
+                    &mut self.world,
                     words.host(host),
                     if error.starts_with('-') { -error_ms } else { error_ms },
                 );

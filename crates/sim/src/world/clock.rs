@@ -11,7 +11,11 @@ pub struct Clock {
     pub speed: u64,
     /// The true time at which the process started. Its monotonic clock counts from then.
     pub started_us: u64,
+    /// The error of its wall clock, which the others' clocks should correct.
     pub wall_error_ms: i64,
+    /// An error of the date that it goes by, which nothing corrects. Wrong clocks on a majority
+    /// could bring that about, and it must never cost more than keys' times to live.
+    pub date_error_ms: i64,
 }
 
 impl Clock {
@@ -20,6 +24,12 @@ impl Clock {
             mono_us: (true_us - self.started_us) * self.speed / 1000,
             wall_ms: (EPOCH_MS + true_us / 1000).saturating_add_signed(self.wall_error_ms),
         }
+    }
+
+    /// Puts this host's error into a time that a calendar has given.
+    pub fn mislead(&self, now: Now) -> Now {
+        let error_ms = if now.knows_date() { self.date_error_ms } else { 0 };
+        Now { wall_ms: now.wall_ms.saturating_add_signed(error_ms), ..now }
     }
 
     /// The true time by which the monotonic clock has reached `mono_us`.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use onetrip_commands::{Command, Key, Placement};
+use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::client::{self, Completion, Failure, Path};
 use onetrip_protocol::forwarding::Forwarding;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
@@ -10,7 +11,7 @@ use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::transaction::{self, Coordinator, Sessions, Token};
 
-use super::clock::Clock;
+use super::clock::{Clock, EPOCH_MS};
 use super::env::{Cue, Env, Event, Notice};
 use super::message::{Host, Message};
 use super::network::Packet;
@@ -26,6 +27,7 @@ pub struct Gateway {
     pub number: usize,
     pub region: Region,
     pub clock: Clock,
+    calendar: Calendar,
     /// Counts the processes started. Each is a new client that knows nothing of the last.
     pub life: u32,
     client: ClientId,
@@ -50,6 +52,7 @@ impl Gateway {
             number,
             region,
             clock,
+            calendar: Calendar::UNSET,
             life: 0,
             client: 0,
             shards: Vec::new(),
@@ -64,6 +67,9 @@ impl Gateway {
     pub fn restart(&mut self, env: &mut Env, map: &ClusterMap) {
         self.life += 1;
         self.clock.started_us = env.now_us;
+        // A real client holds its first commands until a node has told it the date.
+        self.calendar = Calendar::UNSET;
+        self.hear_date(env.now_us, Some(EPOCH_MS + env.now_us / 1000));
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
         let settings = env.setup.client_settings(&mut env.dice);
@@ -106,7 +112,7 @@ impl Gateway {
     fn choose_owners(&mut self, env: &mut Env, unreachable: Option<usize>) {
         let regions = env.setup.gateways.iter().enumerate().filter(|_| env.setup.forwards);
         let neighbours: Vec<_> = regions.filter(|(_, region)| **region == self.region).collect();
-        let now = self.clock.read(env.now_us);
+        let now = self.now(env.now_us);
         for shard in (0..env.setup.shards).filter(|_| neighbours.len() > 1) {
             let (owner, _) = neighbours[(usize::from(shard) + self.owner_shift) % neighbours.len()];
             let owner =
@@ -115,13 +121,27 @@ impl Gateway {
         }
     }
 
+    /// Takes the date from a node, without delay, as the gateway inside a node does.
+    pub fn hear_date(&mut self, now_us: u64, date_ms: Option<u64>) {
+        let clocks = self.clock.read(now_us);
+        date_ms.inspect(|&date_ms| self.calendar.hear(clocks, date_ms, clocks));
+    }
+
+    fn now(&self, true_us: u64) -> Now {
+        self.clock.mislead(self.calendar.for_client(self.clock.read(true_us)))
+    }
+
     pub fn pending(&self) -> usize {
         self.shards.iter().map(Sessions::pending).sum::<usize>() + self.coordinator.pending()
     }
 
     pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
         let ticket = Ticket { number, is_write: !command.read_only };
-        let now = self.clock.read(env.now_us);
+        let now = self.now(env.now_us);
+        if self.calendar.date_ms(self.clock.read(env.now_us)).is_none() {
+            return self.coordinate(env, |_, host| host.finish(ticket, Err(Failure::DATE_UNKNOWN)));
+        }
+        let command = command.dated(now.wall_ms);
         match command.placement(env.setup.shards) {
             Placement::Shard(shard) if !self.coordinator.is_ahead_of(stream, &command) => {
                 self.step(env, shard, |client, out| {
@@ -147,7 +167,7 @@ impl Gateway {
                 .for_each(|(shard, client)| client.set_owners(map.owners(shard).to_vec()));
         }
         self.choose_owners(env, None);
-        let now = self.clock.read(env.now_us);
+        let now = self.now(env.now_us);
         for shard in 0..env.setup.shards {
             self.step(env, shard, |client, out| client.tick(now, out));
         }
@@ -160,7 +180,7 @@ impl Gateway {
 
     pub fn receive(&mut self, env: &mut Env, Packet { from, message, .. }: Packet) {
         env.note(format_args!("c{} <- {from} {message}", self.number));
-        let now = self.clock.read(env.now_us);
+        let now = self.now(env.now_us);
         match (from, message) {
             (_, Message::Answer(shard, client, answer))
                 if client.is_none_or(|client| client == self.client) =>
@@ -202,7 +222,7 @@ impl Gateway {
 
     /// Makes one call, and then gives the coordinator the outcome of each step that has ended.
     fn drive(&mut self, env: &mut Env, call: impl FnOnce(&mut Coordinator<Ticket>, &mut Driver)) {
-        let (now, sender) = (self.clock.read(env.now_us), (self.number, self.client));
+        let (now, sender) = (self.now(env.now_us), (self.number, self.client));
         let mut driver =
             Driver { env, now, sender, shards: &mut self.shards, steps: VecDeque::new() };
         call(&mut self.coordinator, &mut driver);

@@ -144,6 +144,12 @@ impl Machine {
         self.process.as_ref()?.node.map()
     }
 
+    /// The cluster's date, if the process runs and knows it.
+    pub fn date_ms(&self, now_us: u64) -> Option<u64> {
+        let process = self.process.as_ref().filter(|_| self.backlog.is_none())?;
+        process.node.calendar().date_ms(self.clock.read(now_us))
+    }
+
     pub fn status(&self, shard: ShardId) -> Option<Status> {
         Some(self.process.as_ref()?.replicas.get(&shard)?.replica.status())
     }
@@ -242,6 +248,7 @@ impl Machine {
             process.disk_worked_us = env.now_us;
         }
         let vitals = Vitals { stuck_us: env.now_us - process.disk_worked_us };
+        process.node.handle_clocks(self.clock.read(env.now_us));
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         if process.ticks % HOLDINGS_EVERY == 0 {
             let holding = |(&shard, hosted): (&ShardId, &Hosted)| Holding {

@@ -13,7 +13,7 @@ use onetrip_protocol::shard_message::ShardBody;
 use super::disk::Progress;
 use super::store::Contents;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Host {
     Node(NodeId),
     Gateway(usize),
@@ -89,8 +89,8 @@ kinds! {
     NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
-    Connect Execute Record Read Probe AskView
-    Executed ReadValue Recorded Matched Committed Probed View Full
+    Connect Execute Record Read Probe AskView AskDate
+    Executed ReadValue Recorded Matched Committed Probed View Full Date
     Forward Ended Check Working
 }
 
@@ -152,6 +152,7 @@ impl Message {
                 ToReplica::Read { .. } => Kind::Read,
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
+                ToReplica::AskDate { .. } => Kind::AskDate,
             },
             Message::Forwarding(_, _, message) => match message {
                 Forwarding::ToOwner(ToOwner::Forward(..)) => Kind::Forward,
@@ -168,6 +169,7 @@ impl Message {
                 ClientBody::Probed { .. } => Kind::Probed,
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full => Kind::Full,
+                ClientBody::Date { .. } => Kind::Date,
             },
         }
     }

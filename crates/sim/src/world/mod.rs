@@ -15,6 +15,7 @@ mod network;
 mod replays;
 mod store;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
@@ -42,6 +43,9 @@ const MAX_EVENTS: u64 = 20_000_000;
 /// As long as the server waits for its handoffs.
 const STOP_TIMEOUT_US: u64 = 8_000_000;
 
+/// How far PROMISES.md lets a node's date be from the majority's clocks.
+const CORRECTED_WITHIN_MS: i64 = 2_000;
+
 pub struct World<'a> {
     pub env: Env<'a>,
     /// By node id.
@@ -49,8 +53,10 @@ pub struct World<'a> {
     pub gateways: Vec<Gateway>,
     /// The newest map, which stands for the copy in the store.
     pub map: ClusterMap,
-    /// The most that any clock has been behind, and ahead.
-    wall_errors_ms: (i64, i64),
+    /// The most that any host has been misled to be behind, and ahead.
+    date_errors_ms: (i64, i64),
+    /// The most that the wall clock of each host has been behind, and ahead, if it was ever wrong.
+    wall_errors_ms: BTreeMap<Host, (i64, i64)>,
 }
 
 impl<'a> World<'a> {
@@ -69,7 +75,8 @@ impl<'a> World<'a> {
             machines: Vec::new(),
             gateways: Vec::new(),
             map,
-            wall_errors_ms: (-(setup.clock_skew_ms as i64), setup.clock_skew_ms as i64),
+            date_errors_ms: (-(setup.clock_skew_ms as i64), setup.clock_skew_ms as i64),
+            wall_errors_ms: BTreeMap::new(),
         };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
@@ -117,6 +124,7 @@ impl<'a> World<'a> {
             {
                 let gateway = &mut self.gateways[gateway];
                 let node = self.env.dice.below(self.machines.len());
+                gateway.hear_date(self.env.now_us, self.machines[node].date_ms(self.env.now_us));
                 gateway.tick(&mut self.env, self.machines[node].map());
             }
             (Host::Gateway(_), _) => {}
@@ -314,25 +322,54 @@ impl<'a> World<'a> {
         }
     }
 
+    /// See [`Clock::wall_error_ms`].
     pub fn set_wall_error(&mut self, host: Host, error_ms: i64) {
-        self.wall_errors_ms =
-            (self.wall_errors_ms.0.min(error_ms), self.wall_errors_ms.1.max(error_ms));
+        let (behind_ms, ahead_ms) = self.wall_errors_ms.entry(host).or_default();
+        (*behind_ms, *ahead_ms) = (error_ms.min(*behind_ms), error_ms.max(*ahead_ms));
+        self.clock_of(host).wall_error_ms = error_ms;
+    }
+
+    /// See [`Clock::date_error_ms`].
+    pub fn set_date_error(&mut self, host: Host, error_ms: i64) {
+        let (behind_ms, ahead_ms) = self.date_errors_ms;
+        self.date_errors_ms = (behind_ms.min(error_ms), ahead_ms.max(error_ms));
+        self.clock_of(host).date_error_ms = error_ms;
+    }
+
+    fn clock_of(&mut self, host: Host) -> &mut Clock {
         match host {
-            Host::Node(node) => self.machines[usize::from(node)].clock.wall_error_ms = error_ms,
-            Host::Gateway(gateway) => self.gateways[gateway].clock.wall_error_ms = error_ms,
+            Host::Node(node) => &mut self.machines[usize::from(node)].clock,
+            Host::Gateway(gateway) => &mut self.gateways[gateway].clock,
         }
     }
 
+    /// The time with which a command is made at that gateway, before its client dates it.
     pub fn gateway_clock_ms(&self, gateway: usize) -> u64 {
-        self.gateways[gateway].clock.read(self.env.now_us).wall_ms
+        let clock = &self.gateways[gateway].clock;
+        clock.mislead(clock.read(self.env.now_us)).wall_ms
     }
 
-    /// Bounds on all that any clock has shown since that true time.
+    /// The date that the gateway would go by if every wall clock were right.
+    pub fn gateway_date_ms(&self, gateway: usize) -> u64 {
+        let error_ms = self.gateways[gateway].clock.date_error_ms;
+        (EPOCH_MS + self.env.now_us / 1000).saturating_add_signed(error_ms)
+    }
+
+    /// Bounds on every date that a host may have gone by since that true time. Wrong wall clocks
+    /// widen them by [`CORRECTED_WITHIN_MS`] alone, unless half of the nodes have had one.
     pub fn clocks_since(&self, since_us: u64) -> RangeInclusive<u64> {
-        let read = |wall_error_ms, at_us| {
-            Clock { speed: 1000, started_us: 0, wall_error_ms }.read(at_us).wall_ms
-        };
-        read(self.wall_errors_ms.0, since_us)..=read(self.wall_errors_ms.1, self.env.now_us)
+        let (mut behind_ms, mut ahead_ms) = self.date_errors_ms;
+        if !self.wall_errors_ms.is_empty() {
+            let wrong = self.wall_errors_ms.keys().filter(|host| matches!(host, Host::Node(_)));
+            if 2 * wrong.count() >= self.env.setup.bootstrap_nodes.len() {
+                behind_ms += self.wall_errors_ms.values().map(|it| it.0).min().unwrap_or(0);
+                ahead_ms += self.wall_errors_ms.values().map(|it| it.1).max().unwrap_or(0);
+            }
+            behind_ms -= CORRECTED_WITHIN_MS;
+            ahead_ms += CORRECTED_WITHIN_MS;
+        }
+        let read = |error_ms, at_us: u64| (EPOCH_MS + at_us / 1000).saturating_add_signed(error_ms);
+        read(behind_ms, since_us)..=read(ahead_ms, self.env.now_us)
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {
@@ -354,9 +391,9 @@ impl<'a> World<'a> {
     fn draw_clock(&mut self) -> Clock {
         let Setup { clock_drift, clock_skew_ms, .. } = *self.env.setup;
         let speed = self.env.dice.between(1000 - clock_drift..=1000 + clock_drift);
-        let wall_error_ms =
+        let date_error_ms =
             self.env.dice.between(0..=2 * clock_skew_ms) as i64 - clock_skew_ms as i64;
-        Clock { speed, started_us: 0, wall_error_ms }
+        Clock { speed, started_us: 0, wall_error_ms: 0, date_error_ms }
     }
 
     fn start_new_machines(&mut self) {

@@ -1,5 +1,6 @@
 //! Stories about keys' times to live, which need more than a scenario can say.
 
+mod dates;
 mod replay;
 
 use onetrip_commands::{Command, Executor, Moment, Op, Reply};

@@ -21,7 +21,7 @@ fn keep_gold_alive(world: &mut World, filler_bytes: usize) -> Reply {
     wait(world, at_ms - world.gateway_clock_ms(gateway) + 1);
 
     // Large writes nearly fill the followers' windows, and then the open entry.
-    world.set_wall_error(Host::Gateway(gateway), 200);
+    world.set_date_error(Host::Gateway(gateway), 200);
     for (ticket, bytes) in [(3, 950_000), (4, 950_000), (1, filler_bytes)] {
         send(world, gateway, ticket, &format!("SET {{other}}blob {}", "x".repeat(bytes)));
     }
@@ -62,7 +62,7 @@ fn pay_before_an_abort_expires(world: &mut World, read_after_ms: u64) -> Reply {
     let [a, b] = [b"{a}", b"{b}"].map(|tag| Key::user(tag).shard(2));
     let writes = [Kind::Execute, Kind::Record];
     assert_eq!([a, b].map(|shard| world.leader(shard).unwrap().0), [0, 0]);
-    world.set_wall_error(Host::Node(1), 7_200_000);
+    world.set_date_error(Host::Node(1), 7_200_000);
     for line in ["SET {a}gold 100", "SET {b}gold 100", "SET {a}session 1 EX 600"] {
         call(world, 2, line);
     }

@@ -40,6 +40,9 @@ impl Node {
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {
             self.monitor.note_echo(arrived_us, from, heartbeat.boot.id, echo.held_us);
+            if let Some(dated) = heartbeat.dated {
+                self.dates.hear(from, dated, (echo.sent_us, echo.held_us), arrived_us);
+            }
             if let Opinion::Stale { seen } = echo.opinion {
                 let found = self.boot.lsn;
                 let why = format!(
@@ -133,6 +136,7 @@ impl Node {
             health: self.own_health.clone(),
             lag: self.monitor.load_tracker.lag,
             sent_us: now_us,
+            dated: self.dates.show(now_us),
             echo: peer.map(|peer| peer.echo(now_us)),
             wants_answer: peer.is_none_or(|peer| !peer.has_answered),
             config_hash: self.config_hash,

@@ -8,6 +8,7 @@ mod vouching;
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
+use super::dates::Dates;
 use super::disks::{Boot, BootId, Marks, Opinion};
 use super::distances::Distances;
 use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record, Sample, Vitals};
@@ -16,9 +17,10 @@ use super::map::ClusterMap;
 use super::monitor::Monitor;
 use super::peer::Peer;
 use super::reconcile::shards_to_join;
+use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
-use crate::ids::{NodeId, Regions, ShardId};
+use crate::ids::{NodeId, Now, Regions, ShardId};
 
 /// One node's view of the cluster, and of its own fitness to be in it.
 pub struct Node {
@@ -46,6 +48,7 @@ pub struct Node {
     held: BTreeMap<ShardId, bool>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
+    dates: Dates,
     /// When the first bootstrap node was last found to have a new disk.
     first_node_since_us: u64,
     next_heartbeat_us: u64,
@@ -93,6 +96,7 @@ impl Node {
             held: BTreeMap::new(),
             peers: BTreeMap::new(),
             distances: Distances::default(),
+            dates: Dates::new(),
             first_node_since_us: 0,
             next_heartbeat_us: now_us,
             has_news: false,
@@ -150,9 +154,23 @@ impl Node {
     }
 
     fn judge_health(&mut self, now_us: u64) {
-        let health = self.monitor.judge(now_us, self.targets());
+        let mut health = self.monitor.judge(now_us, self.targets());
+        // Its leaders run no request without the date, so they must make way.
+        if self.phase == Phase::Running && self.dates.is_lost(now_us) {
+            health.condition = health.condition.max(Condition::Stalled);
+        }
         self.has_news |= health != self.own_health;
         self.own_health = health;
+    }
+
+    /// Takes a reading of the machine's own clocks. Call this before each tick.
+    pub fn handle_clocks(&mut self, clocks: Now) {
+        self.has_news |= self.dates.note_clocks(clocks, self.settings.id, self.record.map());
+    }
+
+    /// What gives the cluster's date. The host must date its replicas and its gateway by this.
+    pub fn calendar(&self) -> Calendar {
+        self.dates.calendar
     }
 
     /// Takes what the host has just measured. Call this before each tick.

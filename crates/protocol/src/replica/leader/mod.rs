@@ -75,6 +75,8 @@ pub struct Leader {
     is_settled: bool,
     /// At the last tick, every voter was in its place and at work.
     voters_are_fit: bool,
+    /// As of the last slice of work. Until the date is known, the queues wait for ticks.
+    knows_date: bool,
 }
 
 impl Leader {
@@ -115,6 +117,7 @@ impl Leader {
             rebalancer: Rebalancer::default(),
             is_settled: false,
             voters_are_fit: false,
+            knows_date: cx.now.knows_date(),
         };
         if leader.phase.has_logged_barrier() {
             leader.log_barrier(core, cx);
@@ -269,6 +272,7 @@ impl Leader {
 
     /// Does one bounded slice of the work that is waiting.
     pub fn work(&mut self, core: &mut Core, cx: &mut Context) {
+        self.knows_date = cx.now.knows_date();
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.is_done()
         {
@@ -306,11 +310,9 @@ impl Leader {
     /// When [`Leader::work`] or [`Leader::flush`] will have something to do without further input.
     pub fn flush_due_us(&self, core: &Core) -> Option<u64> {
         let parked = &self.shard.parked;
-        if self.phase.has_work(core)
-            || self.phase.may_run_requests() && parked.waits_for(&Blocker::Leader)
-            || parked.has_woken()
-            || self.transactions.has_work(core)
-        {
+        let has_queued = self.phase.has_work(core)
+            || self.phase.may_run_requests() && parked.waits_for(&Blocker::Leader);
+        if has_queued && self.knows_date || parked.has_woken() || self.transactions.has_work(core) {
             return Some(0);
         }
         let timers = [

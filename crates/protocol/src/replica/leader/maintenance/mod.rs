@@ -119,5 +119,5 @@ impl Maintenance {
 
 /// Whether background work may add to the log now.
 fn may_run(core: &Core, now: Now, phase: &Phase, tail: &Tail) -> bool {
-    phase.is_serving(core) && tail.has_slack(core, now)
+    phase.is_serving(core) && tail.has_slack(core, now) && now.knows_date()
 }

@@ -127,8 +127,8 @@ impl Work {
 /// Why work cannot run now.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Blocker {
-    /// The leader is recovering or has handed off, or earlier requests that waited for that have
-    /// yet to run.
+    /// The leader is recovering, has handed off or does not know the date, or earlier requests that
+    /// waited for that have yet to run.
     Leader,
     /// A write on one of its keys is yet to be replayed, and waits for a lock.
     StalledReplay,

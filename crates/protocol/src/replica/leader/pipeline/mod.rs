@@ -36,6 +36,7 @@ use super::transactions::{Prepared, Transactions};
 use crate::ids::ClientId;
 use crate::message::ClientBody;
 use crate::replica::{Context, Core, Task, Warm};
+use crate::sabotage::{Break, broken};
 
 /// The parts of a leader that a request passes through, borrowed for the handling of one event. It
 /// has no state of its own.
@@ -56,7 +57,7 @@ impl Pipeline<'_, '_> {
         if self.shard.parked.holds(&work) {
             return;
         }
-        if !self.phase.may_run_requests() || self.shard.parked.waits_for(&Blocker::Leader) {
+        if !self.may_run_requests() || self.shard.parked.waits_for(&Blocker::Leader) {
             return self.park(work, Blocker::Leader);
         }
         self.attempt(work, ExecutionMode::PLAIN);
@@ -65,13 +66,19 @@ impl Pipeline<'_, '_> {
         self.run_woken(ExecutionMode::PLAIN);
     }
 
+    /// Without the date, no request and no replay can tell which keys have expired.
+    fn may_run_requests(&self) -> bool {
+        self.phase.may_run_requests()
+            && (self.cx.now.knows_date() || broken(Break::ServeWithoutDate))
+    }
+
     /// Runs the work to its reply, or as far as its first blocker.
     fn attempt(&mut self, mut work: Work, mode: ExecutionMode) {
         if let Work::Write(write) = &mut work {
             // While a staged decision waited, its locks may have been confirmed.
             write.completed.take_if(|decision| Step::is_stage(decision));
         }
-        if !self.phase.may_run_requests() {
+        if !self.may_run_requests() {
             return self.park(work, Blocker::Leader);
         }
         match self.transactions.prepare(self.core, self.cx, self.shard, self.flusher, &mut work) {

@@ -77,7 +77,7 @@ impl Pipeline<'_, '_> {
         if let Phase::Replaying(replay) = self.phase {
             replay.index_some(self.core);
         }
-        if !self.phase.may_run_requests() {
+        if !self.may_run_requests() {
             return;
         }
         let bounds = self.core.settings.bounds;

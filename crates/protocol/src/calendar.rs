@@ -1,0 +1,161 @@
+//! The cluster's date, as one host reads it from its own clocks.
+//!
+//! No one wall clock is trusted. Nodes work out what a majority's clocks say from their heartbeats
+//! (`node::dates`), and a native client asks the nodes. A host whose own wall clock agrees goes by
+//! that. One whose clock is wrong counts on from the cluster's date by its monotonic clock.
+//!
+//! When a wall clock steps, the host cannot tell whether that clock is wrong or the monotonic one
+//! has stood still, as it does in a machine that is suspended. So it knows no date until it has
+//! heard from the others again.
+
+use crate::ids::Now;
+use crate::sabotage::{Break, broken};
+
+/// A wall clock that is no further than this from what was heard counts as right.
+pub const TOLERANCE_MS: i64 = 500;
+/// A date that may have been longer than this on its way tells nothing.
+pub const MAX_ROUND_TRIP_MS: i64 = 1_000;
+
+/// What to add to this host's monotonic clock to get some date.
+pub type OffsetMs = i64;
+
+/// The offset of a clock that shows `date_ms` at `mono_us`.
+pub fn offset_ms(date_ms: u64, mono_us: u64) -> OffsetMs {
+    date_ms.min(i64::MAX as u64 / 2) as i64 - (mono_us / 1000) as i64
+}
+
+/// The bounds between which another clock's offset lies.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Span {
+    /// If the date was heard at once.
+    pub low_ms: OffsetMs,
+    /// If it took the whole round trip to arrive.
+    pub high_ms: OffsetMs,
+}
+
+impl Span {
+    /// That of a clock whose offset is known exactly.
+    pub fn exact(offset_ms: OffsetMs) -> Span {
+        Span { low_ms: offset_ms, high_ms: offset_ms }
+    }
+
+    /// That of a clock which showed `date_ms` within the round trip that ended at `arrived_us`.
+    pub fn heard(date_ms: u64, arrived_us: u64, round_trip_us: u64) -> Option<Span> {
+        let low_ms = offset_ms(date_ms, arrived_us);
+        Some(Span { low_ms, high_ms: low_ms + (round_trip_us / 1000) as i64 })
+            .filter(|span| span.is_narrow())
+    }
+
+    /// Whether it is tight enough to go by.
+    pub fn is_narrow(self) -> bool {
+        self.high_ms - self.low_ms <= MAX_ROUND_TRIP_MS
+    }
+
+    /// Whether a clock with that offset agrees with it.
+    pub fn admits(self, offset_ms: OffsetMs) -> bool {
+        (self.low_ms - TOLERANCE_MS..=self.high_ms + TOLERANCE_MS).contains(&offset_ms)
+    }
+}
+
+/// How a host's clocks related to the cluster's date when that was last confirmed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Calendar {
+    /// The offset of the cluster's date.
+    pub date_ms: OffsetMs,
+    /// The offset of the host's own wall clock. It is the same if that clock is right.
+    pub own_ms: OffsetMs,
+}
+
+impl Calendar {
+    /// That of a host which has heard nothing. No clock has these offsets.
+    pub const UNSET: Calendar = Calendar { date_ms: i64::MIN, own_ms: i64::MIN };
+
+    /// The cluster's date, if it is known. `clocks` are the host's own, uncorrected.
+    pub fn date_ms(self, clocks: Now) -> Option<u64> {
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        if is_near(own_ms, self.date_ms) || broken(Break::OwnDateIsTrusted) {
+            Some(clocks.wall_ms)
+        } else {
+            is_near(own_ms, self.own_ms).then(|| self.guess_ms(clocks))
+        }
+    }
+
+    /// The time as a replica is to see it.
+    pub fn for_replica(self, clocks: Now) -> Now {
+        Now { wall_ms: self.date_ms(clocks).unwrap_or(0), ..clocks }
+    }
+
+    /// The time as a client's state machines are to see it. They only name sessions and attempts by
+    /// it, so a guess will do. A command must be [dated](onetrip_commands::Command::dated) by
+    /// [`Calendar::date_ms`].
+    pub fn for_client(self, clocks: Now) -> Now {
+        Now { wall_ms: self.date_ms(clocks).unwrap_or_else(|| self.guess_ms(clocks)), ..clocks }
+    }
+
+    fn guess_ms(self, clocks: Now) -> u64 {
+        match self == Calendar::UNSET {
+            true => clocks.wall_ms,
+            false => (clocks.mono_us / 1000).saturating_add_signed(self.date_ms),
+        }
+    }
+
+    /// Takes it that the cluster's date lies in `span`, while the own wall clock has `own_ms`.
+    pub fn confirm(&mut self, own_ms: OffsetMs, span: Span) {
+        // Keeping the date where it is spares it the jitter of each new round trip.
+        if span.admits(own_ms) {
+            self.date_ms = own_ms;
+        } else if !(span.low_ms..=span.high_ms).contains(&self.date_ms) {
+            self.date_ms = span.low_ms.midpoint(span.high_ms);
+        }
+        self.own_ms = own_ms;
+    }
+
+    /// Takes a node's answer to a client that `asked` for the date. Both times are by the client's
+    /// own clocks.
+    pub fn hear(&mut self, asked: Now, date_ms: u64, clocks: Now) {
+        let [then_ms, own_ms] = [asked, clocks].map(|it| offset_ms(it.wall_ms, it.mono_us));
+        let round_trip_us = clocks.mono_us.saturating_sub(asked.mono_us);
+        if let Some(span) = Span::heard(date_ms, clocks.mono_us, round_trip_us)
+            && is_near(then_ms, own_ms)
+        {
+            self.confirm(own_ms, span);
+        }
+    }
+}
+
+/// Whether two clocks agree, or one has not stepped between two readings.
+pub fn is_near(a_ms: OffsetMs, b_ms: OffsetMs) -> bool {
+    a_ms.abs_diff(b_ms) <= TOLERANCE_MS as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DATE_MS: u64 = 1_800_000_000_000;
+
+    fn at(ms: u64, error_ms: i64) -> Now {
+        Now { mono_us: ms * 1000, wall_ms: (DATE_MS + ms).saturating_add_signed(error_ms) }
+    }
+
+    #[test]
+    fn a_right_clock_is_read_exactly_and_a_wrong_one_is_corrected() {
+        for (error_ms, read_ms) in [(0, 0), (300, 300), (86_400_000, 40), (i64::MIN, 40)] {
+            let mut calendar = Calendar::UNSET;
+            assert_eq!(calendar.date_ms(at(0, error_ms)), None);
+            calendar.hear(at(0, error_ms), DATE_MS + 90, at(100, error_ms));
+            assert_eq!(calendar.date_ms(at(400, error_ms)), Some(DATE_MS + 400 + read_ms));
+        }
+    }
+
+    #[test]
+    fn after_a_step_only_a_prompt_answer_to_a_later_question_gives_the_date() {
+        let mut calendar = Calendar::UNSET;
+        calendar.hear(at(0, 0), DATE_MS, at(0, 0));
+        calendar.hear(at(10, 0), DATE_MS + 10, at(20, 5_000));
+        calendar.hear(at(30, 5_000), DATE_MS + 30, at(2_000, 5_000));
+        assert_eq!(calendar.date_ms(at(2_000, 5_000)), None);
+        calendar.hear(at(2_000, 5_000), DATE_MS + 2_000, at(2_000, 5_000));
+        assert_eq!(calendar.date_ms(at(3_000, 5_000)), Some(DATE_MS + 3_000));
+    }
+}

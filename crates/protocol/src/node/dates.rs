@@ -1,0 +1,145 @@
+//! Works out the cluster's date from the wall clocks that heartbeats show.
+//!
+//! A majority of the map's nodes has reached some date, and a majority has not passed some other.
+//! Each majority has a right clock in it, so the right date lies between the two, whatever a
+//! minority says. If they are close, that is the date. If they are not, because some nodes are
+//! silent and others wrong, this node keeps the date that it had, or takes it from a peer that has.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::map::ClusterMap;
+use crate::calendar::{Calendar, OffsetMs, Span, is_near, offset_ms};
+use crate::ids::{NodeId, Now, Regions, majority};
+
+/// For how long a peer's clock is taken to be as it was heard. One heartbeat may be lost.
+const FRESH_US: u64 = 1_250_000;
+/// A node that has known no date for this long will not hear it with the next heartbeats either.
+const PATIENCE_US: u64 = 2_500_000;
+
+/// What a heartbeat says of the time at which it was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Dated {
+    /// By the sender's own wall clock.
+    wall_ms: u64,
+    /// The cluster's date, if it knows that.
+    date_ms: Option<u64>,
+}
+
+struct Heard {
+    at_us: u64,
+    wall: Span,
+    date: Option<Span>,
+}
+
+pub(super) struct Dates {
+    pub calendar: Calendar,
+    /// The own wall clock's offset. None until the host has shown it.
+    own_ms: Option<OffsetMs>,
+    /// What was asked before this was asked before a step, and perhaps before a long suspension.
+    stepped_at_us: u64,
+    heard: BTreeMap<NodeId, Heard>,
+    unknown_since_us: Option<u64>,
+}
+
+impl Dates {
+    pub fn new() -> Dates {
+        Dates {
+            calendar: Calendar::UNSET,
+            own_ms: None,
+            stepped_at_us: 0,
+            heard: BTreeMap::new(),
+            unknown_since_us: None,
+        }
+    }
+
+    /// What a heartbeat that is sent now should say.
+    pub fn show(&self, now_us: u64) -> Option<Dated> {
+        let wall_ms = (now_us / 1000).saturating_add_signed(self.own_ms?);
+        Some(Dated { wall_ms, date_ms: self.calendar.date_ms(Now { mono_us: now_us, wall_ms }) })
+    }
+
+    /// A peer has answered our heartbeat of `sent_us`, after holding it for `held_us`.
+    pub fn hear(&mut self, from: NodeId, dated: Dated, (sent_us, held_us): (u64, u64), at_us: u64) {
+        let round_trip_us = at_us.saturating_sub(sent_us.saturating_add(held_us));
+        let span = |date_ms| Span::heard(date_ms, at_us, round_trip_us);
+        if let Some(wall) = span(dated.wall_ms)
+            && sent_us >= self.stepped_at_us
+            && held_us < FRESH_US
+        {
+            self.heard.insert(from, Heard { at_us, wall, date: dated.date_ms.and_then(span) });
+        }
+    }
+
+    /// Takes a reading of the own clocks. True if the wall clock has stepped.
+    pub fn note_clocks(&mut self, clocks: Now, own: NodeId, map: Option<&ClusterMap>) -> bool {
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        let has_stepped = self.own_ms.replace(own_ms).is_some_and(|it| !is_near(it, own_ms));
+        if has_stepped {
+            self.stepped_at_us = clocks.mono_us;
+        }
+        self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
+        if let Some(map) = map {
+            self.judge(clocks, own, map);
+            let since_us = self.unknown_since_us.unwrap_or(clocks.mono_us);
+            self.unknown_since_us = self.calendar.date_ms(clocks).is_none().then_some(since_us);
+        }
+        has_stepped
+    }
+
+    /// Whether it has known no date for so long that others should lead in its place.
+    pub fn is_lost(&self, now_us: u64) -> bool {
+        self.unknown_since_us.is_some_and(|since_us| now_us >= since_us + PATIENCE_US)
+    }
+
+    fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        let (mut walls, mut regions, mut nodes) = (Vec::new(), Regions::NONE, 0);
+        for node in map.present() {
+            let heard = self.heard.get(&node.id).map(|heard| heard.wall);
+            if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
+                walls.push(wall);
+                regions = regions.with(node.region);
+            }
+            nodes += 1;
+        }
+        let bounds = shared_by(majority(nodes), &walls);
+        if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
+            return self.calendar.confirm(own_ms, bounds);
+        }
+        let is_possible = |date_ms| bounds.is_none_or(|bounds| bounds.admits(date_ms));
+        if self.calendar.date_ms(clocks).is_some() {
+            if is_possible(self.calendar.date_ms) {
+                return;
+            }
+            self.calendar = Calendar::UNSET;
+        }
+        let mut of_peers = self.heard.values().filter_map(|heard| heard.date);
+        let span = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms));
+        let last_resort = || match bounds {
+            _ if !self.is_lost(clocks.mono_us) => None,
+            // All are heard, and no majority agrees. A majority has at least reached this.
+            Some(bounds) if walls.len() == nodes => Some(Span::exact(bounds.low_ms)),
+            // Regions of unequal size can serve without most of the nodes.
+            None if regions.len() >= majority(map.regions.len()) => {
+                shared_by(walls.len(), &walls).filter(|all| all.is_narrow())
+            }
+            _ => None,
+        };
+        if let Some(span) = span.or_else(last_resort) {
+            self.calendar.confirm(own_ms, span);
+        }
+    }
+}
+
+/// From the latest date that `count` of the clocks have reached, to the earliest that as many have
+/// not passed. None if there are fewer clocks.
+fn shared_by(count: usize, clocks: &[Span]) -> Option<Span> {
+    let (mut lows, mut highs): (Vec<_>, Vec<_>) =
+        clocks.iter().map(|span| (span.low_ms, span.high_ms)).unzip();
+    lows.sort_unstable();
+    highs.sort_unstable();
+    let low_ms = lows[clocks.len().checked_sub(count)?];
+    Some(Span { low_ms, high_ms: highs[count - 1] })
+}

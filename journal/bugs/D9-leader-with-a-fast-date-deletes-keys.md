@@ -1,0 +1,28 @@
+# D9: one node with a fast date deleted every key with a time to live
+
+**How it showed.** A node was restarted with its date 40 days ahead. In the shards that it came to
+lead, 300 of 300 hashes with 30 days left were gone.
+
+**Cause.** A leader expired keys by its own wall clock: in sweeps, in requests and in replays.
+
+**Fix.** No part of the protocol sees a machine's own wall clock any more. Heartbeats carry their
+senders' clocks, and each node works out the date that a majority of the nodes agrees on
+(`node/dates.rs`). Hosts give that date to their replicas (`calendar.rs`). A node with a wrong clock
+counts on from the majority's date by its monotonic clock, and goes on serving. After a step it
+knows no date until it has heard the others again, and its leaders hold their requests meanwhile.
+`onetrip status`, the node's log and the alert `OnetripClockWrong` name it. [The
+protocol](../../docs/protocol.md#the-date) has the rules, and PROMISES.md has the bound.
+
+Other ways were weighed. Capping expiry at a date that a majority has reached would protect old
+keys, but not those that a slow gateway dates (D10), and a slow leader would show expired keys.
+Having a wrong node refuse all work would take it out of service for an error that it can correct.
+
+**Test.** `crates/sim/tests/expiry/dates.rs`, the scenarios `fast_clock_of_a_leader_expires_nothing`
+and `leader_waits_until_it_knows_the_date` with the breaks `OwnDateIsTrusted` and
+`ServeWithoutDate`, and `a_leader_with_a_wrong_date_deletes_nothing_and_is_named` with real
+processes. Of the random schedules, 15% now set a minority's wall clocks wrong by up to 50 years,
+and the judge allows those 2 s. The older clock faults remain, as errors that nothing corrects.
+
+**Cost.** Heartbeats are about 14 bytes longer (`WIRE_VERSION` 11). A step of a leader's clock holds
+its requests for up to a heartbeat and a round trip. A cluster that starts with a bare majority of
+its nodes, whose clocks are over a second apart, serves nothing until they agree or another is up.
