@@ -26,3 +26,11 @@ its 256. The reproducer's node now peaks at 311 MB, against 255 MB in its contro
 ## The cost
 
 A block of very many short words reaches the budget sooner, and its connection is then closed.
+
+## The review
+
+The reproducer passes, and so did floods of `SCRIPT EXISTS`, `ONETRIP STATUS` and failed logins
+behind large requests. The review found S92 and S94.
+
+One thing is left. With `memory_mb = 256` and 16 shards, a read-only user's deep pipelines of reads
+with replies of 1 to 4 MB take the node to about 290 MB.

@@ -25,3 +25,8 @@ of a PEM file. It names the setting instead of a path that leads to no file. A n
 ## The cost
 
 A program that copies the data folder must run as its owner.
+
+## The review
+
+Of 21 more configs with a secret in the wrong place, two had it quoted: as the name of an unknown
+setting, and as `log_level`. Both were left, since the operator needs to see those words.

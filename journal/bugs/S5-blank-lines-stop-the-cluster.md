@@ -33,3 +33,8 @@ server. In the reproducer the other client's slowest write now takes 0.13 s.
 
 A flood of strangers delays logins, which wait in the strangers' queue. It can take one allowance in
 each pass of a thread, beside the users' one.
+
+## The review
+
+The reproducer passes. TLS handshakes, and short commands that are costly, still unseated leaders:
+see S91.

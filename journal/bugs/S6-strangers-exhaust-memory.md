@@ -27,3 +27,8 @@ stay at 2 KiB.
 
 A request that arrives in parts, or has over 32 words, is copied once more. A busy connection
 allocates its input buffer in each turn.
+
+## The review
+
+The reproducer passes, and so did 3,600 strangers with TLS who did not read their refusals.
+Unfinished TLS handshakes still exhausted the memory: see S90.

@@ -24,3 +24,7 @@ free.
 ## The cost
 
 None.
+
+## The review
+
+The reproducer passes. A read-only user could still do the same to writers: see S93.

@@ -28,3 +28,9 @@ The test now holds one node's disk during its first try, so the slow start happe
 ## The cost
 
 The test takes 3 s longer.
+
+## The review
+
+The new test is as strict: it requires the same two messages, and that every try is refused. The
+other tests that start a node and then expect something of it were read, and none was seen to give
+it a fixed time.

@@ -49,6 +49,12 @@ impl Scan {
         Command { keys: Vec::new(), read_only: true, program: program.into() }
     }
 
+    /// The error is the reply to send.
+    pub fn check_pattern(&self) -> Result<(), Reply> {
+        let bytes = self.pattern.as_ref().map_or(0, Bytes::len);
+        limits::check("the pattern's size in bytes", bytes, limits::KEY_BYTES)
+    }
+
     /// A transaction is answered before it has written back its locked keys, so a page ends before
     /// any such key. If that is its first, the step waits for the lock. Keys that are overdue at
     /// `now_ms` are left out.
@@ -59,9 +65,7 @@ impl Scan {
         stopwatch: Option<Stopwatch>,
     ) -> Outcome {
         let pattern_bytes = self.pattern.as_ref().map_or(0, Bytes::len);
-        if let Err(error) =
-            limits::check("the pattern's size in bytes", pattern_bytes, limits::KEY_BYTES)
-        {
+        if let Err(error) = self.check_pattern() {
             return Outcome::answer(&error);
         }
         let (mut page, flush) = (ScanPage::default(), Flush::under_way(cells));

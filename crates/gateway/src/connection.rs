@@ -12,7 +12,7 @@ use onetrip_transport::{BufferShare, Socket, UnauthenticatedPermit};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::fairness::{FairnessLimiter, Limiters, Ticket};
+use crate::fairness::{FairnessLimiter, Limiters, Ticket, commands_since};
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::resp::{Parsed, Parser};
 use crate::session::Session;
@@ -57,6 +57,8 @@ pub struct Connection {
     output: Vec<u8>,
     written: usize,
     share: BufferShare,
+    /// Whether `share` is of the writers' budget.
+    is_writer: bool,
     /// Set until it has logged in.
     permit: Option<UnauthenticatedPermit>,
     /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
@@ -81,7 +83,8 @@ impl Connection {
             users_limiter: limiters.users,
             session,
             ticket: Ticket::default(),
-            share: shared.buffers.share(),
+            share: shared.readers_buffers.share(),
+            is_writer: false,
             permit,
             shared,
             socket,
@@ -208,6 +211,7 @@ impl Connection {
         allowed: usize,
         end_bytes: u64,
     ) -> io::Result<bool> {
+        let began = Instant::now();
         self.session.resume(cx);
         let (mut steps, mut starved) = (0, false);
         while steps < allowed
@@ -233,6 +237,8 @@ impl Connection {
                 steps += 1;
                 self.session.resume(cx);
             }
+            // Some short commands are costly, such as those that ask every shard.
+            steps = steps.max(commands_since(began));
         }
         if steps > 0 {
             self.limiter.note_started(steps);
@@ -291,6 +297,11 @@ impl Connection {
     }
 
     fn account(&mut self) -> io::Result<()> {
+        if self.is_writer != self.session.may_write() {
+            self.is_writer = !self.is_writer;
+            let Shared { writers_buffers, readers_buffers, .. } = &*self.shared;
+            self.share = if self.is_writer { writers_buffers } else { readers_buffers }.share();
+        }
         let held = self.input.bytes.len()
             + self.parser.held_bytes()
             + self.session.held_bytes()

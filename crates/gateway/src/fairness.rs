@@ -7,9 +7,11 @@
 //! kernel, where it gathers into cheaper batches.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::Waker;
-use std::time::Instant;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
@@ -21,6 +23,16 @@ use crate::shedding::{Backlog, Shedder};
 /// A few milliseconds of work.
 const COMMANDS_A_PASS: usize = 1024;
 const CALLED_A_PASS: usize = 64;
+/// A turn takes at least one command, however costly. Once the turns of those called have taken
+/// this long, the rest have theirs in the next pass.
+const LONGEST_PASS: Duration = Duration::from_millis(20);
+/// Several times what starting a command usually takes.
+const COMMAND_TIME: Duration = Duration::from_micros(8);
+
+/// How many commands the work since `began` counts as, at least.
+pub fn commands_since(began: Instant) -> usize {
+    (began.elapsed().as_micros() / COMMAND_TIME.as_micros()) as usize
+}
 
 /// Those of one network thread. Connections that have not logged in queue among themselves, so
 /// however many they are, they take one allowance in each pass and make no user's input stale.
@@ -48,6 +60,10 @@ struct State {
     /// Those with the tickets from `called` on.
     queue: VecDeque<Waker>,
     called: u64,
+    /// When the first of those last called began its turn.
+    first_turn: Option<Instant>,
+    /// Those that were called, and found the pass over.
+    postponed: Vec<Waker>,
     /// How many commands each of those last called may start.
     share: usize,
     /// How many were in the queue then.
@@ -65,6 +81,8 @@ impl FairnessLimiter {
             commands_left: COMMANDS_A_PASS,
             queue: VecDeque::new(),
             called: 0,
+            first_turn: None,
+            postponed: Vec::new(),
             share: 0,
             queued: 0,
             shedder: Shedder::default(),
@@ -83,7 +101,13 @@ impl FairnessLimiter {
         let mut state = self.state.lock();
         match ticket.0 {
             Some(number) if number >= state.called => 0,
+            Some(_) if state.first_turn.is_some_and(|began| began.elapsed() > LONGEST_PASS) => {
+                state.postponed.push(waker.clone());
+                self.running_low.notify_one();
+                0
+            }
             Some(_) => {
+                state.first_turn.get_or_insert_with(Instant::now);
                 ticket.0 = None;
                 state.share
             }
@@ -95,6 +119,21 @@ impl FairnessLimiter {
                 0
             }
         }
+    }
+
+    /// Runs `work`, each poll of which takes a turn.
+    pub async fn in_turns<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut work, mut ticket) = (pin!(work), Ticket::default());
+        poll_fn(|cx| {
+            if self.enter(&mut ticket, cx.waker()) == 0 {
+                return Poll::Pending;
+            }
+            let began = Instant::now();
+            let polled = work.as_mut().poll(cx);
+            self.note_started(1 + commands_since(began));
+            polled
+        })
+        .await
     }
 
     /// Whether the rest of `backlog` has waited so long that it should be refused.
@@ -120,9 +159,12 @@ impl FairnessLimiter {
             yield_now().await;
             let mut state = self.state.lock();
             state.queued = state.queue.len();
-            let count = state.queue.len().min(CALLED_A_PASS);
-            (state.commands_left, state.share) = (COMMANDS_A_PASS, COMMANDS_A_PASS / count.max(1));
+            let postponed = state.postponed.len().min(CALLED_A_PASS);
+            let count = state.queue.len().min(CALLED_A_PASS - postponed);
+            state.share = COMMANDS_A_PASS / (postponed + count).max(1);
+            (state.commands_left, state.first_turn) = (COMMANDS_A_PASS, None);
             state.called += count as u64;
+            state.postponed.drain(..).for_each(Waker::wake);
             state.queue.drain(..count).for_each(Waker::wake);
             if !state.queue.is_empty() {
                 self.running_low.notify_one();
@@ -133,9 +175,7 @@ impl FairnessLimiter {
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    use std::task::Poll;
 
     use onetrip_transport::IoPool;
 
@@ -165,5 +205,25 @@ mod tests {
             assert!(total() - before <= 2 * COMMANDS_A_PASS);
         }
         assert!(started.iter().all(|count| count.load(Relaxed) > 0));
+    }
+
+    #[tokio::test]
+    async fn costly_turns_are_spread_over_passes_and_all_are_had() {
+        let limiter = FairnessLimiter::start(IoPool::current().pick().clone());
+        let done = Arc::new(AtomicUsize::new(0));
+        for _ in 0..20 {
+            let (limiter, done) = (limiter.clone(), done.clone());
+            let costly = async move {
+                std::thread::sleep(LONGEST_PASS + COMMAND_TIME);
+                done.fetch_add(1, Relaxed);
+            };
+            tokio::spawn(async move { limiter.in_turns(costly).await });
+        }
+        for _ in 0..500 {
+            let before = done.load(Relaxed);
+            yield_now().await;
+            assert!(done.load(Relaxed) - before <= 2);
+        }
+        assert_eq!(done.load(Relaxed), 20);
     }
 }

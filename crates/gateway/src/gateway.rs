@@ -11,6 +11,7 @@ use onetrip_transport::{
     accept_next,
 };
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
@@ -22,6 +23,12 @@ use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a stranger can make TLS hold: 64 KiB of an unfinished message, as much of unread replies,
+/// and a record.
+const TLS_STRANGER_BYTES: usize = 160 << 10;
+/// Fewer than a pass has time to shake hands with, so that a crowd of clients waits in the kernel,
+/// where none is evicted.
+const TLS_ACCEPTS_A_PASS: usize = 8;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves Redis clients on one port. Clones share everything.
@@ -40,7 +47,8 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client,
-            buffers: BufferBudget::new(limits.buffer_bytes),
+            writers_buffers: BufferBudget::new(limits.buffer_bytes),
+            readers_buffers: BufferBudget::frugal(limits.readers_buffer_bytes),
             limits,
             security,
             admin,
@@ -90,9 +98,11 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             "the open-file limit allows only this many Redis connections"
         );
     }
-    let unauthenticated = Unauthenticated::new(sockets.redis_unauthenticated);
-    let must_prove_itself =
-        shared.security.tls.is_some() || shared.security.users.anonymous().is_none();
+    let has_tls = shared.security.tls.is_some();
+    let affordable =
+        if has_tls { shared.limits.stranger_bytes / TLS_STRANGER_BYTES } else { usize::MAX };
+    let unauthenticated = Unauthenticated::new(sockets.redis_unauthenticated.min(affordable));
+    let must_prove_itself = has_tls || shared.security.users.anonymous().is_none();
     loop {
         let (mut tcp, address) = accept_next(&listener).await;
         if shared.draining.load(Relaxed) {
@@ -114,6 +124,9 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             }
             shared.connections.fetch_sub(1, Relaxed);
         });
+        if has_tls && number.is_multiple_of(TLS_ACCEPTS_A_PASS) {
+            yield_now().await;
+        }
     }
 }
 
@@ -128,8 +141,10 @@ async fn serve_one(
         Some(tls) => {
             let permit = permit.as_mut().expect("a handshake is yet to be made");
             // Boxed, or every plain connection's task would be as large as a handshake.
-            let handshake =
-                Box::pin(permit.unless_evicted(timeout(TLS_TIMEOUT, tls.accept_redis_client(tcp))));
+            let handshake = Box::pin(permit.unless_evicted(timeout(
+                TLS_TIMEOUT,
+                limiters.strangers.in_turns(tls.accept_redis_client(tcp)),
+            )));
             handshake.await.ok_or(io::ErrorKind::ConnectionAborted)???
         }
         None => Socket::Plain(tcp),

@@ -14,6 +14,8 @@ use crate::shared::Shared;
 const DEFAULT_COUNT: u32 = 100;
 /// At the start of a shard, this many are asked at once, in case they hold few keys.
 const SHARDS_AT_ONCE: usize = 64;
+/// Longer than the name of any type.
+const TYPE_BYTES: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `args` is the cursor and then the options.
@@ -21,6 +23,8 @@ pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply>
     let cursor = str::from_utf8(&args[0]).ok().and_then(|text| text.parse().ok());
     let cursor = cursor.ok_or_else(|| Reply::error("ERR invalid cursor"))?;
     let mut step = parse_options(&args[1..])?;
+    // Before it is copied for each shard.
+    step.check_pattern()?;
     let shards = shared.client.map().shards();
     let Some((first, from)) = shared.cursors.recall(cursor) else {
         return Err(Reply::error(
@@ -50,7 +54,7 @@ fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
     for option in options.chunks(2) {
         match (&option[0].to_ascii_uppercase()[..], option.get(1)) {
             (b"MATCH", Some(pattern)) => step.pattern = Some(pattern.clone()),
-            (b"TYPE", Some(name)) => step.of_type = Some(name.clone()),
+            (b"TYPE", Some(name)) => step.of_type = Some(name.slice(..name.len().min(TYPE_BYTES))),
             (b"COUNT", Some(count)) => match parse_integer(count) {
                 Some(count @ 1..) => step.limit = u32::try_from(count).unwrap_or(u32::MAX),
                 Some(_) => return Err(Reply::error("ERR syntax error")),

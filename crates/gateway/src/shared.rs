@@ -20,16 +20,26 @@ use crate::scripts::Scripts;
 pub struct Limits {
     /// Further connections are refused. The limit on open files may lower this.
     pub max_connections: usize,
-    /// Bound on the large buffers of all connections together. Beyond it, one that grows past an
-    /// even share is closed.
+    /// Bound on the large buffers of all connections that may write. Beyond it, one that grows past
+    /// an even share is closed.
     pub buffer_bytes: usize,
+    /// The same for all other connections.
+    pub readers_buffer_bytes: usize,
+    /// Bound on what TLS may hold for connections that have not logged in.
+    pub stranger_bytes: usize,
     /// How long the ONCE tokens of this gateway's clients are kept.
     pub once_ttl_ms: u64,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { max_connections: 18_000, buffer_bytes: 512 << 20, once_ttl_ms: 600_000 }
+        Limits {
+            max_connections: 18_000,
+            buffer_bytes: 512 << 20,
+            readers_buffer_bytes: 512 << 20,
+            stranger_bytes: 4 << 30,
+            once_ttl_ms: 600_000,
+        }
     }
 }
 
@@ -76,7 +86,9 @@ pub(crate) struct Shared {
     pub errors: ErrorCounts,
     pub started: Instant,
     pub draining: AtomicBool,
-    pub buffers: Arc<BufferBudget>,
+    pub writers_buffers: Arc<BufferBudget>,
+    /// Apart, so that those who may not write cannot have a writer disconnected.
+    pub readers_buffers: Arc<BufferBudget>,
     pub connections: AtomicUsize,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,

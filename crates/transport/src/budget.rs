@@ -42,6 +42,8 @@ impl SocketLimits {
 /// A bound on the large buffers of many connections together.
 pub struct BufferBudget {
     limit_bytes: usize,
+    /// What a connection may hold for free, however many there are.
+    least_free_bytes: usize,
     held_bytes: AtomicUsize,
     shares: AtomicUsize,
 }
@@ -58,7 +60,22 @@ impl BufferBudget {
 
     /// A budget of which nothing is held yet.
     pub fn new(limit_bytes: usize) -> Arc<BufferBudget> {
-        Arc::new(BufferBudget { limit_bytes, held_bytes: 0.into(), shares: 0.into() })
+        BufferBudget::with_least_free(limit_bytes, BufferBudget::FREE_BYTES)
+    }
+
+    /// One for connections that are not trusted to be few or small. No more than an even share is
+    /// free, down to what any short request needs.
+    pub fn frugal(limit_bytes: usize) -> Arc<BufferBudget> {
+        BufferBudget::with_least_free(limit_bytes, 4 << 10)
+    }
+
+    fn with_least_free(limit_bytes: usize, least_free_bytes: usize) -> Arc<BufferBudget> {
+        let (held_bytes, shares) = Default::default();
+        Arc::new(BufferBudget { limit_bytes, least_free_bytes, held_bytes, shares })
+    }
+
+    fn even_share_bytes(&self) -> usize {
+        self.limit_bytes / self.shares.load(Relaxed)
     }
 
     /// For a new connection.
@@ -76,7 +93,10 @@ impl BufferBudget {
 impl BufferShare {
     /// Notes what the connection holds now. False if it has grown too large, and must be closed.
     pub fn hold(&mut self, bytes: usize) -> bool {
-        let (budget, now) = (&self.budget, bytes.saturating_sub(BufferBudget::FREE_BYTES));
+        let budget = &self.budget;
+        let free_bytes =
+            budget.even_share_bytes().clamp(budget.least_free_bytes, BufferBudget::FREE_BYTES);
+        let now = bytes.saturating_sub(free_bytes);
         let before = std::mem::replace(&mut self.charged_bytes, now);
         if now < before {
             budget.held_bytes.fetch_sub(before - now, Relaxed);
@@ -89,8 +109,7 @@ impl BufferShare {
         // But shares taken while there were fewer connections add up to far more than the limit, so
         // that has an end.
         total <= budget.limit_bytes
-            || total <= 2 * budget.limit_bytes
-                && now <= budget.limit_bytes / budget.shares.load(Relaxed)
+            || total <= 2 * budget.limit_bytes && now <= budget.even_share_bytes()
     }
 
     /// What the connection held at the last call of [`BufferShare::hold`], less what is free.
@@ -103,5 +122,20 @@ impl Drop for BufferShare {
     fn drop(&mut self) {
         self.budget.held_bytes.fetch_sub(self.charged_bytes, Relaxed);
         self.budget.shares.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_connections_that_each_hold_little_are_bounded_too() {
+        const LIMIT_BYTES: usize = 64 << 20;
+        let budget = BufferBudget::frugal(LIMIT_BYTES);
+        let held = |mut share: BufferShare| share.hold(BufferBudget::FREE_BYTES).then_some(share);
+        let shares: Vec<_> = (0..18_000).filter_map(|_| held(budget.share())).collect();
+        assert!(shares.len() * BufferBudget::FREE_BYTES < 4 * LIMIT_BYTES);
+        assert!(budget.share().hold(4 << 10));
     }
 }

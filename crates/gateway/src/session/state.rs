@@ -99,6 +99,10 @@ impl Session {
         self.access.is_some()
     }
 
+    pub fn may_write(&self) -> bool {
+        self.access >= Some(Access::ReadWrite)
+    }
+
     pub fn request_limit(&self) -> RequestLimit {
         if self.is_logged_in() { USERS_LIMIT } else { RequestLimit::BEFORE_LOGIN }
     }

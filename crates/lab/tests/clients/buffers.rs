@@ -1,11 +1,14 @@
 //! The memory that connections to the Redis port can make a node hold.
 
-use std::io::Write;
+use std::io::{ErrorKind::WouldBlock, Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use onetrip_commands::limits;
+use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::encode;
 use onetrip_lab::{Fault, UpOptions};
+use onetrip_transport::PasswordHash;
 
 use crate::Cluster;
 use crate::budgets::process_counter;
@@ -93,7 +96,7 @@ fn replies_that_wait_for_an_earlier_one_stay_small() {
         }
         wire.write(&requests).unwrap();
         // Only to let the replies pile up. Nothing below depends on how many have.
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        std::thread::sleep(Duration::from_millis(300));
         wire
     });
     let mut waiting: Vec<_> = waiting.collect();
@@ -131,4 +134,79 @@ fn strangers_who_send_blank_lines_have_no_users_pipeline_refused() {
         strangers.iter().for_each(|mut stranger| drop(stranger.write(&lines)));
         user.expect(&[("INCR n", ":"); 2000]);
     }
+}
+
+/// Each leaves TLS with most of the longest hello that it takes.
+#[test]
+fn strangers_unfinished_handshakes_stay_within_the_memory() {
+    let cluster = Cluster::start("single-node", |options| UpOptions {
+        tls: true,
+        ..options.set("memory_mb", 256).set("shards", 1)
+    });
+    let mut hello = vec![0; 60_000];
+    hello[..4].copy_from_slice(&[1, 0, 0xff, 0]);
+    let record = |part: &[u8]| [&[22, 3, 1][..], &(part.len() as u16).to_be_bytes(), part].concat();
+    let records: Vec<u8> = hello.chunks(16_000).flat_map(record).collect();
+    let (address, mut strangers) = (cluster.node(0).resp, Vec::new());
+    for _ in 0..50 {
+        for _ in 0..100 {
+            let mut stranger = TcpStream::connect(&address).unwrap();
+            _ = stranger.write_all(&records);
+            stranger.set_nonblocking(true).unwrap();
+            strangers.push(stranger);
+        }
+        strangers.retain(|tcp| tcp.peek(&mut [0]).is_err_and(|error| error.kind() == WouldBlock));
+    }
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+/// In a doomed block, COMMAND is as costly as ever, and its reply is one word. Replies are written
+/// after each turn, so they can come in parts only if these commands take more than one.
+#[test]
+fn short_commands_that_are_costly_take_several_turns() {
+    let cluster = small_node();
+    // By their count alone, a turn takes at least 512.
+    let requests = format!("MULTI\r\nNONE\r\n{}DISCARD\r\n", "COMMAND\r\n".repeat(450));
+    let comes_in_parts = || {
+        let (mut tcp, mut replies) = (TcpStream::connect(&cluster.node(0).resp)?, [0; 8 << 10]);
+        tcp.write_all(requests.as_bytes())?;
+        let length = tcp.read(&mut replies)?;
+        Ok(replies[..length].ends_with(b"+QUEUED\r\n").then_some(()))
+    };
+    assert!(wait_for(Duration::from_secs(60), comes_in_parts).unwrap().is_some());
+}
+
+#[test]
+fn a_scan_is_not_copied_for_each_shard_with_words_that_are_too_long() {
+    let cluster =
+        Cluster::start("single-node", |options| options.set("memory_mb", 256).set("shards", 64));
+    let (mut wire, long) = (Wire::open(&cluster.node(0).resp), "x".repeat(4_000_000));
+    let refusal = wire.call(&["SCAN", "0", "MATCH", &long]).text;
+    assert!(refusal.starts_with("-ERR the pattern's size"), "{refusal}");
+    wire.call(&["SCAN", "0", "TYPE", &long]);
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+#[test]
+fn readers_who_fill_their_buffers_have_no_writer_disconnected() {
+    let hash = String::from(PasswordHash::of(b"reads"));
+    let users = format!("[{{ name = 'reader', access = 'read-only', password_hash = '{hash}' }}]");
+    let cluster = Cluster::start("single-node", |options| UpOptions {
+        password: Some("secret".into()),
+        ..options.set("memory_mb", 512).set("request_timeout_ms", 50_000).set("users", users)
+    });
+    let (address, value) = (cluster.node(0).resp, "x".repeat(limits::VALUE_BYTES));
+    let mut unfinished = b"MULTI\r\n".to_vec();
+    encode(&mut unfinished, &["ECHO", &value[..500_000]]);
+    let readers = (0..160).map(|_| {
+        let mut wire = Wire::open(&address);
+        wire.expect(&[("AUTH reader reads", "+OK")]);
+        let is_queued = wire.write(&unfinished).is_ok() && (0..2).all(|_| wire.read().is_some());
+        (is_queued && is_open(&mut wire), wire)
+    });
+    let readers: Vec<_> = readers.collect();
+    assert!(readers.iter().any(|(is_open, _)| !is_open), "the readers' budget was not used up");
+    let mut writer = Wire::open(&address);
+    writer.expect(&[("AUTH secret", "+OK")]);
+    assert_eq!(writer.call(&["SET", "save", &value]).text, "+OK");
 }
