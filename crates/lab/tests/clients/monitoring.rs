@@ -53,7 +53,8 @@ fn info_counts_keys_memory_and_errors() {
     assert_eq!(wire.call(&["INFO", "keyspace"]).text, "$# Keyspace\r\n");
     // More than a page for each of the four shards.
     let pairs: Vec<_> = (0..10_000).flat_map(|n| [format!("key{n}"), "v".into()]).collect();
-    wire.call(&["MSET"].into_iter().chain(pairs.iter().map(String::as_str)).collect::<Vec<_>>());
+    let mset: Vec<_> = ["MSET"].into_iter().chain(pairs.iter().map(String::as_str)).collect();
+    assert_eq!(wire.call(&mset).text, "+OK");
     wire.expect(&[
         ("ONCE t SET session 1 EX 9000", "+OK"),
         ("HSET bag a 1 b 2", ":2"),

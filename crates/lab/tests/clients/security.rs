@@ -180,7 +180,13 @@ fn a_lab_with_a_password_and_no_tls_rejoins_a_wiped_node() {
     cluster.fault(Fault::wipe([&node.name])).unwrap();
     cluster.fault(Fault::start([&node.name])).unwrap();
     let read = || {
-        Ok(cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?)).ok())
+        let reply =
+            cluster.connect(&node.name).and_then(|mut client| Ok(client.call(&["GET", "k"])?));
+        // A node that is still starting says so, and that is no answer yet.
+        Ok(reply
+            .inspect(|reply| eprintln!("{reply}"))
+            .ok()
+            .filter(|reply| !reply.is_error("TRYAGAIN")))
     };
     assert_eq!(wait_for(Duration::from_secs(60), read).unwrap().unwrap().bytes(), Some(&b"v"[..]));
 }
