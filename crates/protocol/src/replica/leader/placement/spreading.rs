@@ -41,10 +41,9 @@ pub struct Assignment {
 /// None if distance alone should decide. `up` are the regions whose voters work.
 pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> {
     let incumbent = (core.known_leader() == Some(core.id)).then_some(core.id.region());
-    let strict = sharing(core, cx, STRICT).regions();
-    let sharing = incumbent
-        .and_then(|here| sharing(core, cx, LENIENT).that_keeps(core.shard, here, strict))
-        .unwrap_or(strict);
+    let strict = sharing(core, cx);
+    let sharing =
+        incumbent.and_then(|here| sharing_that_keeps(core, cx, here, strict)).unwrap_or(strict);
     let usual = leading_region(core.shard, sharing)?;
 
     let condition = |region| health_of(core, cx, region).condition;
@@ -82,58 +81,54 @@ pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> 
     Some(Assignment { usual, now })
 }
 
-/// Who leads while all is well.
-#[derive(Clone, Copy)]
-enum Sharing {
-    /// Shards are dealt over these regions.
-    Spread(Regions),
-    /// These are about equally good, and the first of them leads every shard.
-    Gathered(Regions),
-}
-
-impl Sharing {
-    fn regions(self) -> Regions {
-        match self {
-            Sharing::Spread(regions) => regions,
-            Sharing::Gathered(ties) => ties.iter().take(1).collect(),
-        }
-    }
-
-    /// A set of regions by which the shard is dealt to `here`, if another node could have arrived
-    /// at it. We are the lenient count, and that node may have counted any of our regions that are
-    /// not in `strict`.
-    fn that_keeps(self, shard: ShardId, here: Region, strict: Regions) -> Option<Regions> {
-        match self {
-            Sharing::Spread(lenient) => {
-                let edge = lenient.without(strict);
-                let left_out = (0..=edge.0).map(Regions).filter(|&some| edge.covers(some));
-                let mut counts = left_out.map(|some| lenient.without(some));
-                counts.find(|&sharing| leading_region(shard, sharing) == Some(here))
-            }
-            Sharing::Gathered(ties) => (ties.contains(here)
-                && strict.iter().all(|first| first >= here))
-            .then(|| Regions::NONE.with(here)),
-        }
-    }
-}
-
-fn sharing(core: &Core, cx: &Context, tolerance: Tolerance) -> Sharing {
-    let all = Regions::all(core.settings.regions);
-    let free = free(core, cx, all, tolerance);
-    if !core.settings.leader_regions.is_empty() || must_spread(core, cx, free) {
-        return Sharing::Spread(free);
+/// The regions over which shards are dealt while all is well.
+fn sharing(core: &Core, cx: &Context) -> Regions {
+    let free = free(core, cx, Regions::all(core.settings.regions), STRICT);
+    if is_spread(core, cx, free) {
+        return free;
     }
     // Free regions may be so nearly as good as each other that distance would never bring the
-    // leaders back together.
+    // leaders back together. So the first of the best leads every shard.
+    ties(core, cx, free, STRICT).iter().take(1).filter(|_| free.len() > 1).collect()
+}
+
+/// A [`sharing`] by which the shard is dealt to `here`, if another node could have arrived at it.
+/// Our own is `strict`.
+fn sharing_that_keeps(core: &Core, cx: &Context, here: Region, strict: Regions) -> Option<Regions> {
+    let all = Regions::all(core.settings.regions);
+    let lenient = free(core, cx, all, LENIENT);
+    if is_spread(core, cx, lenient) {
+        return dealing_to(here, core.shard, lenient, strict);
+    }
+    // The node that sent us the shard may have counted us as free, though we are on the edge. So we
+    // compare ourselves with those that surely are, and leave only for one that surely wins.
+    let rivals = free(core, cx, all, STRICT).with(here);
+    let may_be_first = ties(core, cx, rivals, LENIENT).contains(here)
+        && ties(core, cx, rivals, STRICT).iter().all(|tie| tie >= here);
+    (lenient.len() > 1 && lenient.contains(here) && may_be_first).then(|| Regions::NONE.with(here))
+}
+
+/// Another node may have counted any of the `lenient` regions that are not in `strict`.
+fn dealing_to(here: Region, shard: ShardId, lenient: Regions, strict: Regions) -> Option<Regions> {
+    let edge = lenient.without(strict);
+    let left_out = (0..=edge.0).map(Regions).filter(|&some| edge.covers(some));
+    let mut counts = left_out.map(|some| lenient.without(some));
+    counts.find(|&sharing| leading_region(shard, sharing) == Some(here))
+}
+
+fn is_spread(core: &Core, cx: &Context, free: Regions) -> bool {
+    !core.settings.leader_regions.is_empty() || must_spread(core, cx, free)
+}
+
+/// Those of `regions` that are about as good a place for the leader as the best of them.
+fn ties(core: &Core, cx: &Context, regions: Regions, tolerance: Tolerance) -> Regions {
+    let all = Regions::all(core.settings.regions);
     let cost = |region| {
         cx.surroundings.geography.leader_cost(region, false, all, majority(all.len()), |_| 0.0)
             as u64
     };
-    let least = free.iter().map(cost).min().filter(|_| free.len() > 1);
-    let ties = |&region: &Region| {
-        least.is_some_and(|least| cost(region) <= least + tolerance.tie * noise_us(least))
-    };
-    Sharing::Gathered(free.iter().filter(ties).collect())
+    let least = regions.iter().map(cost).min().unwrap_or(0);
+    regions.iter().filter(|&it| cost(it) <= least + tolerance.tie * noise_us(least)).collect()
 }
 
 /// Where a leader would cost no region anything, with the voters of `up`, or else where the
@@ -170,7 +165,13 @@ fn must_spread(core: &Core, cx: &Context, regions: Regions) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::BuildHasher;
+
+    use foldhash::quality::FixedState;
+
     use super::*;
+    use crate::geography::Geography;
+    use crate::replica::leader::testing::Host;
 
     #[test]
     fn a_leader_keeps_a_shard_that_it_was_dealt_by_a_node_which_counted_one_region_more() {
@@ -178,17 +179,43 @@ mod tests {
             .map(|regions| regions.iter().copied().collect());
         for shard in 0..32 {
             let here = leading_region(shard, theirs).unwrap();
-            assert!(Sharing::Spread(lenient).that_keeps(shard, here, ours).is_some());
-            assert_eq!(Sharing::Spread(lenient).that_keeps(shard, 3, ours), None);
+            assert!(dealing_to(here, shard, lenient, ours).is_some());
+            assert_eq!(dealing_to(3, shard, lenient, ours), None);
         }
     }
 
+    /// Where the leader in `here` sends the shard, if its figures are `geography`.
+    fn next_leader(host: &mut Host, here: Region, geography: &Geography) -> Region {
+        host.surroundings.geography = geography.clone();
+        host.step(|core, cx| {
+            let strict = sharing(core, cx);
+            let sharing = sharing_that_keeps(core, cx, here, strict).unwrap_or(strict);
+            leading_region(0, sharing).unwrap_or(here)
+        })
+    }
+
     #[test]
-    fn gathered_leaders_stay_unless_an_earlier_region_surely_ties() {
-        let (ties, only) =
-            (Sharing::Gathered(Regions::all(3)), |region| Regions::NONE.with(region));
-        assert_eq!(ties.that_keeps(0, 1, only(2)), Some(only(1)));
-        assert_eq!(ties.that_keeps(0, 2, only(1)), None);
-        assert_eq!(ties.that_keeps(0, 3, only(4)), None);
+    fn gathered_leaders_come_to_rest_though_nodes_figures_differ_by_noise() {
+        let (mut host, mut draws, mut moves) = (Host::new(), 0u64.., 0);
+        let mut draw = |below| FixedState::default().hash_one(draws.next()) % below;
+        for case in 0..100_000 {
+            let mut figures = vec![Geography::default(); 5];
+            for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+                let rtt_us = 1000 * (1 + draw(12));
+                for own in &mut figures {
+                    own.set_rtt_us(a, b, (rtt_us + draw(noise_us(rtt_us))) as u32);
+                }
+            }
+            let mut here = draw(5) as Region;
+            for handoffs in 0.. {
+                let next = next_leader(&mut host, here, &figures[usize::from(here)]);
+                if std::mem::replace(&mut here, next) == next {
+                    break;
+                }
+                moves += 1;
+                assert!(handoffs < 5, "case {case}: the shard goes round among {figures:?}");
+            }
+        }
+        assert!(moves > 1000);
     }
 }
