@@ -59,7 +59,7 @@ extern const char *read_only_below;
 
 /* The libraries */
 
-void seed_random(uint64_t seed);
+extern uint64_t random_state;
 void open_bit(lua_State *L);
 void open_json(lua_State *L);
 void open_msgpack(lua_State *L);

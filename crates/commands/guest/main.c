@@ -102,7 +102,7 @@ static void write_error(lua_State *L) {
 /* KEYS and ARGV are at `heap_top`. It gives the reply, or the failure. */
 EXPORT("run") Buffer *run(size_t size, uint64_t seed) {
   arguments = heap_adopt(size);
-  seed_random(seed);
+  random_state = seed;
   if (lua_pcall(state, 1, 0, HANDLER) != 0) write_error(state);
   return &result;
 }

@@ -4,19 +4,24 @@
 
 #include "guest.h"
 
-/* The generator of drand48, which Redis uses. Only the low 48 bits matter. */
-static uint64_t random_state;
+uint64_t random_state;
+static int is_seeded_by_script;
 
-/* Seeds that differ little must still give unrelated numbers, so they are mixed as in SplitMix64. */
-void seed_random(uint64_t seed) {
-  seed = (seed ^ seed >> 30) * 0xbf58476d1ce4e5b9;
-  seed = (seed ^ seed >> 27) * 0x94d049bb133111eb;
-  random_state = seed ^ seed >> 31;
+/* SplitMix64, from the command's seed. A script that gives a seed of its own wants the numbers that Redis
+ * gives for it, which are those of lrand48. */
+static double next_fraction(void) {
+  if (is_seeded_by_script) {
+    random_state = random_state * 0x5deece66d + 11;
+    return (double)((random_state >> 17 & INT32_MAX) % INT32_MAX) / INT32_MAX;
+  }
+  uint64_t bits = random_state += 0x9e3779b97f4a7c15;
+  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+  bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
+  return ((bits ^ bits >> 31) >> 11) * 0x1p-53;
 }
 
 static int math_random(lua_State *L) {
-  random_state = random_state * 0x5deece66d + 11;
-  double result = (double)((random_state >> 17 & INT32_MAX) % INT32_MAX) / INT32_MAX;
+  double result = next_fraction();
   int count = lua_gettop(L);
   if (count > 2) return luaL_error(L, "wrong number of arguments");
   if (count > 0) {
@@ -30,6 +35,7 @@ static int math_random(lua_State *L) {
 
 static int math_randomseed(lua_State *L) {
   random_state = (uint64_t)(uint32_t)luaL_checkint(L, 1) << 16 | 0x330e;
+  is_seeded_by_script = 1;
   return 0;
 }
 
