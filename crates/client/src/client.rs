@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use onetrip_commands::{Command, Placement};
 use onetrip_protocol::ids::{NodeId, ShardId};
@@ -99,16 +100,17 @@ impl Client {
     /// Sends a command now, without waiting for the stream's earlier ones.
     pub fn submit_on(&self, stream: StreamId, command: Command) -> Pending {
         let (pending, recipient) = Pending::new();
-        self.submit_to(stream, command, recipient, 0);
+        self.submit_to(stream, command, Instant::now(), recipient, 0);
         pending
     }
 
     /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
-    /// passes through here.
+    /// passes through here. `sent` is the earliest time at which the application may have sent it.
     pub fn submit_to(
         &self,
         stream: StreamId,
         command: Command,
+        sent: Instant,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
@@ -117,7 +119,7 @@ impl Client {
             Placement::Anywhere => Some((stream.0 % u64::from(self.shards.count())) as ShardId),
             Placement::Several => None,
         };
-        self.shards.submit(shard, stream.0, command, recipient, ticket);
+        self.shards.submit(shard, stream.0, command, sent, recipient, ticket);
     }
 
     /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's
@@ -125,7 +127,7 @@ impl Client {
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new();
-        self.shards.submit(Some(shard), StreamId::fresh().0, command, recipient, 0);
+        self.shards.submit(Some(shard), StreamId::fresh().0, command, Instant::now(), recipient, 0);
         pending
     }
 }

@@ -66,7 +66,7 @@ impl Pipeline {
     }
 
     fn token(&self, token: &[u8]) -> Once {
-        Once { token: Bytes::copy_from_slice(token), ttl_ms: self.once_ttl.as_millis() as u64 }
+        Once::with_life(Bytes::copy_from_slice(token), self.once_ttl.as_millis() as u64)
     }
 
     fn send(&self, command: Result<Command, Reply>) -> Answer {

@@ -6,7 +6,7 @@ use crate::key::Space;
 use crate::op::check_script_size;
 use crate::program::{self, Program, kind};
 use crate::wire::{Put, Reader};
-use crate::{Key, Op, Reply, limits, sha1_hex, token};
+use crate::{Key, Op, Reply, late, limits, sha1_hex, token};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +32,15 @@ pub struct Moment {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Once {
     pub token: Bytes,
+    /// How long the token is kept, with its [grace](crate::late).
     pub ttl_ms: u64,
+}
+
+impl Once {
+    /// A token under which the application may go on making sends for `life_ms`.
+    pub fn with_life(token: Bytes, life_ms: u64) -> Once {
+        Once { token, ttl_ms: late::kept_ms(life_ms) }
+    }
 }
 
 /// A key as WATCH found it.

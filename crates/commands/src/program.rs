@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::op::{Form, Op};
 use crate::table::{COMMANDS, Spec};
 use crate::wire::{Put, Reader};
-use crate::{Moment, Once, Watch, limits};
+use crate::{Moment, Once, Watch, late, limits};
 
 pub mod kind {
     /// A [`super::Program`] of one op.
@@ -80,7 +80,7 @@ pub fn encode(
     once: Option<&Once>,
     moment: Moment,
 ) -> Vec<u8> {
-    let mut out = Vec::with_capacity(32 + ops.iter().map(Op::size).sum::<usize>());
+    let mut out = Vec::with_capacity(40 + ops.iter().map(Op::size).sum::<usize>());
     out.push(kind);
     out.put_number(moment.now_ms);
     // Most requests draw no random numbers, and a zero takes one byte.
@@ -89,6 +89,7 @@ pub fn encode(
     out.push(once.is_some().into());
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
+        out.extend_from_slice(&late::UNSTAMPED);
     }
     out.put_number(watches.len() as u64);
     for watch in watches {
@@ -120,7 +121,7 @@ impl<'a> Program<'a> {
         let moment = Moment { now_ms, seed: reader.number()? };
         let token_life_ms = match reader.byte()? {
             0 => None,
-            _ => Some(reader.number()?),
+            _ => Some((reader.number()?, reader.take(late::STAMP_BYTES)?).0),
         };
         // A word of one byte takes many in memory, so their number is checked before each list is
         // built.

@@ -135,6 +135,7 @@ fn a_transaction_deletes_a_large_hash_on_another_shard_without_carrying_it() {
             may_offer: false,
             wanted: Wanted::default(),
             spare_busy: false,
+            stamp_ms: None,
         };
         let StepReply::Granted(carried) = step(&mut far, lock, keys.clone()) else { panic!() };
         far.sweep();
@@ -202,6 +203,7 @@ fn a_lock_does_not_copy_a_long_id_into_countless_headers() {
         may_offer: false,
         wanted: Wanted::default(),
         spare_busy: false,
+        stamp_ms: None,
     }
     .on(keys, 0);
     assert_eq!(cost(&mut shard, &lock), (0, 0));

@@ -12,6 +12,7 @@ use onetrip_transport::{BufferShare, Socket, UnauthenticatedPermit};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
+use crate::arrival::Arrival;
 use crate::fairness::{FairnessLimiter, Limiters, Ticket, commands_since};
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::resp::{Parsed, Parser};
@@ -52,6 +53,9 @@ pub struct Connection {
     received_bytes: u64,
     /// The oldest input that is known to be waiting for the thread.
     backlog: Option<Backlog>,
+    arrival: Arrival,
+    /// What `arrival` says of this turn's commands.
+    arrived_after: Option<Instant>,
     parser: Parser,
     session: Session,
     output: Vec<u8>,
@@ -70,11 +74,15 @@ impl Connection {
     pub fn new(
         shared: Arc<Shared>,
         socket: Socket,
+        connected: Instant,
         permit: Option<UnauthenticatedPermit>,
         limiters: Limiters,
     ) -> Connection {
         let session = Session::new(shared.clone(), limiters.users.thread.clone());
+        let long_wait = Duration::from_millis(shared.client.settings().grace_ms() / 2);
         Connection {
+            arrival: Arrival::new(connected, long_wait),
+            arrived_after: None,
             limiter: if session.is_logged_in() {
                 limiters.users.clone()
             } else {
@@ -133,10 +141,14 @@ impl Connection {
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let allowed = self.limiter.enter(&mut self.ticket, cx.waker());
+        self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
         if allowed > 0 && self.session.is_logged_in() {
             starved = self.watch_backlog(cx, allowed, starved)?;
         }
+        let (bytes, unread_bytes) =
+            ((self.parsed_bytes(), self.received_bytes), || self.socket.unread_bytes() as u64);
+        self.arrival.end_turn(Instant::now(), bytes, starved, unread_bytes);
         self.input.shrink();
         if self.session.is_logged_in() && !Arc::ptr_eq(&self.limiter, &self.users_limiter) {
             (self.limiter, self.ticket) = (self.users_limiter.clone(), Ticket::default());
@@ -225,7 +237,10 @@ impl Connection {
                 steps += words.len() / WORDS_A_STEP;
             }
             match parsed {
-                Ok(Some(request)) => self.session.handle(request),
+                Ok(Some(request)) => {
+                    self.session.set_arrival(self.arrived_after);
+                    self.session.handle(request);
+                }
                 Ok(None) => starved = !self.read(cx)?,
                 Err(error) => self.session.handle_protocol_error(error),
             }

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
+use crate::arrival::Pulse;
 use crate::shedding::{Backlog, Shedder};
 
 /// A few milliseconds of work.
@@ -51,6 +52,7 @@ impl Limiters {
 
 pub struct FairnessLimiter {
     pub thread: IoThread,
+    pub pulse: Arc<Pulse>,
     state: Mutex<State>,
     running_low: Notify,
 }
@@ -88,6 +90,7 @@ impl FairnessLimiter {
             shedder: Shedder::default(),
         };
         let limiter = Arc::new(FairnessLimiter {
+            pulse: Pulse::start(&thread),
             thread,
             state: Mutex::new(state),
             running_low: Notify::new(),

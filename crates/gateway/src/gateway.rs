@@ -136,6 +136,8 @@ async fn serve_one(
     mut permit: Option<UnauthenticatedPermit>,
     limiters: Limiters,
 ) -> io::Result<()> {
+    // It may have waited to be accepted, with its commands in it.
+    let connected = Instant::now() - onetrip_transport::time_since_connected(&tcp)?;
     let tcp = TcpStream::from_std(tcp)?;
     let socket = match &shared.security.tls {
         Some(tls) => {
@@ -149,5 +151,5 @@ async fn serve_one(
         }
         None => Socket::Plain(tcp),
     };
-    Connection::new(shared.clone(), socket, permit, limiters).run().await
+    Connection::new(shared.clone(), socket, connected, permit, limiters).run().await
 }

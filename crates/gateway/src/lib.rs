@@ -13,10 +13,12 @@
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
 //! - `flush`: FLUSHDB.
+//! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
 
 #![warn(missing_docs)]
 
+mod arrival;
 mod connection;
 mod cursors;
 mod directory;

@@ -27,8 +27,6 @@ pub struct Limits {
     pub readers_buffer_bytes: usize,
     /// Bound on what TLS may hold for connections that have not logged in.
     pub stranger_bytes: usize,
-    /// How long the ONCE tokens of this gateway's clients are kept.
-    pub once_ttl_ms: u64,
 }
 
 impl Default for Limits {
@@ -38,7 +36,6 @@ impl Default for Limits {
             buffer_bytes: 512 << 20,
             readers_buffer_bytes: 512 << 20,
             stranger_bytes: 4 << 30,
-            once_ttl_ms: 600_000,
         }
     }
 }

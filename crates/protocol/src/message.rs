@@ -195,6 +195,8 @@ pub enum ToReplica<B = Bytes> {
         /// The client's own clocks, which come back in the answer.
         asked: Now,
     },
+    /// Asks the leader for the shard's age.
+    AskAge,
 }
 
 impl ToReplica {
@@ -299,6 +301,8 @@ pub enum ClientBody {
         /// Milliseconds since 1970.
         date_ms: u64,
     },
+    /// From the leader: the last age of the shard that is committed, in milliseconds.
+    Age(u64),
 }
 
 /// What the leader made of a request.

@@ -38,6 +38,18 @@ breaks! {
     NewWitnessesAlone,
     /// A repeat may take the fast path.
     RepeatIsFast,
+    /// A send under ONCE runs, however long after its token was dropped.
+    LateSendRuns,
+    /// The drop of a loose token makes no send late.
+    LooseDropUnnoted,
+    /// A send is late by the shard's present age, so a completed write may be late in its replay.
+    LateByPresentAge,
+    /// A lock does not ask whether the requests whose tokens it takes are late.
+    LockIgnoresStamps,
+    /// A send that waited for word of the shard's age is stamped as if it were made then.
+    StampIgnoresWait,
+    /// A leader tells clients an age that is not committed, and that its successor may fall behind.
+    UncommittedAgeTold,
     /// A long script may take the fast path, though no successor would replay it.
     LongScriptIsFast,
     /// A write that changed nothing gets no log entry.

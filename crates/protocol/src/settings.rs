@@ -3,6 +3,7 @@
 //! The leader logs what it decides, so replicas need not agree on them: all but `regions` may
 //! differ between nodes without harm to safety.
 
+use onetrip_commands::late;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
@@ -25,6 +26,9 @@ pub enum WritePath {
 
 /// The host calls `tick` on replicas and clients this often.
 pub const TICK_US: u64 = 50_000;
+
+/// For how long an application may repeat a send under ONCE, by default.
+const ONCE_TTL_MS: u64 = 600_000;
 
 /// A message of entries may always be this large, however small the batches and the window are. A
 /// link needs room for one beyond the window.
@@ -61,7 +65,8 @@ pub struct ReplicaSettings {
     /// Bound on the index of ONCE tokens. A leader whose index has reached it keeps new tokens
     /// loose.
     pub token_index_bytes: usize,
-    /// The usual life of a ONCE token. A leader keeps those with a longer one loose.
+    /// How long a ONCE token is usually kept, with its grace. A leader keeps those that ask for
+    /// longer loose.
     pub token_life_ms: u64,
     /// Log kept behind the store's durable point, so that a follower can catch up without a
     /// snapshot.
@@ -103,7 +108,7 @@ impl ReplicaSettings {
             cache_bytes: 32 << 20,
             witness_bytes: 32 << 20,
             token_index_bytes: 32 << 20,
-            token_life_ms: 600_000,
+            token_life_ms: late::kept_ms(ONCE_TTL_MS),
             retained_log_bytes: 32 << 20,
             outage_log_bytes: 0,
             orphan_after_us: 2_000_000,
@@ -130,6 +135,8 @@ pub struct ClientSettings {
     pub max_pending_bytes: usize,
     /// A session idle for this long is replaced. Well below the replicas' `session_ttl_ms`.
     pub rotate_idle_us: u64,
+    /// For how long an application may repeat a send under ONCE.
+    pub once_ttl_ms: u64,
     /// Slots in one shard's table of which tags are at home here, or hot. Two bytes each.
     pub hint_slots: usize,
     /// Whether to ask leaders to see transactions through among themselves. Otherwise every step
@@ -138,6 +145,13 @@ pub struct ClientSettings {
     /// Whether they may decide on locks that are not committed yet, which saves a round trip. Only
     /// tests turn it off.
     pub leaders_stage: bool,
+}
+
+impl ClientSettings {
+    /// The [grace](late) of a token with the usual life.
+    pub fn grace_ms(&self) -> u64 {
+        late::grace_ms(late::kept_ms(self.once_ttl_ms))
+    }
 }
 
 impl Default for ClientSettings {
@@ -149,6 +163,7 @@ impl Default for ClientSettings {
             max_pending: 32_768,
             max_pending_bytes: 16 << 20,
             rotate_idle_us: 60_000_000,
+            once_ttl_ms: ONCE_TTL_MS,
             hint_slots: 1 << 18,
             leaders_assist: true,
             leaders_stage: true,

@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use onetrip_commands::late;
 use onetrip_commands::transaction::StepReply;
 use onetrip_protocol::client::Role;
 use onetrip_protocol::message::{ClientBody, WriteResult};
@@ -26,7 +27,7 @@ stats! {
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
     Scripts Flushes Transactions EarlyLocks GaveWay Unassisted ReadsWithoutLocks Staged
     StagedVerified StagedLost WritesBeneathLocks StalledReplays
-    OnceRepeats TokensFoundInUse TokensUsedAgain WatchesFailed
+    OnceRepeats LateSendsRefused TokensFoundInUse TokensUsedAgain WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
     HostileMessages ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
@@ -82,6 +83,9 @@ impl Coverage {
         let reply = match answer {
             ClientBody::Executed { result, position, .. } => {
                 self.add(Stat::CopiesNotRun, (*result == WriteResult::NotRun).into());
+                let is_late = |reply: &[u8]| reply.ends_with(late::REFUSAL.as_bytes());
+                let is_late = matches!(result, WriteResult::Reply(reply) if is_late(reply));
+                self.add(Stat::LateSendsRefused, is_late.into());
                 self.add(Stat::ServedDuringReplay, position.view.is_recovering().into());
                 let (Some(Role::Steps), WriteResult::Reply(reply)) =
                     (Role::of_answer(answer), result)

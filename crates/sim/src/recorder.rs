@@ -90,6 +90,7 @@ impl Recorder {
             operation,
             form,
             *token,
+            world.env.setup.own_token_ms,
             moment(world, caller, self.calls.len()),
         );
         *shared_token = command.keys.last().filter(|_| *token == Some(Token::Shared)).cloned();

@@ -8,8 +8,6 @@ use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
 
 /// The digits of an operation's number in a value.
 const WIDTH: usize = 4;
-/// Longer than a schedule, so no token may lapse. Clocks are often wrong by more than this.
-const TOKEN_TTL_MS: u64 = 300_000;
 /// Short enough for several lives in a schedule.
 pub const SHARED_TOKEN_TTL_MS: u64 = 500;
 
@@ -69,12 +67,13 @@ pub fn command(
     operation: OpId,
     form: &Form,
     token: Option<Token>,
+    own_token_ms: u64,
     moment: Moment,
 ) -> Command {
     let steps = &history.operations[operation].steps;
     let value = format!("{operation:0WIDTH$}");
     let once = token.map(|token| match token {
-        Token::Own => Once { token: value.clone().into(), ttl_ms: TOKEN_TTL_MS },
+        Token::Own => Once { token: value.clone().into(), ttl_ms: own_token_ms },
         Token::Shared => Once { token: "shared".into(), ttl_ms: SHARED_TOKEN_TTL_MS },
     });
     let names = || steps.iter().map(|step| &*history.keys[step.key].name);

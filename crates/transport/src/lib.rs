@@ -53,7 +53,9 @@ pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,
 };
-pub use socket::{Socket, accept_next, host_warnings, prepare_listener, tune};
+pub use socket::{
+    Socket, accept_next, host_warnings, prepare_listener, time_since_connected, tune,
+};
 pub use stream::Stream;
 pub use traffic::TrafficReport;
 pub use unauthenticated::{Unauthenticated, UnauthenticatedPermit};

@@ -48,6 +48,22 @@ impl Socket {
     }
 }
 
+/// How long ago the kernel completed this connection. Nothing may have been written to it yet.
+pub fn time_since_connected(tcp: &std::net::TcpStream) -> io::Result<Duration> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure is all integers, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (socket, place) = (tcp.as_raw_fd(), (&raw mut info).cast());
+        if libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        info
+    };
+    // Until data is sent, the kernel counts this from the handshake.
+    Ok(Duration::from_millis(info.tcpi_last_data_sent.into()))
+}
+
 macro_rules! on_either {
     ($socket:expr, $inner:ident => $call:expr) => {
         match $socket.get_mut() {

@@ -72,7 +72,10 @@ impl Validator {
                         &read.command,
                     )?;
                 }
-                ToReplica::Probe { .. } | ToReplica::AskView | ToReplica::AskDate { .. } => {}
+                ToReplica::Probe { .. }
+                | ToReplica::AskView
+                | ToReplica::AskDate { .. }
+                | ToReplica::AskAge => {}
             }
         }
         Ok(())

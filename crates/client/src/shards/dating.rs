@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use onetrip_commands::Command;
 use onetrip_protocol::client::{Failure, Outbox};
@@ -24,6 +25,8 @@ pub(super) struct Submission {
     pub shard: Option<ShardId>,
     pub stream: u64,
     pub command: Command,
+    /// The earliest time at which the application may have sent it.
+    pub sent: Instant,
     pub waiter: Waiter,
 }
 

@@ -12,7 +12,7 @@ mod waiter;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::client::{Failure, Outbox};
@@ -21,7 +21,7 @@ use onetrip_protocol::ids::{NodeId, Now, ShardId};
 use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
-use onetrip_protocol::transaction::{Coordinator, Host, Sessions, Token};
+use onetrip_protocol::transaction::{self, Coordinator, Host, Sessions, Token};
 use onetrip_transport::{Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
 use parking_lot::Mutex;
 
@@ -151,12 +151,14 @@ impl Shards {
         self.deliver(now, done);
     }
 
-    /// `shard` is `None` for a command that spans several.
+    /// `shard` is `None` for a command that spans several. The application sent it no earlier than
+    /// `sent`.
     pub fn submit(
         &self,
         shard: Option<ShardId>,
         stream: u64,
         command: Command,
+        sent: Instant,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
@@ -173,21 +175,31 @@ impl Shards {
         let clocks = self.clock.read();
         let waiter =
             Waiter { recipient, ticket, began_us: clocks.mono_us, read_only: command.read_only };
-        self.send_or_hold(clocks, Submission { shard, stream, command, waiter });
+        self.send_or_hold(clocks, Submission { shard, stream, command, sent, waiter });
     }
 
     /// `now` has the cluster's date.
-    fn send(&self, now: Now, Submission { shard, stream, command, waiter }: Submission) {
-        let (command, mut done) = (command.dated(now.wall_ms), Done::new());
+    fn send(&self, now: Now, Submission { shard, stream, command, sent, waiter }: Submission) {
+        let (mut command, mut done) = (command.dated(now.wall_ms), Done::new());
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
         }
-        match shard.filter(|_| !self.transactions.is_ahead_of(stream, &command)) {
+        let started = self.clock.started();
+        let sent_us = match sent.checked_duration_since(started) {
+            Some(after) => after.as_micros() as i64,
+            None => -((started - sent).as_micros() as i64),
+        };
+        let mut is_ready = || {
+            let driver = &mut Driver { shards: self, now, done: &mut done };
+            !self.transactions.is_ahead_of(stream, &command)
+                && transaction::stamp(&mut command, sent_us, self.count(), driver)
+        };
+        match shard.filter(|_| is_ready()) {
             Some(shard) => self.step(shard, now, &mut done, |machine, now, out| {
                 machine.submit(now, stream, command, Token::Caller(waiter), out);
             }),
             None => self.coordinate(now, &mut done, |coordinator, now, host| {
-                coordinator.submit(now, stream, command, waiter, host);
+                coordinator.submit_sent_at(now, sent_us, stream, command, waiter, host);
             }),
         }
         self.deliver(now, done);
@@ -327,6 +339,10 @@ struct Driver<'a> {
 impl Host<Waiter> for Driver<'_> {
     fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool {
         self.shards.shards[usize::from(shard)].lock().machine.is_busy(stream, key)
+    }
+
+    fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64> {
+        self.shards.shards[usize::from(shard)].lock().machine.stamp_ms(sent_us, grace_ms)
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Waiter>) {

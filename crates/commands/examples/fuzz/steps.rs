@@ -85,6 +85,7 @@ impl Coordinator {
                     may_offer: false,
                     wanted,
                     spare_busy: random.random(),
+                    stamp_ms: None,
                 },
                 far.to_vec(),
             ),

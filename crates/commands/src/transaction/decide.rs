@@ -12,15 +12,15 @@ use serde::{Deserialize, Serialize};
 
 use super::carried::StandIn;
 use super::{
-    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted, encode,
-    horizon, is_record, is_too_long, lock, rehearsal, require,
+    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted,
+    earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, rehearsal, require,
 };
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
 use crate::ops::Scope;
 use crate::program::Program;
-use crate::{Command, Key, executor, limits, request};
+use crate::{Command, Key, executor, late, limits, request};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -87,6 +87,11 @@ impl<'a> Run<'a> {
             // The horizon is none of our keys, so a replay might not find it there.
             lua.allowance.insist_on_the_log();
             return Ok(StepReply::TooOld { horizon_ms });
+        }
+        // A token in another shard was judged by that shard's age, when it was locked.
+        let stamp_ms = earliest_stamp_ms(requests, |token| self.keys.binary_search(token).is_ok());
+        if late::refuses(stamp_ms, self.cells, &mut lua.allowance) {
+            return Ok(StepReply::Late);
         }
         for earlier in BTreeSet::from_iter(after) {
             if !matches!(self.record(&earlier.0)?.1, Some(Verdict::Committed { in_full: true })) {

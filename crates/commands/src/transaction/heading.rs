@@ -143,6 +143,7 @@ mod tests {
                     may_offer: false,
                     wanted: wanted.clone(),
                     spare_busy: false,
+                    stamp_ms: None,
                 },
                 tag::LOCK,
             ),

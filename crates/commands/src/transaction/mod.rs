@@ -46,7 +46,7 @@ use crate::key::Space;
 use crate::lua::Interpreter;
 use crate::program::kind;
 use crate::wire::{Put, Reader};
-use crate::{Cells, Command, Effects, Key, Outcome, Reply, limits, shard_of_tag};
+use crate::{Cells, Command, Effects, Key, Outcome, Reply, late, limits, shard_of_tag};
 
 /// The most requests that one step runs, and the most records that one forgets.
 pub const STEP_BATCH: usize = 256;
@@ -107,6 +107,8 @@ pub enum Step {
         wanted: Wanted,
         /// Lock nothing if many transactions are being decided on one of the keys.
         spare_busy: bool,
+        /// The earliest [stamp](crate::late) of the requests whose tokens are among its keys.
+        stamp_ms: Option<u64>,
     },
     /// Its keys are those of `requests` on this shard, and the records of `id` and `after`.
     Decide {
@@ -217,6 +219,8 @@ pub enum StepReply {
     /// It is a commit if all these locks are committed, and an abort if any was lost.
     Staged(Vec<Receipt>, Commit),
     Verified(bool),
+    /// A request whose token is in this shard is [late](crate::late). Nothing was changed.
+    Late,
 }
 
 /// What a decision has done.
@@ -280,6 +284,15 @@ pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
 }
 
+/// The earliest [stamp](crate::late) of those requests whose tokens are `here`.
+pub fn earliest_stamp_ms<'a>(
+    requests: impl IntoIterator<Item = &'a Command>,
+    here: impl Fn(&Key) -> bool,
+) -> Option<u64> {
+    let is_here = |request: &&Command| request.keys.last().is_some_and(&here);
+    requests.into_iter().filter(is_here).filter_map(Command::stamp_ms).min()
+}
+
 /// Whether putting `id` in the header of each of `keys` would write too much.
 fn is_too_long(id: &AttemptId, keys: &[Key]) -> bool {
     let id_bytes = id.0.as_bytes().len();
@@ -314,6 +327,9 @@ pub(crate) fn execute(
     let mut run =
         Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
     let reply = match crate::bounded::decode(step.0)? {
+        Step::Lock { stamp_ms, .. } if late::refuses(stamp_ms, cells, &mut lua.allowance) => {
+            Ok(StepReply::Late)
+        }
         Step::Lock { id, wanted, spare_busy, .. } => run.lock(&id, &wanted, spare_busy, lua),
         Step::Decide { id, after, requests, carried } => {
             run.decide(&id, &after, Vec::new(), (&requests, &carried), lua)

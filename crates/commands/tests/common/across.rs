@@ -56,6 +56,7 @@ impl Shard {
                     may_offer: false,
                     wanted: wanted.clone(),
                     spare_busy: false,
+                    stamp_ms: None,
                 };
                 let StepReply::Granted(carried) = self.step(lock, &far) else {
                     panic!("the lock was refused")

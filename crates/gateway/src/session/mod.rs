@@ -184,7 +184,7 @@ impl Session {
     }
 
     fn once(&mut self, mut args: Vec<Bytes>) -> Handled {
-        let once = Once { token: args.remove(0), ttl_ms: self.shared.limits.once_ttl_ms };
+        let once = Once::with_life(args.remove(0), self.shared.client.settings().once_ttl_ms);
         match Verb::named(&args[0]) {
             Some(Verb::Exec) if args.len() == 1 => self.exec(Some(once)),
             _ if self.block.is_some() => Err(Reply::error(

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_client::{StreamId, moment};
-use onetrip_commands::{Command, Once, Op, Reply, limits};
+use onetrip_commands::{Command, Once, Op, Reply, late, limits};
 use onetrip_transport::{Access, BoxFuture, IoThread};
 
 use super::block::{Block, Watches};
@@ -50,6 +51,8 @@ pub struct Session {
     pub(super) closing: bool,
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
+    /// The command that is being handled arrived after this. `None` if nobody can tell when.
+    arrived_after: Option<Instant>,
 }
 
 impl Session {
@@ -67,6 +70,7 @@ impl Session {
             command_bytes: 0,
             closing: false,
             is_shedding: false,
+            arrived_after: None,
         }
     }
 
@@ -84,6 +88,11 @@ impl Session {
     /// Has the following commands on data refused, or served again. See [`crate::shedding`].
     pub fn set_shedding(&mut self, is_shedding: bool) {
         self.is_shedding = is_shedding;
+    }
+
+    /// Says what is known of when the next command arrived. See [`crate::arrival`].
+    pub fn set_arrival(&mut self, after: Option<Instant>) {
+        self.arrived_after = after;
     }
 
     pub fn is_closing(&self) -> bool {
@@ -138,7 +147,13 @@ impl Session {
             let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
             return recipient.complete(ticket, Err(why));
         }
-        self.shared.client.submit_to(self.stream, command, recipient, ticket);
+        if self.arrived_after.is_none() && command.stamp_ms().is_some() {
+            // The same would hold for every later send, so the repeat needs a new connection.
+            self.closing = true;
+            return recipient.complete(ticket, Err(onetrip_client::Error::TryAgain(late::REFUSAL)));
+        }
+        let sent = self.arrived_after.unwrap_or_else(Instant::now);
+        self.shared.client.submit_to(self.stream, command, sent, recipient, ticket);
     }
 
     pub(super) fn answer(&mut self, reply: Reply) -> Handled {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually, is_unsettled};
@@ -85,4 +86,50 @@ fn a_backup_of_format_1_restores_with_its_tokens() {
     assert_eq!(say("ONCE t2 MSETNX a 1 b 2"), "1");
     assert_eq!(["MULTI", "INCR {bo}:gold", "ONCE t3 EXEC"].map(&mut say)[2], "[1]");
     assert_eq!(say("ONCE t4 INCRBY {ana}:gold 5"), "10");
+}
+
+#[test]
+fn sends_that_lay_in_a_paused_nodes_sockets_do_not_outlast_their_tokens() {
+    let topology = Some("three-regions".into());
+    let cluster = TestCluster::with(|options| {
+        UpOptions { topology, ..options }.set("leader_regions", "us-east").set("once_ttl_s", 2)
+    });
+    let (paused, other) = ("eu-1", "us-east-1");
+    let script = "redis.call('INCR', KEYS[2]) return redis.call('INCR', KEYS[1])";
+    // Each key's tag has the token, and the second key is mostly in another shard.
+    let names: Vec<_> = (0..8).map(|number| format!("wallet{number}")).collect();
+    let send = |number: usize| match (&*names[number], number % 2) {
+        (name, 0) => vec!["ONCE", name, "INCR", name],
+        (name, _) => vec!["ONCE", name, "EVAL", script, "2", name, "~chest"],
+    };
+    let wallets = || Vec::from_iter(names.iter().map(|name| cluster.insist(other, &["GET", name])));
+
+    // Some wait in a connection that is open, and some in one that is yet to be accepted.
+    let mut open = cluster.client(paused);
+    open.call(&["PING"]).unwrap();
+    cluster.apply(Fault::pause([paused]));
+    let mut clients = [open, cluster.client(paused)];
+    (0..names.len()).for_each(|number| clients[number / 4].send(&send(number)));
+    clients.iter_mut().for_each(|client| client.flush().unwrap());
+    (0..names.len()).for_each(|number| _ = cluster.insist(other, &send(number)));
+
+    let mut controls: Vec<_> = names.iter().map(|name| format!("{{{name}}}control")).collect();
+    eventually("a later token of each tag has gone", || {
+        let runs = |key: &str| cluster.insist(other, &["ONCE", "control", "INCR", key]).int();
+        controls.retain(|key| runs(key) == Some(1));
+        controls.is_empty().then_some(())
+    });
+    let before = wallets();
+    cluster.apply(Fault::resume([paused]));
+    for number in 0..names.len() {
+        let client = &mut clients[number / 4];
+        client.set_timeout(PATIENCE).unwrap();
+        let reply = client.receive().unwrap();
+        assert!(is_unsettled(&reply), "{} was answered {reply}", names[number]);
+    }
+    assert_eq!(
+        cluster.insist(paused, &["ONCE", "new", "SET", "served", "again"]).to_string(),
+        "OK"
+    );
+    assert_eq!(wallets(), before);
 }

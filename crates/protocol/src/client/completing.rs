@@ -95,6 +95,7 @@ impl<T> ShardClient<T> {
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
+            ClientBody::Age(age_ms) => self.age.hear(now, age_ms),
         }
     }
 
@@ -294,7 +295,7 @@ impl<T> ShardClient<T> {
     fn finish(&mut self, waiter: Waiter<T>, result: WriteResult, path: Path, out: &mut Outbox<T>) {
         match (waiter, result) {
             (Waiter::Caller(token), WriteResult::Reply(reply)) => {
-                out.done.push((token, Ok(Completion { reply, path })));
+                out.done.push((token, Completion { reply, path }.into_result()));
             }
             (Waiter::Gateway(gateway, id), WriteResult::Reply(reply)) => {
                 self.end_forwarded(gateway, id, Ending::Done { reply, path }, out);

@@ -16,6 +16,7 @@
 //! A *stream* is one connection of the caller's. Its commands on one key take effect in order.
 
 mod admission;
+mod age;
 mod answers;
 mod completing;
 mod following;
@@ -42,6 +43,7 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use self::admission::Admission;
+use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
 use self::hints::Hints;
@@ -118,6 +120,7 @@ pub struct ShardClient<T> {
     hints: Hints,
     admission: Admission,
     answers: Answers,
+    age: HeardAge,
     /// When the leader last said anything, or the pending requests began to wait for it.
     leader_heard_us: u64,
     /// The pending requests that gateways have forwarded.
@@ -156,6 +159,7 @@ impl<T> ShardClient<T> {
             probed: Default::default(),
             admission: Admission::default(),
             answers: Answers::default(),
+            age: HeardAge::default(),
             leader_heard_us: 0,
             forwarded: HashSet::default(),
             gateways: 1,
@@ -180,6 +184,12 @@ impl<T> ShardClient<T> {
     /// The node that leads the shard, as far as this client knows.
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().map(|view| view.leader.node())
+    }
+
+    /// The [stamp](onetrip_commands::late) for a send under ONCE that was made no earlier than
+    /// `sent_us`. `None` while the client has no recent word of the shard's age.
+    pub fn stamp_ms(&mut self, sent_us: i64, grace_ms: u64) -> Option<u64> {
+        self.age.stamp_ms(sent_us, grace_ms)
     }
 
     /// Sends a command, or refuses it at once if the shard is overloaded. Commands of one `stream`

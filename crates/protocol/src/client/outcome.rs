@@ -1,6 +1,7 @@
 //! How a request ends, as its caller sees it.
 
 use bytes::Bytes;
+use onetrip_commands::{Reply, late};
 use serde::{Deserialize, Serialize};
 
 use crate::sabotage::{Break, broken};
@@ -12,6 +13,20 @@ pub struct Completion {
     pub reply: Bytes,
     /// What made it final.
     pub path: Path,
+}
+
+impl Completion {
+    /// What the caller gets. A leader that refuses a request through its log says so in the reply.
+    pub(crate) fn into_result(self) -> Result<Completion, Failure> {
+        let is_refusal = |why: &str| {
+            self.reply.ends_with(why.as_bytes())
+                && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
+        };
+        match is_refusal(late::REFUSAL) {
+            true => Err(Failure::TryAgain(late::REFUSAL)),
+            false => Ok(self),
+        }
+    }
 }
 
 /// How a request came to be complete.

@@ -32,6 +32,7 @@ impl Role {
             ClientBody::ReadValue { ticket, .. } | ClientBody::Probed { ticket, .. } => {
                 Some(Role::of_ticket(ticket))
             }
+            ClientBody::Age(_) => Some(Role::Plain),
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)

@@ -114,11 +114,27 @@ impl<T> ShardClient<T> {
             return;
         }
         self.ask_for_view_at_us = now.mono_us + self.settings.retry_after_us / 4;
+        self.ask_all(ToReplica::AskView, out);
+    }
+
+    /// Keeps the client's word of the shard's age fresh, so that no send need wait for it.
+    pub fn ask_for_age(&mut self, now: Now, out: &mut Outbox<T>) {
+        let leader = self.leader().filter(|_| !self.age.is_unanswered());
+        if self.age.take_turn_to_ask(now, self.settings.grace_ms()) {
+            match leader {
+                Some(node) => out.to_nodes.push((node, ToReplica::AskAge)),
+                None => self.ask_all(ToReplica::AskAge, out),
+            }
+        }
+    }
+
+    /// Asks every node that may be the leader.
+    fn ask_all(&self, question: ToReplica, out: &mut Outbox<T>) {
         let mut nodes = self.owners.clone();
         nodes.extend(self.view.iter().flat_map(|view| view.counted()).map(|voter| voter.node()));
         nodes.sort_unstable();
         nodes.dedup();
-        out.to_nodes.extend(nodes.into_iter().map(|node| (node, ToReplica::AskView)));
+        out.to_nodes.extend(nodes.into_iter().map(|node| (node, question.clone())));
     }
 
     /// A link to `node` has come up. What was sent on its last one may be lost.

@@ -297,7 +297,7 @@ impl<T> Forwarder<T> {
         };
         let is_newest_copy = entry.is_local == is_local;
         let result = match ending {
-            Ending::Done { reply, path } => Ok(Completion { reply, path }),
+            Ending::Done { reply, path } => Completion { reply, path }.into_result(),
             Ending::Refused(why) if is_newest_copy || broken(Break::LateRefusalIsFinal) => {
                 Err(why.into())
             }

@@ -226,6 +226,11 @@ impl Replica {
                     leader.handle_ask_view(core, cx, from);
                 }
             }
+            ToReplica::AskAge => {
+                if let Some(leader) = &self.leader {
+                    leader.handle_ask_age(core, cx, from);
+                }
+            }
         }
     }
 

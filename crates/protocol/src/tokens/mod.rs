@@ -59,6 +59,11 @@ pub enum TokenOp {
     AddLoose(TokenId),
     /// The entry's effects delete a token's cell.
     RemoveLoose(TokenId),
+    /// The entry's effects drop loose tokens whose time is up.
+    DropLoose {
+        /// They were all due by this age of the shard.
+        due_ms: u64,
+    },
 }
 
 /// The period that new tokens go into.
@@ -84,6 +89,9 @@ pub struct Periods {
     pub open: Option<OpenPeriod>,
     /// How many loose tokens each group has, if any.
     loose: BTreeMap<u16, u64>,
+    /// No token that has been dropped was due after this age. Sends that are stamped with it, or
+    /// with less, are [late](onetrip_commands::late).
+    pub dropped_ms: u64,
 }
 
 impl Periods {
@@ -98,8 +106,10 @@ impl Periods {
                 self.ended.push_back((self.open_pack, until_ms));
             }
             TokenOp::DropPeriod => {
-                self.first_pack = self.ended.pop_front().expect("a period has ended").0
+                let (end, until_ms) = self.ended.pop_front().expect("a period has ended");
+                (self.first_pack, self.dropped_ms) = (end, self.dropped_ms.max(until_ms));
             }
+            TokenOp::DropLoose { due_ms } => self.dropped_ms = self.dropped_ms.max(due_ms),
             TokenOp::AddLoose(id) => *self.loose.entry(group(id)).or_default() += 1,
             TokenOp::RemoveLoose(id) => {
                 match self.loose.get_mut(&group(id)).expect("it was counted") {

@@ -20,6 +20,8 @@
 //!   the oldest in time.
 //! - A stream's commands on one key take effect in order. If that key is on the home shard, each
 //!   decision follows the last without waiting for its answer, and is conditional on it.
+//! - A command under ONCE waits here, even if it has one shard, until it can be
+//!   [stamped](onetrip_commands::late).
 
 mod attempt;
 mod cleanup;
@@ -52,11 +54,21 @@ const SHARDS_OF_ROOM: usize = 4;
 pub trait Host<T> {
     /// Calls [`Sessions::is_busy`] for that shard.
     fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool;
+    /// Calls [`Sessions::stamp_ms`] for that shard.
+    fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64>;
     /// Calls [`Sessions::submit`] for that shard. The outcome of a step must be given to
     /// [`Coordinator::handle`].
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<T>);
     /// Answers a caller.
     fn finish(&mut self, token: T, result: Result<Completion, Failure>);
+}
+
+/// Stamps a command that was sent no earlier than `sent_us`, if it has a token. False if that
+/// cannot be done yet, in which case it must go to [`Coordinator::submit_sent_at`].
+pub fn stamp<T>(command: &mut Command, sent_us: i64, shards: u16, host: &mut dyn Host<T>) -> bool {
+    let Some((token, grace_ms)) = command.token_and_grace_ms() else { return true };
+    let stamp_ms = host.stamp_ms(token.shard(shards), sent_us, grace_ms);
+    stamp_ms.map(|stamp_ms| command.set_stamp(stamp_ms)).is_some()
 }
 
 /// Names a step that is under way.
@@ -159,6 +171,19 @@ impl<T> Coordinator<T> {
         token: T,
         host: &mut dyn Host<T>,
     ) {
+        self.submit_sent_at(now, now.mono_us as i64, stream, command, token, host);
+    }
+
+    /// The same for a command that the application may have sent as early as `sent_us`.
+    pub fn submit_sent_at(
+        &mut self,
+        now: Now,
+        sent_us: i64,
+        stream: u64,
+        mut command: Command,
+        token: T,
+        host: &mut dyn Host<T>,
+    ) {
         if self.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
             || self.queue.bytes() >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
         {
@@ -173,7 +198,9 @@ impl<T> Coordinator<T> {
                 self.hot_keys.note(key);
             }
         }
+        let is_stamped = stamp(&mut command, sent_us, self.shards, cx.host);
         let job = self.queue.push(now, stream, command, token);
+        self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.woken.insert(job);
         self.correct_homes(cx, job);
         self.schedule(cx);
@@ -242,11 +269,11 @@ impl<T> Coordinator<T> {
                 None if self.queue[id].is_refused => {}
                 attempt => {
                     attempt.into_iter().for_each(|serial| self.withdraw(cx, serial));
-                    self.finish(
-                        cx,
-                        id,
-                        Err(Failure::TryAgain("the transaction could not get its keys in time")),
-                    );
+                    let why = match self.queue[id].unstamped_since_us {
+                        Some(_) => "the shard did not answer",
+                        None => "the transaction could not get its keys in time",
+                    };
+                    self.finish(cx, id, Err(Failure::TryAgain(why)));
                 }
             }
         }

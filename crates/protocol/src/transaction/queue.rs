@@ -24,6 +24,8 @@ pub struct Job<T> {
     /// `None` once the caller has been told that the outcome is unknown.
     pub token: Option<T>,
     pub born: Now,
+    /// When it may have been sent, if it has a ONCE token and waits for its stamp.
+    pub unstamped_since_us: Option<i64>,
     /// `None` while it waits. Set only through the queue.
     pub attempt: Option<Serial>,
     /// Whether it has ever been in an attempt.
@@ -104,6 +106,7 @@ impl<T> Queue<T> {
                 command,
                 token: Some(token),
                 born: now,
+                unstamped_since_us: None,
                 attempt: None,
                 has_started: false,
                 wanted,

@@ -12,12 +12,12 @@
 use std::collections::BTreeSet;
 
 use onetrip_commands::limits::REQUEST_KEYS;
-use onetrip_commands::transaction::{AttemptId, can_run};
+use onetrip_commands::transaction::{AttemptId, Wanted, can_run};
 use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
 use super::queue::JobId;
-use super::{Context, Coordinator, Serial, Token};
+use super::{Context, Coordinator, Serial, Token, stamp};
 use crate::ids::ShardId;
 use crate::sabotage::{Break, broken};
 
@@ -65,6 +65,14 @@ impl<T> Coordinator<T> {
     }
 
     fn try_start(&mut self, cx: &mut Context<T>, id: JobId) {
+        let job = &mut self.queue[id];
+        if let Some(sent_us) = job.unstamped_since_us {
+            if !stamp(&mut job.command, sent_us, self.shards, cx.host) {
+                return;
+            }
+            // A guess names its request by a hash of the program, which has changed.
+            (job.unstamped_since_us, job.wanted) = (None, Wanted::guess(&job.command));
+        }
         let job = &self.queue[id];
         // A command within one shard was here only to stay behind a transaction.
         if let Placement::Shard(shard) = job.command.placement(self.shards)
@@ -223,6 +231,7 @@ impl<T> Coordinator<T> {
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         can_run(&job.command)
+            && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)
             && self.keys_behind_plain(cx, id).all(can_lock_meanwhile)

@@ -90,6 +90,12 @@ impl<T> Sessions<T> {
         self.plain.is_busy(stream, key) || self.forwarder.is_busy(stream, key)
     }
 
+    /// Calls [`ShardClient::stamp_ms`]. A command under ONCE must be stamped by its token's shard
+    /// before it is submitted.
+    pub fn stamp_ms(&mut self, sent_us: i64, grace_ms: u64) -> Option<u64> {
+        self.plain.stamp_ms(sent_us, grace_ms)
+    }
+
     /// Sends a caller's command or a transaction's step. Its outcome will be in `out.done`, now or
     /// after a later call.
     pub fn submit(
@@ -197,6 +203,7 @@ impl<T> Sessions<T> {
     /// Call this every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         self.plain.tick(now, out);
+        self.plain.ask_for_age(now, out);
         self.steps.tick(now, out);
         self.forwarder.tick(now, out);
         self.run_local_copies(now, out);

@@ -110,7 +110,7 @@ impl Default for Config {
             election_timeout_ms: replica.election_timeout_us / 1000,
             batch_interval_us: 2_000,
             request_timeout_ms: client.give_up_after_us / 1000,
-            once_ttl_s: gateway.once_ttl_ms / 1000,
+            once_ttl_s: client.once_ttl_ms / 1000,
             max_connections: gateway.max_connections,
             feed_retention_s: 3600,
             feed_log_mb: None,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onetrip_commands::late;
 use onetrip_gateway::Limits;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::NodeSettings;
@@ -40,7 +41,7 @@ impl Config {
             cache_bytes: resources.cache_bytes_per_shard,
             witness_bytes: resources.witness_bytes_per_shard,
             token_index_bytes: resources.token_index_bytes_per_shard,
-            token_life_ms: self.once_ttl_s * 1000,
+            token_life_ms: late::kept_ms(self.once_ttl_s * 1000),
             in_flight_bytes: resources.in_flight_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())
         }
@@ -66,7 +67,6 @@ impl Config {
             readers_buffer_bytes: (resources.memory_bytes / 8)
                 .clamp(32 << 20, resources.connection_bytes),
             stranger_bytes: resources.memory_bytes / 2,
-            once_ttl_ms: self.once_ttl_s * 1000,
         }
     }
 
@@ -74,6 +74,7 @@ impl Config {
         ClientSettings {
             write_path: self.write_path,
             give_up_after_us: self.request_timeout_ms * 1000,
+            once_ttl_ms: self.once_ttl_s * 1000,
             max_pending_bytes: resources.pending_bytes_per_shard,
             ..ClientSettings::default()
         }

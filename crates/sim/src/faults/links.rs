@@ -133,7 +133,7 @@ impl Faults {
         }
     }
 
-    fn filter(&mut self, world: &mut World, mut filter: Filter, end_us: u64) {
+    pub(super) fn filter(&mut self, world: &mut World, mut filter: Filter, end_us: u64) {
         // Shards fare differently when they are on different nodes, which few nodes would not show.
         let shard = self.dice.below(world.env.setup.shards.into()) as ShardId;
         filter.only_shard = self.dice.chance(0.3).then_some(shard);

@@ -60,6 +60,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("apply_delay", _) => setup.replica.apply_delay_us = words.duration_us(value),
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
             ("token_life", _) => setup.replica.token_life_ms = words.duration_us(value) / 1000,
+            ("once_ttl", _) => setup.set_once_ttl(words.duration_us(value) / 1000),
             ("give_up", _) => setup.client.give_up_after_us = words.duration_us(value),
             ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,

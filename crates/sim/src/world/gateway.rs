@@ -141,9 +141,14 @@ impl Gateway {
         if self.calendar.date_ms(self.clock.read(env.now_us)).is_none() {
             return self.coordinate(env, |_, host| host.finish(ticket, Err(Failure::DATE_UNKNOWN)));
         }
-        let command = command.dated(now.wall_ms);
-        match command.placement(env.setup.shards) {
-            Placement::Shard(shard) if !self.coordinator.is_ahead_of(stream, &command) => {
+        let mut command = command.dated(now.wall_ms);
+        let (shards, mut is_ready) = (env.setup.shards, false);
+        self.coordinate(env, |coordinator, host| {
+            is_ready = !coordinator.is_ahead_of(stream, &command)
+                && transaction::stamp(&mut command, now.mono_us as i64, shards, host);
+        });
+        match command.placement(shards) {
+            Placement::Shard(shard) if is_ready => {
                 self.step(env, shard, |client, out| {
                     client.submit(now, stream, command, Token::Caller(ticket), out)
                 });
@@ -280,6 +285,10 @@ impl Driver<'_, '_> {
 impl transaction::Host<Ticket> for Driver<'_, '_> {
     fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool {
         self.shards[usize::from(shard)].is_busy(stream, key)
+    }
+
+    fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64> {
+        self.shards[usize::from(shard)].stamp_ms(sent_us, grace_ms)
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Ticket>) {

@@ -89,8 +89,8 @@ kinds! {
     NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
-    Connect Execute Record Read Probe AskView AskDate
-    Executed ReadValue Recorded Matched Committed Probed View Full Date
+    Connect Execute Record Read Probe AskView AskDate AskAge
+    Executed ReadValue Recorded Matched Committed Probed View Full Date Age
     Forward Ended Check Working
 }
 
@@ -153,6 +153,7 @@ impl Message {
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
                 ToReplica::AskDate { .. } => Kind::AskDate,
+                ToReplica::AskAge => Kind::AskAge,
             },
             Message::Forwarding(_, _, message) => match message {
                 Forwarding::ToOwner(ToOwner::Forward(..)) => Kind::Forward,
@@ -170,6 +171,7 @@ impl Message {
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full => Kind::Full,
                 ClientBody::Date { .. } => Kind::Date,
+                ClientBody::Age(_) => Kind::Age,
             },
         }
     }

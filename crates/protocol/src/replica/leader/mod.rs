@@ -57,6 +57,7 @@ use super::{Context, Core, Milestone, Status, WarmId};
 use crate::entry::{Marker, Op};
 use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
 use crate::message::{ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion};
+use crate::sabotage::{Break, broken};
 
 /// One replica's time as the leader of its shard.
 pub struct Leader {
@@ -157,6 +158,15 @@ impl Leader {
     pub fn handle_ask_view(&self, core: &Core, cx: &mut Context, client: ClientId) {
         core.tell_client(cx, client, ClientBody::View(self.view().clone()));
         tell_committed(core, cx, client);
+    }
+
+    /// Tells a client the age by which it is to stamp its sends under ONCE.
+    pub fn handle_ask_age(&self, core: &Core, cx: &mut Context, client: ClientId) {
+        let age_ms = match broken(Break::UncommittedAgeTold) {
+            true => self.shard.tail.age_ms(cx.now),
+            false => core.committed.age_ms,
+        };
+        core.tell_client(cx, client, ClientBody::Age(age_ms));
     }
 
     /// Handles a peer's message that is neither Raft's nor for the witness.
@@ -261,7 +271,7 @@ impl Leader {
         self.throttles.tick(core, cx.now, slowest, &mut self.shard.parked);
         self.rebalancer.tick(core, cx);
         self.shard.tick(core, cx.now);
-        self.shard.tail.tick(core);
+        self.shard.tail.tick(core, cx.now);
         self.phase.tick(core, cx, &mut self.shard);
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);

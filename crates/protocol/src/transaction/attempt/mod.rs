@@ -12,9 +12,9 @@ mod staged;
 
 use std::collections::BTreeMap;
 
-use onetrip_commands::Key;
 use onetrip_commands::limits::TRANSACTION_BYTES;
 use onetrip_commands::transaction::{self, AttemptId, Carried, Commit, Step, StepReply, Wanted};
+use onetrip_commands::{Key, late};
 
 use self::reading::Reading;
 use self::staged::{LockEnd, Staged};
@@ -64,6 +64,8 @@ struct Part {
     carried: Option<Vec<Carried>>,
     /// The answer to an early lock, once it has come.
     end: Option<LockEnd>,
+    /// The earliest stamp of the jobs whose tokens are among the keys.
+    stamp_ms: Option<u64>,
     /// Whether a step may have left locks or claims there.
     is_touched: bool,
     sent_us: u64,
@@ -152,6 +154,7 @@ impl Attempt {
             may_offer: self.may_stage,
             wanted: self.wanted.clone(),
             spare_busy: self.doubts_home,
+            stamp_ms: self.part(shard).stamp_ms.filter(|_| !broken(Break::LockIgnoresStamps)),
         };
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
@@ -164,7 +167,12 @@ impl<T> Coordinator<T> {
         self.attempts.get_mut(&serial).expect("the attempt is under way")
     }
 
-    pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, attempt: Attempt) {
+    pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
+        for (&shard, part) in &mut attempt.parts {
+            let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);
+            part.stamp_ms =
+                transaction::earliest_stamp_ms(requests, |key| key.shard(self.shards) == shard);
+        }
         self.attempts.insert(serial, attempt);
         let early = self.decisions_to_follow(cx, serial).filter(|_| self.may_decide_early(serial));
         let may_stage = early.as_ref().is_some_and(Vec::is_empty) && self.may_stage(serial);
@@ -263,6 +271,11 @@ impl<T> Coordinator<T> {
         if let Ok((StepReply::Busy(key), _)) = &answer {
             self.hot_keys.note_busy(key);
         }
+        // The refusal is committed, so the step has not run and never will.
+        let answer = match answer {
+            Ok((StepReply::Late, _)) => Err(Failure::TryAgain(late::REFUSAL)),
+            answer => answer,
+        };
         match self.attempts.get(&serial) {
             Some(Attempt { phase: Phase::Reading(_), .. }) => {
                 self.handle_reading(cx, serial, answer)

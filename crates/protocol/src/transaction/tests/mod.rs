@@ -33,6 +33,10 @@ impl Host<usize> for Wire {
             .any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
     }
 
+    fn stamp_ms(&mut self, _: ShardId, _: i64, grace_ms: u64) -> Option<u64> {
+        Some(grace_ms)
+    }
+
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
         assert_eq!(command.placement(SHARDS), Placement::Shard(shard));
         self.sent.push((stream, command, token));

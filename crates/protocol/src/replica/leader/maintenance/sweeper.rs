@@ -8,6 +8,7 @@ use onetrip_commands::{Cell, Deadlines};
 
 use crate::ids::Now;
 use crate::replica::leader::shard::{Cold, Shard};
+use crate::replica::leader::tail::tokens;
 use crate::replica::{Context, Core, Task, Warm, WarmId, WarmWork};
 use crate::sabotage::{Break, broken};
 
@@ -88,6 +89,9 @@ impl Sweeper {
             cx.out.tasks.push(Task::Warm(Warm { id, work }));
             (self.warming, self.step_at_us) =
                 (Some(id), now.mono_us + core.settings.hold_timeout_us);
+            return;
+        }
+        if !tokens::try_drop_loose(core, now, &mut shard.tail, &sweep.expired) {
             return;
         }
         if broken(Break::NoAbortHorizon) {

@@ -264,8 +264,9 @@ impl Tail {
         self.cache.borrow().bytes()
     }
 
-    /// Lets the cache give memory back even while nothing is logged.
-    pub fn tick(&mut self, core: &Core) {
+    /// Follows the committed age, and lets the cache give memory back even while nothing is logged.
+    pub fn tick(&mut self, core: &Core, now: Now) {
+        self.age.note_committed(core.committed.age_ms, now);
         self.bound_cache(core);
         self.cache.get_mut().tick();
     }

@@ -6,10 +6,13 @@
 //! period is dropped before the barrier, so a successor still has every token that a completed
 //! write found. And a write is not fast if its token is in a period whose drop is uncommitted,
 //! since a successor might still have that token.
+//!
+//! A drop also makes old sends [late], so it waits until clients have had time to hear an age that
+//! keeps their new sends from being among those.
 
 use bytes::Bytes;
 use onetrip_commands::token::{self, Keep, TokenId};
-use onetrip_commands::{Cell, Cells, Effects, Key, VisitOrPause};
+use onetrip_commands::{Cell, Cells, Effects, Key, VisitOrPause, late};
 use smallvec::SmallVec;
 
 use super::Tail;
@@ -38,6 +41,13 @@ impl<C: Cells> Cells for Unpacked<'_, C> {
     /// A token that is both loose and packed was taken out of its pack to be locked, so the loose
     /// one is the newer.
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        if cell == late::DROPPED_CELL {
+            return late::dropped_value(match () {
+                _ if broken(Break::LateSendRuns) => 0,
+                _ if broken(Break::LateByPresentAge) => self.tail.state.age_ms,
+                _ => self.tail.state.tokens.dropped_ms,
+            });
+        }
         let Some(id) = TokenId::of_loose_cell(cell) else { return self.cells.get(cell) };
         let (periods, packs) = (&self.tail.state.tokens, &self.tail.packs);
         let may_be_loose = periods.may_be_loose(id) && !broken(Break::LooseTokensUnseen);
@@ -191,7 +201,10 @@ pub fn expire(core: &mut Core, now: Now, tail: &mut Tail) {
     }
     // One call ends at most one period and drops up to two, so dropping outruns ending.
     for _ in 0..2 {
-        if tail.state.tokens.oldest().is_some_and(|(_, until_ms)| until_ms < age_ms) {
+        if let Some((_, until_ms)) = tail.state.tokens.oldest()
+            && until_ms < age_ms
+            && may_drop(core, now, tail, until_ms)
+        {
             tail.log(core, Op::Token(TokenOp::DropPeriod));
         }
     }
@@ -199,4 +212,32 @@ pub fn expire(core: &mut Core, now: Now, tail: &mut Tail) {
         tail.log_age(core, now);
         tail.close_by(core, now, core.settings.batch_delay_us);
     }
+}
+
+/// Says whether a sweep may drop these keys, whose timers have run out, and logs that it does.
+pub fn try_drop_loose(core: &mut Core, now: Now, tail: &mut Tail, keys: &[Key]) -> bool {
+    if !keys.iter().any(Key::is_token) || broken(Break::LooseDropUnnoted) {
+        return true;
+    }
+    let due_ms = tail.age_ms(now);
+    let may_drop = may_drop(core, now, tail, due_ms);
+    if may_drop {
+        tail.log(core, Op::Token(TokenOp::DropLoose { due_ms }));
+    }
+    may_drop
+}
+
+/// Whether tokens that were due at this age can go, and leave new sends half of their grace. If
+/// not, the log has been idle or stalled, and a newer age is logged for the clients to hear.
+fn may_drop(core: &mut Core, now: Now, tail: &mut Tail, due_ms: u64) -> bool {
+    let kept_ms = core.settings.token_life_ms;
+    let grace_ms = late::grace_ms(kept_ms);
+    let time_to_hear_us = grace_ms.min(kept_ms / 3) * 1000 / 4;
+    let heard_ms = tail.age.committed_by(now.mono_us.saturating_sub(time_to_hear_us));
+    let may_drop = due_ms <= heard_ms + grace_ms / 2;
+    if !may_drop {
+        tail.log_age(core, now);
+        tail.close_by(core, now, core.settings.batch_delay_us);
+    }
+    may_drop
 }

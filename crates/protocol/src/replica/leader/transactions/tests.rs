@@ -40,8 +40,14 @@ fn a_locks_values_leave_only_when_it_and_the_writes_beneath_it_are_committed() {
     let (mut shard, incr) = (leading(), format!("INCR {}", name_in(0)));
     let attempt = AttemptId::new(name_in(1).as_bytes(), shard.host.now.wall_ms, 1, 1);
     let wanted = Wanted::default();
-    let lock =
-        Step::Lock { id: attempt, is_early: true, may_offer: false, wanted, spare_busy: false };
+    let lock = Step::Lock {
+        id: attempt,
+        is_early: true,
+        may_offer: false,
+        wanted,
+        spare_busy: false,
+        stamp_ms: None,
+    };
     let lock = lock.on(command(&incr).keys, shard.host.now.wall_ms);
     shard.write(Request { command: lock, ..request(id(1, 1), &incr) });
     assert_eq!(sent(&mut shard), []);

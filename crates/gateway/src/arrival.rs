@@ -1,0 +1,147 @@
+//! How long ago a connection's commands may have arrived.
+//!
+//! A send under ONCE is [stamped](onetrip_commands::late) as of its arrival, not as of when it is
+//! read. It may have lain in its socket for any length of time, while the process was paused or the
+//! connection waited for earlier replies. The kernel does not say for how long, so we keep the
+//! latest time at which it is known not to have been there.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use onetrip_transport::IoThread;
+use parking_lot::Mutex;
+
+const BEAT: Duration = Duration::from_millis(100);
+/// A thread looks at its sockets before each beat, but sees only so many of them at a look.
+const BEATS_TO_SEE_ALL: usize = 4;
+/// How old the bound on a busy connection's input may get before the kernel is asked for a better.
+const MARK_AFTER: Duration = Duration::from_secs(1);
+/// So little input has not filled a socket, so none was held back on the sender's side.
+const SURELY_FITS_BYTES: u64 = 8 << 10;
+
+/// The last beats of one network thread, oldest first. They stop while it does.
+pub struct Pulse(Mutex<[Instant; BEATS_TO_SEE_ALL]>);
+
+impl Pulse {
+    pub fn start(thread: &IoThread) -> Arc<Pulse> {
+        let pulse = Arc::new(Pulse(Mutex::new([Instant::now(); _])));
+        let weak = Arc::downgrade(&pulse);
+        thread.spawn(async move {
+            while let Some(pulse) = weak.upgrade() {
+                tokio::time::sleep(BEAT).await;
+                let mut beats = pulse.0.lock();
+                beats[0] = Instant::now();
+                beats.rotate_left(1);
+            }
+        });
+        pulse
+    }
+
+    /// Input that arrived before this time has woken its connection.
+    pub fn seen_until(&self) -> Instant {
+        self.0.lock()[0]
+    }
+}
+
+/// What is known of one connection's input.
+pub struct Arrival {
+    /// The next command arrived after this.
+    after: Instant,
+    /// What lies beyond so many bytes arrived after that time.
+    mark: Option<(u64, Instant)>,
+    /// The last turn ended for lack of input.
+    is_starved: bool,
+    parsed_bytes: u64,
+    read_bytes: u64,
+    /// How much of what was last read may have waited for longer than `long_wait`.
+    stale_bytes: u64,
+    long_wait: Duration,
+}
+
+impl Arrival {
+    pub fn new(connected: Instant, long_wait: Duration) -> Arrival {
+        Arrival {
+            after: connected,
+            mark: None,
+            is_starved: false,
+            parsed_bytes: 0,
+            read_bytes: 0,
+            stale_bytes: 0,
+            long_wait,
+        }
+    }
+
+    /// Begins a turn, and returns a time before which none of its commands had arrived. There is
+    /// none if the socket may have been full for long. What comes later may then have waited just
+    /// as long in the sender's kernel, which goes on sending even if the application has hung up.
+    pub fn begin_turn(&mut self, seen_until: impl FnOnce() -> Instant) -> Option<Instant> {
+        if self.stale_bytes > SURELY_FITS_BYTES {
+            return None;
+        }
+        if let Some((_, at)) = self.mark.take_if(|(end, _)| self.parsed_bytes >= *end) {
+            self.after = self.after.max(at);
+        }
+        if self.is_starved {
+            (self.after, self.mark) = (self.after.max(seen_until()), None);
+        }
+        Some(self.after)
+    }
+
+    /// Ends a turn. The counts are totals, and `unread_bytes` asks the kernel what it still holds.
+    pub fn end_turn(
+        &mut self,
+        now: Instant,
+        (parsed_bytes, read_bytes): (u64, u64),
+        is_starved: bool,
+        unread_bytes: impl FnOnce() -> u64,
+    ) {
+        let new_bytes = read_bytes - std::mem::replace(&mut self.read_bytes, read_bytes);
+        if now > self.after + self.long_wait {
+            self.stale_bytes += new_bytes;
+        } else {
+            self.stale_bytes = 0;
+        }
+        (self.parsed_bytes, self.is_starved) = (parsed_bytes, is_starved);
+        if !is_starved && self.mark.is_none() && now > self.after + MARK_AFTER {
+            self.mark = Some((read_bytes + unread_bytes(), now));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start() -> (Arrival, impl Fn(u64) -> Instant) {
+        let start = Instant::now();
+        (Arrival::new(start, Duration::from_secs(30)), move |s| start + Duration::from_secs(s))
+    }
+
+    #[test]
+    fn input_is_as_old_as_the_last_time_that_it_was_known_to_be_absent() {
+        let (mut arrival, at) = start();
+        arrival.end_turn(at(0), (0, 0), true, || 0);
+        assert_eq!(arrival.begin_turn(|| at(100)), Some(at(100)));
+
+        // It waits for its replies, with 500 bytes unread, and so does not notice new input.
+        arrival.end_turn(at(102), (1_000, 1_000), false, || 500);
+        assert_eq!(arrival.begin_turn(|| at(110)), Some(at(100)));
+        arrival.end_turn(at(110), (1_400, 1_400), false, || 9_000);
+        assert_eq!(arrival.begin_turn(|| at(111)), Some(at(100)));
+        arrival.end_turn(at(111), (1_500, 1_500), false, || 9_000);
+        assert_eq!(arrival.begin_turn(|| at(112)), Some(at(102)));
+    }
+
+    #[test]
+    fn nothing_is_known_of_what_follows_much_stale_input() {
+        for (bytes, is_known) in [(100, true), (100_000, false)] {
+            let (mut arrival, at) = start();
+            assert_eq!(arrival.begin_turn(|| at(0)), Some(at(0)));
+            arrival.end_turn(at(700), (bytes, bytes), true, || 0);
+            for now in [701, 702] {
+                assert_eq!(arrival.begin_turn(|| at(now)), is_known.then(|| at(now)));
+                arrival.end_turn(at(now), (bytes, bytes), true, || 0);
+            }
+        }
+    }
+}
