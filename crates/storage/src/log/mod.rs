@@ -110,9 +110,9 @@ impl Log {
             .name("log-write".into())
             .spawn(move || writer.run(batch_interval));
         let writer = Some(writer.expect("the system can start a thread"));
-        let most_bytes = settings.log_bytes;
+        let settings = settings.clone();
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
-            purging::run(&purged.engine, most_bytes, &purged.totals, &purged.alarm, sleeper)
+            purging::run(&purged.engine, &settings, &purged.totals, &purged.alarm, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
         Ok(Log { fetchers, prefetched, shared, unused_cells, writer, _purging })

@@ -11,13 +11,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use super::engine::Engine;
+use crate::DiskSettings;
 use crate::alarm::Alarm;
 use crate::background::Sleeper;
-
-const PURGE_EVERY: Duration = Duration::from_millis(500);
 
 /// Bytes of entries and witness batches since the log was opened. Older ones count as nothing,
 /// which only makes purges come sooner, unless they are held.
@@ -85,19 +83,19 @@ pub fn engine_threshold(most_bytes: u64) -> u64 {
     most_bytes / 4 * 3
 }
 
-/// Purges while the log has over `most_bytes`. That can take long, so it has a thread of its own.
+/// Purges while the log is over its bound. That can take long, so it has a thread of its own.
 pub fn run(
     engine: &Engine,
-    most_bytes: u64,
+    settings: &DiskSettings,
     totals: &Totals,
     alarm: &Alarm,
     sleeper: &Sleeper,
 ) -> Option<()> {
     let mut released_by_last_purge = 0;
     loop {
-        sleeper.sleep(PURGE_EVERY)?;
+        sleeper.sleep(settings.purge_every)?;
         let used_bytes = engine.get_used_size() as u64;
-        if used_bytes <= most_bytes {
+        if used_bytes <= settings.log_bytes {
             continue;
         }
         let (in_vain, released) =
