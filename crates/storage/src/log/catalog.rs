@@ -7,6 +7,10 @@
 //!
 //! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
 //! checksum over all the keyed values, and those in turn say which entries must exist.
+//!
+//! No key is ever deleted. raft-engine forgets a deletion when it purges the file that holds it,
+//! and a copy of the value that an earlier purge made would come back at the next start. A replica
+//! that has left has an empty value instead.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -193,11 +197,8 @@ impl Catalog {
         shard: ShardId,
         record: Option<ReplicaRecord>,
     ) {
-        self.set(
-            batch,
-            replica_key(shard),
-            record.as_ref().map(|record| codec::encode(record).into()),
-        );
+        let value = record.as_ref().map_or(Vec::new(), |record| codec::encode(record).into());
+        self.set(batch, replica_key(shard), value);
         match record {
             Some(record) => {
                 self.note_used(record.cells);
@@ -208,7 +209,7 @@ impl Catalog {
     }
 
     pub fn set_value(&mut self, batch: &mut LogBatch, key: &str, value: Vec<u8>) {
-        self.set(batch, value_key(key), Some(value));
+        self.set(batch, value_key(key), value);
     }
 
     /// Ends a batch, and returns its LSN.
@@ -218,17 +219,10 @@ impl Catalog {
         self.head.lsn
     }
 
-    fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Option<Vec<u8>>) {
-        self.head.checksum ^= self.checksums.remove(&key).unwrap_or(0);
-        match value {
-            Some(value) => {
-                let checksum = checksum(&key, &value);
-                self.head.checksum ^= checksum;
-                self.checksums.insert(key.clone(), checksum);
-                put(batch, key, value);
-            }
-            None => batch.delete(CATALOG_GROUP, key),
-        }
+    fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {
+        let checksum = checksum(&key, &value);
+        self.head.checksum ^= checksum ^ self.checksums.insert(key.clone(), checksum).unwrap_or(0);
+        put(batch, key, value);
     }
 }
 
@@ -237,14 +231,15 @@ pub fn read_value(engine: &Engine, key: &str) -> Option<Vec<u8>> {
 }
 
 pub fn read_replica(engine: &Engine, shard: ShardId) -> Option<ReplicaRecord> {
-    engine.get(CATALOG_GROUP, &replica_key(shard)).map(|value| decode_replica(&value))
+    decode_replica(&engine.get(CATALOG_GROUP, &replica_key(shard))?)
 }
 
 pub fn read_replicas(engine: &Engine) -> Vec<(ShardId, ReplicaRecord)> {
     let mut replicas = Vec::new();
     let (from, until) = ([REPLICA_PREFIX], [REPLICA_PREFIX + 1]);
     let visit = |key: &[u8], value: &[u8]| {
-        replicas.push((ShardId::from_be_bytes([key[1], key[2]]), decode_replica(value)));
+        let shard = ShardId::from_be_bytes([key[1], key[2]]);
+        replicas.extend(decode_replica(value).map(|record| (shard, record)));
         true
     };
     engine
@@ -253,8 +248,8 @@ pub fn read_replicas(engine: &Engine) -> Vec<(ShardId, ReplicaRecord)> {
     replicas
 }
 
-fn decode_replica(value: &[u8]) -> ReplicaRecord {
-    codec::decode(value).expect("it passed two checksums")
+fn decode_replica(value: &[u8]) -> Option<ReplicaRecord> {
+    (!value.is_empty()).then(|| codec::decode(value).expect("it passed two checksums"))
 }
 
 fn put(batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {

@@ -4,6 +4,7 @@ mod damage;
 mod history;
 mod image;
 mod log;
+mod purges;
 mod store;
 
 use std::fs;

@@ -1,0 +1,53 @@
+//! What purges copy, and what becomes of the copies.
+
+use std::path::PathBuf;
+
+use super::*;
+
+const BUSY: ShardId = 0;
+const QUIET: ShardId = 1;
+
+fn log_files(dir: &Path, kind: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir.join("log")).unwrap().map(|file| file.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension() == Some(kind.as_ref())).collect();
+    paths.sort();
+    paths
+}
+
+fn open_with_bound(dir: &Path, log_bytes: u64) -> Result<Arc<Disk>, StorageError> {
+    let settings = DiskSettings { log_bytes, purge_every: Duration::from_millis(1), ..settings() };
+    Disk::open(dir, settings, Arc::new(|error| panic!("{error}")))
+}
+
+/// The busy shard writes, and keeps only its last entry.
+fn write_until(disk: &Disk, mut is_done: impl FnMut() -> bool) {
+    let mut index = disk.load(BUSY).unwrap().unwrap().saved.log.map_or(0, |(_, last)| last);
+    let began = Instant::now();
+    while !is_done() {
+        assert!(began.elapsed() < Duration::from_secs(300), "the purge never came");
+        index += 1;
+        let entries = vec![Entry { index, data: vec![0; 100 << 10].into(), ..Entry::default() }];
+        save(disk, BUSY, Save { entries, compact_log_below: Some(index), ..Save::default() });
+    }
+}
+
+/// Afterwards all that was saved before is only in the purges' copies.
+fn turn_the_log_over(disk: &Disk, dir: &Path) {
+    let newest = log_files(dir, "raftlog").pop().unwrap();
+    write_until(disk, || !newest.exists());
+}
+
+#[test]
+fn a_replica_that_left_does_not_come_back_from_a_purges_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || open_with_bound(dir.path(), 4 << 20).unwrap();
+    let disk = open();
+    found(&disk, BUSY);
+    let cells = found(&disk, QUIET);
+    turn_the_log_over(&disk, dir.path());
+    disk.remove(QUIET, cells);
+    save(&disk, BUSY, Save::default());
+    turn_the_log_over(&disk, dir.path());
+    drop(disk);
+    assert!(open().replicas().iter().map(|(shard, _)| *shard).eq([BUSY]));
+}
