@@ -186,7 +186,7 @@ impl Disk {
             state,
             tokens: SavedTokens::read(&view, rand::random()),
             hard_state: record.hard_state(),
-            log: record.entries.first_and_last(),
+            log: record.entries.span().first_and_last(),
             records: self.log.witness_batches(&record).map_err(|error| self.alarm.raise(error))?,
         };
         Ok(Some(SavedReplica {

@@ -1,9 +1,9 @@
 //! What the log holds, and the proof that it still holds all of it.
 //!
 //! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the node's own values, and the
-//! [`Head`]. Each replica has two more groups, for its entries and for its witness batches. Batches
-//! are stored as entries because raft-engine keeps keyed values in memory. No group number is ever
-//! reused.
+//! [`Head`]. Each replica has a group for its witness batches, and one or more for its entries
+//! (see [`super::segments`]). Batches are stored as entries because raft-engine keeps keyed values
+//! in memory. No group number is ever reused.
 //!
 //! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
 //! checksum over all the keyed values, and those in turn say which entries must exist.
@@ -21,6 +21,7 @@ use raft_engine::{Command, LogBatch};
 use serde::{Deserialize, Serialize};
 
 use super::engine::Engine;
+use super::segments::{Segments, Span};
 use crate::{CellsId, StorageError};
 
 const CATALOG_GROUP: u64 = 0;
@@ -36,23 +37,6 @@ struct Head {
     highest_cells: CellsId,
 }
 
-/// The indexes `first..next` of one group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Span {
-    pub first: u64,
-    pub next: u64,
-}
-
-impl Span {
-    pub fn is_empty(self) -> bool {
-        self.first == self.next
-    }
-
-    pub fn first_and_last(self) -> Option<(Index, Index)> {
-        (!self.is_empty()).then(|| (self.first, self.next - 1))
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaRecord {
     pub id: ReplicaId,
@@ -63,7 +47,7 @@ pub struct ReplicaRecord {
     pub term: Term,
     pub vote: u64,
     pub commit: Index,
-    pub entries: Span,
+    pub entries: Segments,
     pub witness_group: u64,
     /// These indexes only rise, whereas the witness may restart its numbers when it holds nothing.
     pub witness: Span,
@@ -80,28 +64,24 @@ impl ReplicaRecord {
             term: 0,
             vote: 0,
             commit: 0,
-            entries: Span::default(),
+            entries: Segments::new(entry_group(cells), Span::default()),
             witness_group: 2 * cells.0 + 1,
             witness: Span { first: 1, next: 1 },
             first_witness_number: 0,
         }
     }
 
-    pub fn entry_group(&self) -> u64 {
-        entry_group(self.cells)
-    }
-
     pub fn hard_state(&self) -> HardState {
         HardState { term: self.term, vote: self.vote, commit: self.commit, ..HardState::default() }
     }
 
-    pub fn groups(&self) -> [(u64, Span); 2] {
-        [(self.entry_group(), self.entries), (self.witness_group, self.witness)]
+    pub fn groups(&self) -> impl Iterator<Item = (u64, Span)> {
+        self.entries.iter().chain([(self.witness_group, self.witness)])
     }
 }
 
-/// Each set of cells has two group numbers: an even one for entries, and the next for witness
-/// batches. Since the group follows the cells, installing a snapshot starts another log.
+/// Each set of cells has two group numbers: an even one for its first entries, and the next for
+/// witness batches. Since the group follows the cells, installing a snapshot starts another log.
 pub fn entry_group(cells: CellsId) -> u64 {
     2 * cells.0
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::replica::raft::Entry;
 
-use super::catalog::Span;
+use super::segments::Span;
 use crate::CellsId;
 
 /// By shard: the entries after this index are to stay. A shard that is not listed has no hold.

@@ -2,6 +2,7 @@
 //!
 //! - [`catalog`]: what is kept under which raft-engine group, and the check that none of it is
 //!   gone.
+//! - [`segments`]: the groups of one replica's entries.
 //! - [`shared`]: the queue of changes, and whatever else the threads share.
 //! - [`writer`]: turns changes into synced batches.
 //! - [`reader`]: reads entries back for followers that are behind.
@@ -20,6 +21,7 @@ mod history;
 mod prefetch;
 mod purging;
 mod reader;
+mod segments;
 mod shared;
 mod watermarks;
 mod writer;
@@ -143,12 +145,10 @@ impl Log {
     /// for it.
     pub fn prefetch(&self, stored: impl Fn(&ReplicaRecord) -> Index) {
         let wanted = self.replicas().into_iter().flat_map(|(_, record)| {
-            let unstored =
-                record.entries.first.max(stored(&record).saturating_add(1))..record.entries.next;
-            [
-                (record.entry_group(), unstored),
-                (record.witness_group, record.witness.first..record.witness.next),
-            ]
+            let span = record.entries.span();
+            let unstored = span.first.max(stored(&record).saturating_add(1))..span.next;
+            let batches = (record.witness_group, record.witness.first..record.witness.next);
+            record.entries.locate(unstored).chain([batches]).collect::<Vec<_>>()
         });
         *self.prefetched.lock() = prefetch::prefetch(&self.shared.engine, wanted.collect());
     }
@@ -168,7 +168,8 @@ impl Log {
     }
 
     pub fn reader(&self, shard: ShardId, record: &ReplicaRecord) -> Box<dyn LogReader> {
-        let prefetched = self.prefetched.lock().remove(&record.entry_group()).unwrap_or_default();
+        let take = |(group, _)| self.prefetched.lock().remove(&group);
+        let prefetched = record.entries.iter().filter_map(take).flatten().collect();
         Box::new(Reader::new(self.shared.clone(), shard, self.fetchers.clone(), prefetched))
     }
 
@@ -222,22 +223,21 @@ impl Log {
     ) -> Result<LogPage, StorageError> {
         assert!(from < until);
         let engine = &self.shared.engine;
-        let lack = || match catalog::read_replica(engine, shard)
-            .filter(|record| record.cells == cells)
-        {
-            None => Some(LogPage::Absent),
-            Some(record) if record.entries.is_empty() => Some(LogPage::Compacted { first: until }),
-            Some(record) if record.entries.next < until => Some(LogPage::Absent),
-            Some(record) => (from < record.entries.first)
-                .then_some(LogPage::Compacted { first: record.entries.first }),
+        let find = || {
+            let record = catalog::read_replica(engine, shard).filter(|it| it.cells == cells);
+            let segments = record.ok_or(LogPage::Absent)?.entries;
+            match segments.span() {
+                span if span.is_empty() => Err(LogPage::Compacted { first: until }),
+                span if span.next < until => Err(LogPage::Absent),
+                span if from < span.first => Err(LogPage::Compacted { first: span.first }),
+                _ => Ok(segments),
+            }
         };
-        if let Some(lack) = lack() {
-            return Ok(lack);
-        }
-        match read(engine, catalog::entry_group(cells), from, until, max_bytes) {
-            Ok(entries) if entries.is_empty() => Ok(LogPage::Absent),
-            Ok(entries) => Ok(LogPage::Entries(entries)),
-            Err(error) => lack().ok_or_else(|| self.shared.alarm.raise(error)),
+        match find().map(|segments| segments.read(engine, from..until, max_bytes)) {
+            Err(lack) => Ok(lack),
+            Ok(Ok(entries)) if entries.is_empty() => Ok(LogPage::Absent),
+            Ok(Ok(entries)) => Ok(LogPage::Entries(entries)),
+            Ok(Err(error)) => find().err().ok_or_else(|| self.shared.alarm.raise(error)),
         }
     }
 
@@ -245,7 +245,7 @@ impl Log {
     pub fn spans(&self) -> Vec<(ShardId, (Index, Index))> {
         let replicas = self.replicas().into_iter();
         replicas
-            .filter_map(|(shard, record)| Some((shard, record.entries.first_and_last()?)))
+            .filter_map(|(shard, record)| Some((shard, record.entries.span().first_and_last()?)))
             .collect()
     }
 

@@ -14,7 +14,6 @@ use onetrip_protocol::replica::raft::Entry;
 use parking_lot::Mutex;
 
 use super::catalog;
-use super::engine::read;
 use super::shared::Shared;
 
 const THREADS: usize = 4;
@@ -70,17 +69,18 @@ impl Fetchers {
 /// The replica carries on meanwhile, so a failure is damage only if the log still claims the
 /// entries afterwards. The writer gives that claim up before it deletes them.
 fn fetch(shared: &Shared, request: &FetchRequest) -> Vec<Entry> {
-    let group_that_has_them = || {
-        let record = catalog::read_replica(&shared.engine, request.shard)?;
-        (record.entries.first <= request.from && request.until <= record.entries.next)
-            .then(|| record.entry_group())
+    let record_that_has_them = || {
+        catalog::read_replica(&shared.engine, request.shard).filter(|record| {
+            let span = record.entries.span();
+            span.first <= request.from && request.until <= span.next
+        })
     };
-    let Some(group) = group_that_has_them() else { return Vec::new() };
-    read(&shared.engine, group, request.from, request.until, request.max_bytes).unwrap_or_else(
-        |error| {
-            if group_that_has_them() == Some(group) { shared.alarm.halt(error) } else { Vec::new() }
-        },
-    )
+    let Some(record) = record_that_has_them() else { return Vec::new() };
+    let read = record.entries.read(&shared.engine, request.from..request.until, request.max_bytes);
+    read.unwrap_or_else(|error| match record_that_has_them() {
+        Some(now) if now.cells == record.cells => shared.alarm.halt(error),
+        _ => Vec::new(),
+    })
 }
 
 pub struct Reader {
@@ -118,7 +118,9 @@ impl LogReader for Reader {
         let Shared { engine, alarm, .. } = &*self.shared;
         let record =
             catalog::read_replica(engine, self.shard).expect("a replica is removed after it stops");
-        read(engine, record.entry_group(), from, until, max_bytes)
+        record
+            .entries
+            .read(engine, from..until, max_bytes)
             .unwrap_or_else(|error| alarm.halt(error))
     }
 

@@ -15,10 +15,11 @@ use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::replica::raft::Entry;
 use raft_engine::{Command, LogBatch};
 
-use super::catalog::{Catalog, ReplicaRecord, Span, entry_group};
+use super::catalog::{Catalog, ReplicaRecord, entry_group};
 use super::engine::RaftEntry;
 use super::history::{History, Holds};
 use super::purging::GroupSizes;
+use super::segments::{Segments, Span};
 use super::shared::{Change, Queue, ShardSave, Shared, Synced};
 use super::watermarks::LsnWatermark;
 use crate::{CellsId, StorageError};
@@ -33,6 +34,10 @@ const QUICK_SYNC: Duration = Duration::from_millis(5);
 
 /// A group, and what is to go from it.
 type Deletion = (u64, Command);
+
+fn clean(group: u64) -> Deletion {
+    (group, Command::Clean)
+}
 
 pub struct Writer {
     shared: Arc<Shared>,
@@ -143,7 +148,7 @@ impl Writer {
                 self.history.needless_below.remove(&shard);
                 let record = self.catalog.replica(shard);
                 let groups = record.iter().flat_map(ReplicaRecord::groups);
-                self.set_replica(shard, None, groups.map(|(group, _)| (group, Command::Clean)));
+                self.set_replica(shard, None, groups.map(|(group, _)| clean(group)));
             }
         }
         Ok(())
@@ -154,25 +159,27 @@ impl Writer {
         ShardSave { shard, save, snapshot_cells }: ShardSave,
     ) -> Result<(), StorageError> {
         let mut record = self.catalog.replica(shard).expect("a replica is created before it saves");
-        let (mut cleaned, mut compacted, mut freed) = (None, None, None);
+        let mut deletions = Vec::new();
         if let Some(index) = save.install_snapshot {
-            cleaned = Some((record.entry_group(), Command::Clean));
+            deletions.extend(record.entries.iter().map(|(group, _)| clean(group)));
             record.cells = snapshot_cells.expect("a snapshot is staged before it is installed");
             record.has_state = true;
-            record.entries = self.history.backfills.remove(&record.cells).unwrap_or_default();
-            assert!(
-                record.entries.is_empty() || record.entries.next == index + 1,
-                "a gap after the backfill"
-            );
+            let backfill = self.history.backfills.remove(&record.cells).unwrap_or_default();
+            assert!(backfill.is_empty() || backfill.next == index + 1, "a gap after the backfill");
+            record.entries = Segments::new(entry_group(record.cells), backfill);
             self.history.needless_below.insert(shard, index);
         }
-        self.append(record.entry_group(), &mut record.entries, &save.entries)?;
+        if let Some(first) = save.entries.first() {
+            deletions.extend(record.entries.continue_at(first.index).into_iter().map(clean));
+            let (group, span) = record.entries.newest_mut();
+            self.append(group, span, &save.entries)?;
+        }
         if let Some(state) = save.hard_state {
             (record.term, record.vote, record.commit) = (state.term, state.vote, state.commit);
         }
         if let Some(index) = save.compact_log_below {
             self.history.needless_below.insert(shard, index);
-            compacted = self.compact_entries(shard, &mut record);
+            deletions.extend(self.compact_entries(shard, &mut record));
         }
         if let Some((number, batch)) = save.records {
             self.append_witness_batch(&mut record, number, batch)?;
@@ -182,10 +189,15 @@ impl Writer {
             let index = first.saturating_add(number.saturating_sub(record.first_witness_number));
             // Held entries lie in the same files, so while there are any this frees no file.
             let is_in_vain = !self.history.holds.is_empty();
-            freed = self.compact(record.witness_group, &mut record.witness, index, is_in_vain);
+            deletions.extend(self.compact(
+                record.witness_group,
+                &mut record.witness,
+                index,
+                is_in_vain,
+            ));
             record.first_witness_number += record.witness.first - first;
         }
-        self.set_replica(shard, Some(record), [cleaned, compacted, freed].into_iter().flatten());
+        self.set_replica(shard, Some(record), deletions);
         Ok(())
     }
 
@@ -196,7 +208,7 @@ impl Writer {
         &mut self,
         shard: ShardId,
         record: Option<ReplicaRecord>,
-        deletions: impl Iterator<Item = Deletion>,
+        deletions: impl IntoIterator<Item = Deletion>,
     ) {
         self.catalog.set_replica(&mut self.batch, shard, record);
         for (group, command) in deletions {
@@ -236,12 +248,8 @@ impl Writer {
         if span.is_empty() {
             span.first = first.index;
         } else {
-            // Checked before the write: a batch like this on disk would make the log unreadable.
-            assert!(
-                (span.first..=span.next).contains(&first.index),
-                "entry {} after {span:?}",
-                first.index
-            );
+            // Checked before the write: a gap on disk would make the log unreadable.
+            assert_eq!(first.index, span.next, "a group is only ever appended to");
         }
         span.next = last.index + 1;
         self.sizes.append(
@@ -258,7 +266,8 @@ impl Writer {
         if self.shared.totals.appended_bytes() == 0 && self.history.holds.is_empty() {
             let records = holds.keys().filter_map(|&shard| self.catalog.replica(shard));
             let groups: Vec<_> = records
-                .map(|record| (record.entry_group(), record.entries.next - record.entries.first))
+                .flat_map(|record| record.entries.iter().collect::<Vec<_>>())
+                .map(|(group, span)| (group, span.next - span.first))
                 .collect();
             self.sizes.inherit(
                 &self.shared.totals,
@@ -269,8 +278,9 @@ impl Writer {
         self.history.holds = holds;
         for shard in self.history.needless_below.keys().copied().collect::<Vec<_>>() {
             let mut record = self.catalog.replica(shard).expect("a removed one is not listed");
-            if let Some(compacted) = self.compact_entries(shard, &mut record) {
-                self.set_replica(shard, Some(record), [compacted].into_iter());
+            let deletions = self.compact_entries(shard, &mut record);
+            if !deletions.is_empty() {
+                self.set_replica(shard, Some(record), deletions);
             }
         }
     }
@@ -282,9 +292,11 @@ impl Writer {
         }
     }
 
-    fn compact_entries(&mut self, shard: ShardId, record: &mut ReplicaRecord) -> Option<Deletion> {
-        let below = self.history.compact_below(shard)?;
-        self.compact(record.entry_group(), &mut record.entries, below, false)
+    fn compact_entries(&mut self, shard: ShardId, record: &mut ReplicaRecord) -> Vec<Deletion> {
+        let Some(below) = self.history.compact_below(shard) else { return Vec::new() };
+        let needless = record.entries.remove_below(below);
+        let (group, span) = record.entries.oldest_mut();
+        needless.into_iter().map(clean).chain(self.compact(group, span, below, false)).collect()
     }
 
     fn compact(
@@ -343,12 +355,12 @@ mod tests {
         let entries = (1..=ENTRIES).map(|index| Entry { index, ..Entry::default() }).collect();
         log.commit(vec![create, save(Save { entries, ..Save::default() })]).unwrap();
 
-        let (group, is_done) = (log.replica(0).unwrap().entry_group(), AtomicBool::new(false));
+        let (group, is_done) = (entry_group(log.replica(0).unwrap().cells), AtomicBool::new(false));
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 while !is_done.load(Ordering::Relaxed) {
                     let held = log.shared.engine.first_index(group).unwrap();
-                    let claimed = log.replica(0).unwrap().entries.first;
+                    let claimed = log.replica(0).unwrap().entries.span().first;
                     assert!(held <= claimed, "entry {claimed} is claimed, but the first is {held}");
                 }
             });

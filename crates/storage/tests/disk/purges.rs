@@ -51,3 +51,46 @@ fn a_replica_that_left_does_not_come_back_from_a_purges_copy() {
     drop(disk);
     assert!(open().replicas().iter().map(|(shard, _)| *shard).eq([BUSY]));
 }
+
+#[test]
+fn damage_to_a_purges_copy_does_not_bring_replaced_entries_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || open_with_bound(dir.path(), 4 << 20);
+    let disk = open().unwrap();
+    found(&disk, BUSY);
+    found(&disk, QUIET);
+    for entries in [entries(1..=4, 1), entries(2..=4, 2)] {
+        save(&disk, QUIET, Save { entries, ..Save::default() });
+        turn_the_log_over(&disk, dir.path());
+    }
+    save(&disk, QUIET, Save { entries: entries(5..=5, 2), ..Save::default() });
+    drop(disk);
+
+    let path = log_files(dir.path(), "rewrite").pop().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(8).position(|text| text == b"3/2 3/2 ").unwrap();
+    // Recovery cuts the file off before this entry's batch.
+    bytes[at..].fill(0);
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(open(), Err(StorageError::Corrupt(_))));
+}
+
+#[test]
+fn entries_may_be_replaced_while_a_purge_copies_them() {
+    const LAST: u64 = 30;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open_with_bound(dir.path(), 64 << 20).unwrap();
+    found(&disk, BUSY);
+    found(&disk, QUIET);
+    for index in 1..=LAST {
+        let entries = vec![Entry { index, data: vec![7; 300 << 10].into(), ..Entry::default() }];
+        save(&disk, QUIET, Save { entries, ..Save::default() });
+    }
+    let copies = &log_files(dir.path(), "rewrite")[0];
+    write_until(&disk, || copies.metadata().unwrap().len() > 100);
+    save(&disk, QUIET, Save { entries: entries(1..=LAST, 2), ..Save::default() });
+    // A purge that had panicked would free no more files.
+    turn_the_log_over(&disk, dir.path());
+    let log = disk.load(QUIET).unwrap().unwrap().log;
+    assert_eq!(log.entries(1, LAST + 1, u64::MAX), entries(1..=LAST, 2));
+}
