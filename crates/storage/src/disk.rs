@@ -90,6 +90,7 @@ impl Disk {
         let _store_threads = Threads::start(store.clone());
         let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
         store.keep_only(&in_use, log.unused_cells())?;
+        folder::sync(dir)?;
         if !made {
             folder::mark_made(dir)?;
         }

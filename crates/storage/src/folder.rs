@@ -38,8 +38,17 @@ pub fn is_made(dir: &Path) -> Result<bool, StorageError> {
     }
 }
 
+/// Makes the folder's names durable. A process that was killed may have left any of them unsynced,
+/// and `FORMAT` must not reach the disk before the parts that it vouches for.
+pub fn sync(dir: &Path) -> Result<(), StorageError> {
+    sync_dir(dir).map_err(|error| StorageError::io(&format!("fsync of {}", dir.display()), &error))
+}
+
 pub fn mark_made(dir: &Path) -> Result<(), StorageError> {
-    write_atomically(dir, FORMAT_FILE, &format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2))
+    let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2);
+    // The folder itself may be new.
+    sync_dir(&dir.join(".."))
+        .and_then(|()| write_atomically(dir, FORMAT_FILE, &text))
         .map_err(|error| StorageError::io("writing the format file", &error))
 }
 
@@ -65,9 +74,7 @@ fn write_atomically(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, dir.join(name))?;
-    sync_dir(dir)?;
-    // The folder itself may be new.
-    sync_dir(&dir.join(".."))
+    sync_dir(dir)
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {

@@ -54,7 +54,7 @@ impl DataFolder {
     /// Locks the folder, and finishes setting its contents aside if that was begun.
     pub fn open(config: &Config) -> anyhow::Result<DataFolder> {
         let path = config.data_dir.clone();
-        let handle = fs::create_dir_all(&path)
+        let handle = create_synced(&path)
             .and_then(|()| File::open(&path))
             .with_context(|| format!("cannot use {} as the data folder", path.display()))?;
         match handle.try_lock() {
@@ -232,6 +232,14 @@ fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(bytes)?;
     file.sync_data()
+}
+
+/// Makes the folder and those above it, so that a power cut takes none of them back.
+fn create_synced(path: &Path) -> io::Result<()> {
+    let missing = path.ancestors().take_while(|it| *it != Path::new("") && !it.exists());
+    let missing: Vec<_> = missing.collect();
+    fs::create_dir_all(path)?;
+    missing.iter().try_for_each(|made| sync_dir(&made.join("..")))
 }
 
 fn sync_dir(path: &Path) -> io::Result<()> {

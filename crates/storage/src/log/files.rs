@@ -24,6 +24,7 @@ use crate::alarm::Alarm;
 use crate::{StorageError, folder};
 
 pub struct Files {
+    dir: PathBuf,
     /// The newest file of each of raft-engine's two queues, as found on opening.
     newest: Vec<PathBuf>,
     lengths: Arc<LengthWatermarks>,
@@ -49,11 +50,18 @@ impl Files {
         folder::sync_dir(dir)?;
         paths.iter().try_for_each(|path| lengths.check(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
-        Ok(Files { newest, lengths, alarm })
+        Ok(Files { dir: dir.to_owned(), newest, lengths, alarm })
     }
 
     pub fn found_none(&self) -> bool {
         self.newest.is_empty()
+    }
+
+    /// raft-engine would carry on after a failed rename, so the alarm is raised here.
+    fn sync_folder(&self) -> io::Result<()> {
+        folder::sync_dir(&self.dir).inspect_err(|error| {
+            self.alarm.raise(StorageError::io(&format!("fsync of {}", self.dir.display()), error));
+        })
     }
 
     fn handle(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
@@ -100,10 +108,13 @@ impl FileSystem for Files {
     type Writer = FileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.handle(
+        let file = self.handle(
             path.as_ref(),
             File::options().read(true).write(true).create(true).truncate(false),
-        )
+        )?;
+        // raft-engine does this for all but the first file of each queue.
+        self.sync_folder()?;
+        Ok(file)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
@@ -117,8 +128,10 @@ impl FileSystem for Files {
         fs::remove_file(path)
     }
 
+    /// The file is about to be overwritten, so a power cut must not give it back its old name.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        fs::rename(from, to)
+        fs::rename(from, to)?;
+        self.sync_folder()
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Cursor> {
