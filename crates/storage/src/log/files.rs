@@ -72,6 +72,7 @@ impl Files {
             written_from: AtomicU64::new(NO_WRITER),
             path: path.to_owned(),
             may_be_torn,
+            holds_copies: !is_appended_to(path),
             lengths: self.lengths.clone(),
             alarm: self.alarm.clone(),
         })
@@ -164,6 +165,7 @@ pub struct LogFile {
     written_from: AtomicU64,
     path: PathBuf,
     may_be_torn: bool,
+    holds_copies: bool,
     lengths: Arc<LengthWatermarks>,
     alarm: Arc<Alarm>,
 }
@@ -294,6 +296,11 @@ impl Write for FileWriter {
                 self.appender = Some(appender);
             }
             None => handle.file.write_all_at(bytes, *offset)?,
+        }
+        // raft-engine would write several copies for one fsync, yet looks for a torn write only in
+        // the last. A torn one before it would replace the entries that it was copied from.
+        if handle.holds_copies {
+            handle.sync()?;
         }
         *offset = end;
         Ok(bytes.len())
