@@ -41,10 +41,12 @@ impl Files {
         };
         let newest: Vec<PathBuf> =
             ["raftlog", "rewrite"].into_iter().filter_map(newest_of).cloned().collect();
-        // A killed process leaves writes that are readable but not yet durable. We will act on
-        // them.
+        // We will act on what we read, so it must be what the disk has. A killed process leaves
+        // pages that are not yet written, and a failed fsync leaves pages that never will be.
         for path in &newest {
-            File::open(path)?.sync_data()?;
+            let file = File::open(path)?;
+            file.sync_data()?;
+            posix_fadvise(file.as_raw_fd(), 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
         }
         let lengths = Arc::new(LengthWatermarks::open(dir)?);
         folder::sync_dir(dir)?;
