@@ -1,6 +1,7 @@
 //! What can go wrong with a disk, sorted by what the node must do about it.
 
 use std::io;
+use std::panic::PanicHookInfo;
 
 /// Why the disk cannot be used.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -26,14 +27,23 @@ impl StorageError {
     /// From the text of one of RocksDB's errors, which begins with its kind.
     pub(crate) fn of_store(error: &str) -> StorageError {
         let text = format!("store: {error}");
-        let file_is_gone = text.contains("No such file") || text.contains("does not exist");
         // The folder's version is known to be ours, so a file in an unknown format is a damaged
-        // one.
-        if file_is_gone || error.starts_with("Corruption") || error.starts_with("Not implemented") {
+        // one. RocksDB also says "Corruption" of some calls that failed, and then quotes the cause.
+        let is_wrong = error.starts_with("Corruption") || error.starts_with("Not implemented");
+        if error.contains("No such file") || is_wrong && !error.contains("IO error") {
             StorageError::Corrupt(text)
         } else {
             StorageError::Io(text)
         }
+    }
+
+    /// raft-engine panics at some damage that gets past our own checks. Only its index of entries
+    /// does so: that computes on what was read, and asks nothing of the system. Its other panics,
+    /// as when it can start no thread, say nothing about the folder.
+    pub fn of_panic_while_opening(panic: &PanicHookInfo) -> Option<StorageError> {
+        let file = panic.location()?.file();
+        (file.contains("raft-engine") && file.ends_with("/memtable.rs"))
+            .then(|| StorageError::Corrupt(format!("the write-ahead log cannot be read: {panic}")))
     }
 
     pub(crate) fn io(doing: &str, error: &io::Error) -> StorageError {

@@ -78,7 +78,7 @@ impl DataFolder {
                 .collect(),
         };
         let folder = DataFolder { path, identity, handle };
-        if folder.next_aside().exists() {
+        if folder.next_aside().try_exists().with_context(|| format!("cannot examine {folder}"))? {
             folder
                 .move_aside()
                 .with_context(|| format!("cannot set aside the contents of {folder}"))?;

@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::node::{Node, NodeSettings};
-use onetrip_storage::Disk;
+use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -223,16 +223,15 @@ fn announce(config: &Config, resources: &Resources) {
 }
 
 fn open_disk(resources: &Resources, folder: &DataFolder, fail_stop: &Arc<FailStop>) -> Arc<Disk> {
-    // raft-engine panics at some damage that gets past our own checks, and would do so again at
-    // every start.
+    // A panic at damage would come again at every start.
     let is_opening = Arc::new(AtomicBool::new(true));
     let (usual_hook, is_armed, on_panic) =
         (std::panic::take_hook(), is_opening.clone(), fail_stop.clone());
     std::panic::set_hook(Box::new(move |panic| {
         if is_armed.load(Ordering::Acquire)
-            && panic.location().is_some_and(|at| at.file().contains("raft-engine"))
+            && let Some(damage) = StorageError::of_panic_while_opening(panic)
         {
-            on_panic.set_aside(format_args!("the write-ahead log cannot be read: {panic}"));
+            on_panic.storage_failed(damage);
         }
         usual_hook(panic)
     }));

@@ -16,9 +16,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise, posix_fallocate};
+use parking_lot::RwLock;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
+use super::format::FileName;
 use super::watermarks::LengthWatermarks;
 use crate::alarm::Alarm;
 use crate::{StorageError, folder};
@@ -27,6 +29,8 @@ pub struct Files {
     dir: PathBuf,
     /// The newest file of each of raft-engine's two queues, as found on opening.
     newest: Vec<PathBuf>,
+    /// The files that were found, until raft-engine has opened them too.
+    unopened: RwLock<Vec<PathBuf>>,
     lengths: Arc<LengthWatermarks>,
     alarm: Arc<Alarm>,
 }
@@ -34,13 +38,11 @@ pub struct Files {
 impl Files {
     pub fn scan(dir: &Path, alarm: Arc<Alarm>) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
-        let paths =
+        let mut paths =
             fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        let newest_of = |queue| {
-            paths.iter().filter(|path| path.extension().is_some_and(|end| end == queue)).max()
-        };
-        let newest: Vec<PathBuf> =
-            ["raftlog", "rewrite"].into_iter().filter_map(newest_of).cloned().collect();
+        paths.retain(|path| FileName::of(path).is_some());
+        let newest_of = |is_wanted| paths.iter().filter(|it| is_appended_to(it) == is_wanted).max();
+        let newest: Vec<_> = [true, false].into_iter().filter_map(newest_of).cloned().collect();
         // We will act on what we read, so it must be what the disk has. A killed process leaves
         // pages that are not yet written, and a failed fsync leaves pages that never will be.
         for path in &newest {
@@ -52,11 +54,20 @@ impl Files {
         folder::sync_dir(dir)?;
         paths.iter().try_for_each(|path| lengths.check(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
-        Ok(Files { dir: dir.to_owned(), newest, lengths, alarm })
+        Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, alarm })
     }
 
     pub fn found_none(&self) -> bool {
         self.newest.is_empty()
+    }
+
+    /// raft-engine passes over a file for which `stat` fails. Without it the log would look
+    /// damaged, or would end too soon.
+    fn check_all_were_opened(&self) -> io::Result<()> {
+        match self.unopened.read().first() {
+            Some(path) => Err(io::Error::other(format!("cannot examine {}", path.display()))),
+            None => Ok(()),
+        }
     }
 
     /// raft-engine would carry on after a failed rename, so the alarm is raised here.
@@ -111,6 +122,7 @@ impl FileSystem for Files {
     type Writer = FileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_all_were_opened()?;
         let file = self.handle(
             path.as_ref(),
             File::options().read(true).write(true).create(true).truncate(false),
@@ -121,6 +133,7 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        self.unopened.write().retain(|found| found.file_name() != path.as_ref().file_name());
         self.handle(
             path.as_ref(),
             File::options().read(true).write(permission == Permission::ReadWrite),
@@ -138,6 +151,7 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Cursor> {
+        self.check_all_were_opened()?;
         Ok(Cursor { handle, offset: 0 })
     }
 

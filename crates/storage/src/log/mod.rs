@@ -11,12 +11,14 @@
 //! - [`purging`]: frees old files.
 //! - [`engine`]: reading from raft-engine.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
+//! - [`format`]: the names and headers of its files.
 //! - [`watermarks`]: how far the log is known to have got.
 
 mod catalog;
 mod direct;
 mod engine;
 mod files;
+mod format;
 mod history;
 mod prefetch;
 mod purging;

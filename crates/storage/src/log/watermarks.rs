@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use super::format::FileName;
 use crate::StorageError;
 
 /// A log sequence number that the log is known to have reached. It is written after each fsync and
@@ -88,11 +89,8 @@ impl LengthWatermarks {
 
     /// The file's number in its queue, and where its note is. The LSN has the first slot.
     fn slot(path: &Path) -> Option<(u64, u64)> {
-        let queue = ["raftlog", "rewrite"]
-            .iter()
-            .position(|&queue| path.extension() == Some(queue.as_ref()))?;
-        let number: u64 = path.file_stem()?.to_str()?.parse().ok()?;
-        Some((number, (1 + number % Self::SLOTS * 2 + queue as u64) * Self::SLOT_BYTES))
+        let FileName { queue, number } = FileName::of(path)?;
+        Some((number, (1 + number % Self::SLOTS * 2 + queue) * Self::SLOT_BYTES))
     }
 }
 

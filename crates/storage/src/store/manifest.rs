@@ -3,8 +3,8 @@
 //! A record whose type is damaged can look like one of a recycled log, at which RocksDB's reader
 //! loops for ever.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use crate::StorageError;
 
@@ -17,8 +17,15 @@ const LAST_TYPE: u8 = 4;
 /// Fails if a record has a type that no manifest has. Anything else that is wrong is left for
 /// RocksDB to find.
 pub fn check(dir: &Path) -> Result<(), StorageError> {
-    let Ok(name) = fs::read_to_string(dir.join("CURRENT")) else { return Ok(()) };
-    let bytes = fs::read(dir.join(name.trim_end())).unwrap_or_default();
+    let name = read(&dir.join("CURRENT"))?;
+    let Some(name) = str::from_utf8(&name)
+        .ok()
+        .and_then(|name| name.strip_suffix('\n'))
+        .filter(|name| is_manifest(name))
+    else {
+        return Err(StorageError::Corrupt("the store's CURRENT names no manifest".into()));
+    };
+    let bytes = read(&dir.join(name))?;
     for mut rest in bytes.chunks(BLOCK_BYTES) {
         while let Some((&[.., low, high, kind], body)) = rest.split_first_chunk::<HEADER_BYTES>() {
             if kind > LAST_TYPE {
@@ -30,4 +37,16 @@ pub fn check(dir: &Path) -> Result<(), StorageError> {
         }
     }
     Ok(())
+}
+
+fn is_manifest(name: &str) -> bool {
+    name.strip_prefix("MANIFEST-").is_some_and(|number| number.parse::<u64>().is_ok())
+}
+
+/// RocksDB says that a file does not exist also when it may not look, so we look ourselves.
+fn read(path: &Path) -> Result<Vec<u8>, StorageError> {
+    fs::read(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => StorageError::Corrupt(format!("{} is missing", path.display())),
+        _ => StorageError::io(&format!("reading {}", path.display()), &error),
+    })
 }

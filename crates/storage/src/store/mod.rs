@@ -86,7 +86,9 @@ impl Store {
         let mut options =
             tuning::options(settings, &cache, bytes_written.clone(), io_priority.clone())?;
         options.create_if_missing(!must_exist);
-        manifest::check(dir)?;
+        if must_exist {
+            manifest::check(dir)?;
+        }
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         Ok(Arc::new(Store {
             db: Arc::new(Database { rocks, write_options, io_priority, alarm }),
