@@ -20,7 +20,7 @@ use parking_lot::RwLock;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
-use super::format::FileName;
+use super::format::{self, FileName};
 use super::watermarks::LengthWatermarks;
 use crate::alarm::Alarm;
 use crate::{StorageError, folder};
@@ -53,6 +53,7 @@ impl Files {
         let lengths = Arc::new(LengthWatermarks::open(dir)?);
         folder::sync_dir(dir)?;
         paths.iter().try_for_each(|path| lengths.check(path))?;
+        paths.iter().try_for_each(|path| format::check_header(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
         Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, alarm })
     }

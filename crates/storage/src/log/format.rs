@@ -1,9 +1,15 @@
 //! The little that we know of raft-engine's files.
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 
 /// The extensions of the two queues: the files that are appended to, and the purges' copies.
 const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
+/// A header begins with a fixed text of this length.
+const MAGIC_BYTES: usize = 53;
+/// The version that follows it, unless the header was written again after a crash.
+const VERSION: [u8; 8] = 2u64.to_be_bytes();
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileName {
@@ -20,4 +26,17 @@ impl FileName {
         let digits = path.file_stem()?.to_str().filter(|digits| digits.len() == 16)?;
         Some(FileName { queue: queue as u64, number: digits.parse().ok()? })
     }
+}
+
+/// The version is followed by an alignment, which is always zero and has no checksum. raft-engine
+/// would try to allocate that many bytes, and abort. It notices any other damage to a header.
+pub fn check_header(path: &Path) -> io::Result<()> {
+    let mut header = Vec::new();
+    File::open(path)?.take(MAGIC_BYTES as u64 + 16).read_to_end(&mut header)?;
+    let alignment = header.get(MAGIC_BYTES..).and_then(|rest| rest.strip_prefix(&VERSION));
+    if alignment.is_some_and(|bytes| bytes.iter().any(|&byte| byte != 0)) {
+        let why = format!("{} has a damaged header", path.display());
+        return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+    }
+    Ok(())
 }

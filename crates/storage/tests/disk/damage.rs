@@ -16,6 +16,8 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 const BATCHES: u64 = 120;
+/// Of a log file.
+const HEADER_BYTES: usize = 69;
 
 /// The cells of one shard, with their values.
 type Contents = Vec<(String, Vec<u8>)>;
@@ -141,6 +143,22 @@ fn a_damaged_log_is_never_taken_for_a_good_one() {
     );
 }
 
+/// The folder is that of a killed process, whose newest file ends in zeros.
+#[test]
+fn no_flipped_bit_in_the_newest_files_header_ends_the_process() {
+    let original = tempfile::tempdir().unwrap();
+    let disk = open(original.path());
+    disk.put("written", b"once").unwrap();
+    for at in 0..HEADER_BYTES {
+        let dir = copy_folder(original.path());
+        let path = files(&dir.path().join("log"), "raftlog").pop().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert!(matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))), "byte {at}");
+    }
+}
+
 /// Each cut leaves a file of whole batches, in which raft-engine finds nothing wrong.
 #[test]
 fn an_older_log_file_that_lost_whole_batches_is_noticed() {
@@ -174,7 +192,6 @@ fn an_older_log_file_that_lost_whole_batches_is_noticed() {
 /// Where the file's header ends, and then each batch. A batch begins with its length, in seven
 /// bytes and one of flags.
 fn batch_ends(file: &[u8]) -> Vec<usize> {
-    const HEADER_BYTES: usize = 69;
     let next =
         |&end: &usize| Some(end + (u64::from_be_bytes(*file[end..].first_chunk()?) >> 8) as usize);
     let ends: Vec<_> = std::iter::successors(Some(HEADER_BYTES), next).collect();
