@@ -137,6 +137,7 @@ impl Disk {
             let cells = self.stage();
             if let Some(state) = &replica.state {
                 cells.write([(STATE_CELL, &state[..])])?;
+                cells.write_state()?;
             }
             changes.push(Change::Create {
                 shard: replica.shard,

@@ -259,6 +259,29 @@ fn whatever_befalls_any_file_the_data_is_intact_or_called_damaged() {
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
+/// RocksDB takes a manifest that is cut short for an older one. A sender begins with the state.
+#[test]
+fn a_store_that_lost_the_later_flushes_of_a_snapshot_is_noticed() {
+    let dir = written_folder();
+    let disk = open(dir.path());
+    disk.create(&[NewReplica { shard: 1, id: ReplicaId::new(1, 0, 1), state: None }]).unwrap();
+    let staged = disk.stage();
+    staged.write([(STATE_CELL, &b"copied"[..]), (b"early", b"1")]).unwrap();
+    disk.flush().unwrap();
+    let current = fs::read_to_string(dir.path().join("store/CURRENT")).unwrap();
+    let manifest = dir.path().join("store").join(current.trim_end());
+    let older = fs::read(&manifest).unwrap();
+    staged.write([(&b"late"[..], &b"2"[..])]).unwrap();
+    staged.make_durable().unwrap();
+    let save = Save { install_snapshot: Some(7), ..Save::default() };
+    save_all(&disk, vec![ShardSave { shard: 1, save, snapshot_cells: Some(staged.keep()) }]);
+    drop(disk);
+
+    fs::write(manifest, older).unwrap();
+    let disk = Disk::open(dir.path(), settings(), Arc::new(drop)).unwrap();
+    assert!(matches!(disk.load(1), Err(StorageError::Corrupt(_))));
+}
+
 #[test]
 fn damage_that_a_fetch_for_a_follower_meets_is_reported() {
     let dir = written_folder();
