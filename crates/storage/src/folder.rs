@@ -68,7 +68,7 @@ fn read(path: &Path) -> Result<Option<String>, StorageError> {
     }
 }
 
-fn write_atomically(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+pub fn write_atomically(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     let draft = dir.join(format!("{name}.new"));
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;

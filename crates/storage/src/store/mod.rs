@@ -15,7 +15,7 @@
 //!   that slow walks.
 //! - [`garbage`]: getting back the space of values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
-//! - [`manifest`]: damage that would hang RocksDB.
+//! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
@@ -36,6 +36,7 @@ mod tuning;
 mod view;
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -87,7 +88,11 @@ impl Store {
             tuning::options(settings, &cache, bytes_written.clone(), io_priority.clone())?;
         options.create_if_missing(!must_exist);
         if must_exist {
-            manifest::check(dir)?;
+            manifest::prepare(dir)?;
+        } else if dir.exists() {
+            // A crash may have left half of it. The log is empty, so nothing in it counts.
+            fs::remove_dir_all(dir)
+                .map_err(|error| StorageError::io("making the store", &error))?;
         }
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         Ok(Arc::new(Store {

@@ -314,6 +314,23 @@ fn a_write_torn_by_a_crash_is_no_damage() {
 }
 
 #[test]
+fn a_manifest_whose_end_or_successor_never_reached_the_disk_is_no_damage() {
+    let (original, cells) = folder_with_a_store();
+    let current = fs::read_to_string(original.path().join("store/CURRENT")).unwrap();
+    let manifest = Path::new("store").join(current.trim_end());
+    let whole = fs::read(original.path().join(&manifest)).unwrap();
+    // A record of 2,000 bytes, of which the last sectors were lost.
+    let torn = [&whole[..], &[1, 2, 3, 4, 0xd0, 0x07, 1], &[7; 900], &[0; 1100]].concat();
+    for (name, bytes) in
+        [(&*manifest, &torn[..]), (Path::new("store/CURRENT"), b"MANIFEST-000999\n")]
+    {
+        let dir = copy_folder(original.path());
+        fs::write(dir.path().join(name), bytes).unwrap();
+        read_back_with(dir.path(), cells.clone()).unwrap();
+    }
+}
+
+#[test]
 fn a_file_that_a_crash_left_with_a_name_and_no_header_is_no_damage() {
     let dir = written_folder();
     let newest = files(&dir.path().join("log"), "raftlog").pop().unwrap();
