@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::engine::Engine;
 use super::segments::{Segments, Span};
+use super::watermarks::{LsnWatermark, SaltedLsn};
 use crate::{CellsId, StorageError};
 
 const CATALOG_GROUP: u64 = 0;
@@ -35,6 +36,8 @@ struct Head {
     /// The exclusive or of the checksums of all other keyed values.
     checksum: u32,
     highest_cells: CellsId,
+    /// Only for [`LsnWatermark::open`] to find.
+    salted_lsn: SaltedLsn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,8 +196,9 @@ impl Catalog {
     }
 
     /// Ends a batch, and returns its LSN.
-    pub fn finish_batch(&mut self, batch: &mut LogBatch) -> u64 {
+    pub fn finish_batch(&mut self, batch: &mut LogBatch, watermark: &LsnWatermark) -> u64 {
         self.head.lsn += 1;
+        self.head.salted_lsn = watermark.salted(self.head.lsn);
         put(batch, HEAD_KEY.to_vec(), codec::encode(&self.head).into());
         self.head.lsn
     }

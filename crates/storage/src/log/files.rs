@@ -62,6 +62,10 @@ impl Files {
         self.newest.is_empty()
     }
 
+    pub fn newest_appended_to(&self) -> Option<&Path> {
+        self.newest.iter().map(PathBuf::as_path).find(|path| is_appended_to(path))
+    }
+
     /// raft-engine passes over a file for which `stat` fails. Without it the log would look
     /// damaged, or would end too soon.
     fn check_all_were_opened(&self) -> io::Result<()> {

@@ -83,6 +83,8 @@ impl Log {
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }
+        let watermark = LsnWatermark::open(dir, files.newest_appended_to())
+            .map_err(|error| StorageError::io("opening the log's stamp file", &error))?;
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
@@ -93,7 +95,7 @@ impl Log {
         };
         let engine = Engine::open_with_file_system(config, Arc::new(files))?;
         let catalog = Catalog::recover(&engine)?;
-        let watermark = LsnWatermark::open(dir, catalog.lsn())?;
+        watermark.check(catalog.lsn())?;
         catalog.drop_unnamed(&engine)?;
 
         let unused_cells = catalog.unused_cells();

@@ -4,7 +4,7 @@
 //! records how far the log is known to have got: the highest log sequence number (LSN) that was
 //! synced, and the length of each finished file. A log that falls short of either is damaged.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -12,33 +12,62 @@ use std::path::Path;
 use super::format::FileName;
 use crate::StorageError;
 
+/// An LSN behind the folder's salt. Each batch has its own in this form, which can be found without
+/// parsing the file, and which no client can imitate in a value.
+pub type SaltedLsn = [[u8; 12]; 2];
+
 /// A log sequence number that the log is known to have reached. It is written after each fsync and
-/// is never synced itself, so it costs almost nothing and can lag, but is never ahead of an intact
+/// is not synced itself, so it costs almost nothing and can lag, but is never ahead of an intact
 /// log.
-pub struct LsnWatermark(File);
+pub struct LsnWatermark {
+    file: File,
+    /// As of the opening.
+    reached: u64,
+    salt: [u8; 12],
+}
 
 impl LsnWatermark {
-    pub fn open(dir: &Path, recovered: u64) -> Result<LsnWatermark, StorageError> {
-        let file = open_notes(dir)
-            .map_err(|error| StorageError::io("opening the log's stamp file", &error))?;
-        let mut bytes = [0; 12];
-        // A watermark that is itself damaged proves nothing against the log.
-        if file.read_exact_at(&mut bytes, 0).is_ok() {
-            let watermark = u64::from_le_bytes(*bytes.first_chunk().expect("it is longer"));
-            if bytes == encode_watermark(watermark) && recovered < watermark {
-                return Err(StorageError::Corrupt(format!(
-                    "the write-ahead log had synced {watermark} batches, but only {recovered} \
-                     are readable"
-                )));
-            }
+    /// Call before recovery may cut the `newest` file that is appended to.
+    pub fn open(dir: &Path, newest: Option<&Path>) -> io::Result<LsnWatermark> {
+        let file = open_notes(dir)?;
+        // A note that is itself damaged proves nothing against the log.
+        let [noted, found_salt] = read_notes(&file, 0)?;
+        let salt = encode_watermark(found_salt.unwrap_or_else(rand::random));
+        // A power cut may have taken the latest notes. But each batch is written only once the one
+        // before it is synced, so any trace of it vouches for that one.
+        let begun = newest.map_or(Ok(0), |path| highest_salted_lsn(path, salt))?;
+        let reached = noted.unwrap_or(0).max(begun.saturating_sub(1));
+        if noted != Some(reached) || found_salt.is_none() {
+            file.write_all_at([encode_watermark(reached), salt].as_flattened(), 0)?;
         }
-        Ok(LsnWatermark(file))
+        file.sync_data()?;
+        Ok(LsnWatermark { file, reached, salt })
+    }
+
+    pub fn check(&self, recovered: u64) -> Result<(), StorageError> {
+        if recovered < self.reached {
+            return Err(StorageError::Corrupt(format!(
+                "the write-ahead log had synced {} batches, but only {recovered} are readable",
+                self.reached
+            )));
+        }
+        self.raise(recovered)
+    }
+
+    pub fn salted(&self, lsn: u64) -> SaltedLsn {
+        [self.salt, encode_watermark(lsn)]
     }
 
     pub fn raise(&self, lsn: u64) -> Result<(), StorageError> {
-        let written = self.0.write_all_at(&encode_watermark(lsn), 0);
+        let written = self.file.write_all_at(&encode_watermark(lsn), 0);
         written.map_err(|error| StorageError::io("writing the log's stamp file", &error))
     }
+}
+
+fn highest_salted_lsn(path: &Path, salt: [u8; 12]) -> io::Result<u64> {
+    let bytes = fs::read(path)?;
+    let places = bytes.windows(size_of::<SaltedLsn>());
+    Ok(places.filter_map(|at| decode_watermark(at.strip_prefix(&salt)?)).max().unwrap_or(0))
 }
 
 /// The length that each of the latest files had when it was closed. raft-engine takes a file that
@@ -71,14 +100,9 @@ impl LengthWatermarks {
     /// Fails with `InvalidData` if that is a log file, and shorter than it was.
     pub fn check(&self, path: &Path) -> io::Result<()> {
         let Some((number, offset)) = Self::slot(path) else { return Ok(()) };
-        let mut note = [[0; 12]; 2];
-        let is_noted = self.0.read_exact_at(note.as_flattened_mut(), offset).is_ok();
-        let (watermark, length) = (
-            u64::from_le_bytes(*note[1].first_chunk().expect("it is longer")),
-            path.metadata()?.len(),
-        );
-        if is_noted
-            && note == [encode_watermark(number), encode_watermark(watermark)]
+        let length = path.metadata()?.len();
+        if let [Some(noted), Some(watermark)] = read_notes(&self.0, offset)?
+            && noted == number
             && length < watermark
         {
             let why = format!("{} had {watermark} bytes, but now has {length}", path.display());
@@ -87,7 +111,8 @@ impl LengthWatermarks {
         Ok(())
     }
 
-    /// The file's number in its queue, and where its note is. The LSN has the first slot.
+    /// The file's number in its queue, and where its note is. The LSN and the salt have the first
+    /// slot.
     fn slot(path: &Path) -> Option<(u64, u64)> {
         let FileName { queue, number } = FileName::of(path)?;
         Some((number, (1 + number % Self::SLOTS * 2 + queue) * Self::SLOT_BYTES))
@@ -96,6 +121,19 @@ impl LengthWatermarks {
 
 fn open_notes(dir: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(dir.join("STAMP"))
+}
+
+/// Two numbers in a row. Each is `None` if it was never written, or is damaged.
+fn read_notes(file: &File, offset: u64) -> io::Result<[Option<u64>; 2]> {
+    let mut notes = [[0; 12]; 2];
+    match file.read_exact_at(notes.as_flattened_mut(), offset) {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+        _ => Ok(notes.map(|note| decode_watermark(&note))),
+    }
+}
+
+fn decode_watermark(bytes: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes.first_chunk()?)).filter(|&it| bytes == encode_watermark(it))
 }
 
 fn encode_watermark(lsn: u64) -> [u8; 12] {

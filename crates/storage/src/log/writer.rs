@@ -104,7 +104,8 @@ impl Writer {
     /// for a torn write only in the last one, and a hole in an earlier one would look like damage.
     fn write_batch(&mut self) -> Result<(), StorageError> {
         self.shared.alarm.check()?;
-        let (started, lsn) = (Instant::now(), self.catalog.finish_batch(&mut self.batch));
+        let (started, lsn) =
+            (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark));
         self.shared.stopwatch.time(|| {
             let bytes = self.shared.engine.write(&mut self.batch, true)?;
             self.shared.counters.record(started.elapsed(), bytes);

@@ -314,6 +314,21 @@ fn a_write_torn_by_a_crash_is_no_damage() {
 }
 
 #[test]
+fn damage_before_the_last_batch_is_noticed_though_a_power_cut_took_the_stamp_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let stamp = fs::read(dir.path().join("log/STAMP")).unwrap();
+    ["first", "second"].iter().for_each(|key| disk.put(key, b"value").unwrap());
+    drop(disk);
+    fs::write(dir.path().join("log/STAMP"), stamp).unwrap();
+    let path = files(&dir.path().join("log"), "raftlog").pop().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[HEADER_BYTES] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))));
+}
+
+#[test]
 fn a_manifest_whose_end_or_successor_never_reached_the_disk_is_no_damage() {
     let (original, cells) = folder_with_a_store();
     let current = fs::read_to_string(original.path().join("store/CURRENT")).unwrap();
