@@ -59,6 +59,10 @@ impl From<raft_engine::Error> for StorageError {
                 StorageError::Corrupt(format!("write-ahead log: {error}"))
             }
             Io(error) => StorageError::io("write-ahead log", &error),
+            // We compress nothing, but no checksum covers the flag that says so.
+            Other(cause) if cause.to_string().contains("Decompression failed") => {
+                StorageError::Corrupt(format!("write-ahead log: {cause}"))
+            }
             Full | InvalidArgument(_) | Other(_) | TryAgain(_) => {
                 StorageError::Io(format!("write-ahead log: {error}"))
             }

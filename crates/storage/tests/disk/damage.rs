@@ -159,6 +159,17 @@ fn no_flipped_bit_in_the_newest_files_header_ends_the_process() {
     }
 }
 
+#[test]
+fn a_batch_that_is_wrongly_marked_as_compressed_is_called_damaged() {
+    let dir = written_folder();
+    let path = &files(&dir.path().join("log"), "raftlog")[1];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[HEADER_BYTES + 7] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let outcome = read_back(dir.path());
+    assert!(matches!(outcome, Err(StorageError::Corrupt(_))), "{outcome:?}");
+}
+
 /// Each cut leaves a file of whole batches, in which raft-engine finds nothing wrong.
 #[test]
 fn an_older_log_file_that_lost_whole_batches_is_noticed() {
