@@ -7,6 +7,7 @@
 //! that has lost whole batches reads well.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
@@ -56,6 +57,18 @@ impl Files {
         paths.iter().try_for_each(|path| format::check_header(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
         Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, alarm })
+    }
+
+    /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. Those
+    /// that waited to be reused lie there, if a later one was deleted.
+    pub fn ignored(&self) -> Vec<PathBuf> {
+        let found = self.unopened.read();
+        let names: BTreeSet<_> = found.iter().filter_map(|path| FileName::of(path)).collect();
+        let is_before_a_gap = |name: FileName| {
+            let later = names.range(name..).take_while(|it| it.queue == name.queue);
+            later.zip(name.number..).any(|(it, number)| it.number != number)
+        };
+        found.iter().filter(|it| FileName::of(it).is_some_and(is_before_a_gap)).cloned().collect()
     }
 
     pub fn found_none(&self) -> bool {

@@ -28,6 +28,7 @@ mod shared;
 mod watermarks;
 mod writer;
 
+use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -85,6 +86,7 @@ impl Log {
         }
         let watermark = LsnWatermark::open(dir, files.newest_appended_to())
             .map_err(|error| StorageError::io("opening the log's stamp file", &error))?;
+        let ignored = files.ignored();
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
@@ -97,6 +99,8 @@ impl Log {
         let catalog = Catalog::recover(&engine)?;
         watermark.check(catalog.lsn())?;
         catalog.drop_unnamed(&engine)?;
+        // Only now is it certain that the gap is no damage.
+        ignored.iter().try_for_each(fs::remove_file).map_err(raft_engine::Error::Io)?;
 
         let unused_cells = catalog.unused_cells();
         let shared = Arc::new(Shared {

@@ -94,3 +94,19 @@ fn entries_may_be_replaced_while_a_purge_copies_them() {
     let log = disk.load(QUIET).unwrap().unwrap().log;
     assert_eq!(log.entries(1, LAST + 1, u64::MAX), entries(1..=LAST, 2));
 }
+
+#[test]
+fn a_start_deletes_the_files_that_waited_to_be_reused_behind_a_gap() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, BUSY);
+    write_until(&disk, || log_files(dir.path(), "raftlog").len() > 4);
+    let first = log_files(dir.path(), "raftlog").remove(0);
+    let bytes = fs::read(&first).unwrap();
+    turn_the_log_over(&disk, dir.path());
+    drop(disk);
+    let in_use = log_files(dir.path(), "raftlog");
+    fs::write(first, bytes).unwrap();
+    let _disk = open_with_bound(dir.path(), 1 << 30).unwrap();
+    assert_eq!(log_files(dir.path(), "raftlog"), in_use);
+}
