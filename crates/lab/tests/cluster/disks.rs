@@ -74,6 +74,19 @@ fn a_witness_with_a_corrupt_record_notices_and_catches_up() {
     assert!(disks::take_set_aside(&data));
 }
 
+/// No machine has room for such stacks, so every attempt to start a thread fails.
+#[test]
+fn a_node_that_can_start_no_thread_leaves_its_data_alone() {
+    let cluster = TestCluster::on("three-regions");
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.apply(Fault::kill([&node.name]));
+    let mut serve = Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    serve.args(["serve", "--config"]).arg(cluster.dir().join(format!("{}.toml", node.name)));
+    let ended = serve.env("RUST_MIN_STACK", (1u64 << 50).to_string()).output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(said.contains("raft-engine") && !node.data.join("set-aside").exists(), "{said}");
+}
+
 fn places(bytes: &[u8], of: &[u8]) -> Vec<usize> {
     bytes
         .windows(of.len())
