@@ -22,7 +22,7 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-const NODE_FILE_VERSION: u8 = 2;
+const NODE_FILE_VERSION: u8 = 3;
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;
@@ -121,7 +121,7 @@ impl DataFolder {
             *version == NODE_FILE_VERSION,
             "{self} has a node file of version {version}, but this program understands only \
              {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that wrote it, \
-             or a newer one"
+             or take a backup with that version and restore it into a new cluster"
         );
         let (found, id, record): (Identity, NodeId, Record) = codec::decode(body)?;
         let wanted = &self.identity;
