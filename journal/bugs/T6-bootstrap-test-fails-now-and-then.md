@@ -31,6 +31,8 @@ The test takes 3 s longer.
 
 ## The review
 
-The new test is as strict: it requires the same two messages, and that every try is refused. The
-other tests that start a node and then expect something of it were read, and none was seen to give
-it a fixed time.
+The new test is as strict: it requires the same two messages, and that every try is refused.
+
+`a_lab_with_a_password_and_no_tls_rejoins_a_wiped_node` had the same flaw. It took the first reply
+of a node that was still starting as final, and failed on a very crowded machine. It now asks again
+after `TRYAGAIN`, and still requires the value from any other reply.
