@@ -100,6 +100,8 @@ pub enum Op {
     BackupMarker(u64),
     /// See [`Marker::BackupConfirmation`].
     BackupConfirmation(u64),
+    /// Keys are about to be expired by this date.
+    Expiring(u64),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

@@ -167,6 +167,8 @@ breaks! {
     FastBehindGate,
     /// A replay expires keys by the new leader's clock, though the first run found them alive.
     ReplayByOwnClock,
+    /// A replay goes by a date before that of an expiry which is in the log.
+    ReplayBeforeLastExpiry,
     /// A write may be fast though it found a key alive that has expired by its client's clock.
     KeptKeyIsFast,
     /// A host goes by its own wall clock, whatever the majority's say.
@@ -230,8 +232,6 @@ breaks! {
     GrantStaleValues,
     /// It sends the value of a write beneath the lock before that write is committed.
     GrantUncommittedValues,
-    /// It sends a value that was written beneath the lock and is past its time to live.
-    GrantOverdueValues,
     /// It lets writes run beneath a lock whose values it has sent.
     LockStaysProvisional,
     /// It sends them while a write beneath the lock that changed nothing is uncommitted.

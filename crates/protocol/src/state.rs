@@ -49,6 +49,9 @@ pub struct State {
     /// How long the shard has had leaders, as far as they have logged it. Each counts on from here
     /// by its monotonic clock, so the age can fall behind the true time but never gains on it.
     pub age_ms: u64,
+    /// The latest date by which keys were expired after a barrier. A replay by an earlier one could
+    /// find a key alive beside one that has gone, though that one was to last longer.
+    pub expired_by_ms: u64,
     /// Which ONCE tokens are kept, and until when.
     pub tokens: Periods,
     /// Invariant: every forgotten session was born before this, so none can pass for new.
@@ -184,6 +187,7 @@ impl State {
                 }
             }
             Op::Token(op) => self.tokens.apply(&op),
+            Op::Expiring(date_ms) => self.expired_by_ms = self.expired_by_ms.max(date_ms),
             Op::Age(age_ms) => self.age_ms = age_ms,
             Op::Digest(_)
             | Op::BackupMarker(_)

@@ -104,6 +104,8 @@ pub struct Answer {
     pub at: Moment,
     /// No clock showed a time outside this while the operation was under way.
     pub clocks_ms: RangeInclusive<u64>,
+    /// No two clocks were further apart than this.
+    pub clock_spread_ms: u64,
     pub outcome: Outcome,
 }
 
@@ -142,8 +144,14 @@ impl History {
         self.sends.len() - 1
     }
 
-    pub fn record_answer(&mut self, send: usize, outcome: Outcome, clocks_ms: RangeInclusive<u64>) {
-        let answer = Answer { at: self.next_moment(), clocks_ms, outcome };
+    pub fn record_answer(
+        &mut self,
+        send: usize,
+        outcome: Outcome,
+        clocks_ms: RangeInclusive<u64>,
+        clock_spread_ms: u64,
+    ) {
+        let answer = Answer { at: self.next_moment(), clocks_ms, clock_spread_ms, outcome };
         assert!(self.sends[send].answer.replace(answer).is_none(), "one send was answered twice");
     }
 

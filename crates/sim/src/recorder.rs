@@ -190,6 +190,7 @@ impl Recorder {
             send,
             outcome,
             world.clocks_since(self.manners[operation].first_sent_us),
+            world.clock_spread_ms(),
         );
         Ok(())
     }

@@ -91,7 +91,7 @@ impl Fuzzer {
                     effects
                 }
                 Outcome::Overdue(key) => self.used.expire(&key, &shard).unwrap_or_default(),
-                Outcome::Locked(_) => continue,
+                Outcome::Locked(_) | Outcome::Lapsed => continue,
             };
             apply(&mut shard, effects);
             for deadlines in [Deadlines::Expiries, Deadlines::Timers] {
@@ -188,6 +188,7 @@ fn are_same(left: &Outcome, right: &Outcome) -> bool {
         }
         (Outcome::Overdue(key), Outcome::Overdue(other))
         | (Outcome::Locked(key), Outcome::Locked(other)) => key == other,
+        (Outcome::Lapsed, Outcome::Lapsed) => true,
         _ => false,
     }
 }

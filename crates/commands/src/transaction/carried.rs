@@ -223,13 +223,6 @@ impl Carried {
         Ok(Carried { key: slot.key.clone(), header: header.encode(), fields, whole })
     }
 
-    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
-        self.header
-            .as_ref()
-            .and_then(Header::decode)
-            .is_some_and(|header| header.is_overdue(now_ms))
-    }
-
     pub fn key(&self) -> &Key {
         &self.key
     }

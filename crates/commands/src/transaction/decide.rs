@@ -129,6 +129,10 @@ impl<'a> Run<'a> {
         let stand_ins: Vec<_> =
             carried.iter().map(StandIn::new).collect::<Option<_>>().ok_or(Stop::Malformed)?;
         slots.extend(stand_ins.iter().map(StandIn::slot));
+        // Every key must be seen as of now. One that was gone when it was locked still is.
+        if slots.iter().any(|slot| slot.header.is_overdue(self.leader_now_ms)) {
+            return Err(Stop::Lapsed);
+        }
         slots.sort_by_key(|slot| slot.key);
         require(slots.is_sorted_by(|left, right| left.key < right.key))?;
         let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, false, lua)?;

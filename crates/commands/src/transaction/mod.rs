@@ -203,8 +203,8 @@ pub enum StepReply {
     /// The leaders could not do it among themselves. Nothing was changed.
     Unassisted,
     /// An early decision did not get its locks, or gave them up to end a deadlock. Or else a lock
-    /// or a decision met a write that a new leader has yet to replay, or a lock met a flush.
-    /// Nothing was changed.
+    /// or a decision met a write that a new leader has yet to replay, or a lock met a flush, or
+    /// a locked value expired before the decision. Nothing was changed.
     GaveWay,
     Seen(Seen),
     /// As in a [`Commit`], but `missing` is what any of the remaining requests lacked.
@@ -313,6 +313,7 @@ struct Run<'a> {
 enum Stop {
     Malformed,
     Overdue(Key),
+    Lapsed,
 }
 
 /// `None` if the step is malformed.
@@ -351,6 +352,7 @@ pub(crate) fn execute(
     match reply {
         Ok(reply) => Some(Outcome::Done { reply: reply.encode(), effects: run.effects }),
         Err(Stop::Overdue(key)) => Some(Outcome::Overdue(key)),
+        Err(Stop::Lapsed) => Some(Outcome::Lapsed),
         Err(Stop::Malformed) => None,
     }
 }

@@ -66,13 +66,10 @@ impl Seen {
         all.clone().flat_map(|shard| &shard.receipts).any(|receipt| !is_logged(receipt))
     }
 
-    /// The values, if that attempt has locked them all. A lock keeps a key from expiring, but does
-    /// not bring back what was written beneath it and is past its time already, so then there are
-    /// none.
-    pub fn into_values_held_by(self, id: &AttemptId, leader_now_ms: u64) -> Option<Vec<Carried>> {
+    /// The values, if that attempt has locked them all.
+    pub fn into_values_held_by(self, id: &AttemptId) -> Option<Vec<Carried>> {
         let held = self.locks.iter().filter(|(_, holder)| holder == id).count();
-        let is_overdue = self.values.iter().any(|value| value.is_overdue(leader_now_ms));
-        (held == self.values.len() && !is_overdue).then_some(self.values)
+        (held == self.values.len()).then_some(self.values)
     }
 
     /// What counts against [`limits::TRANSACTION_BYTES`].
@@ -150,10 +147,11 @@ impl Run<'_> {
                     header.map_or(Some(Header::default()), |header| Header::decode(&header));
                 slots[index].adopt(header.ok_or(Stop::Malformed)?, edits);
             }
-            // The lock has kept it from expiring, and only its own leader may say that it has.
-            if slots[index].header.is_overdue(self.leader_now_ms) {
-                return Ok(StepReply::Unassisted);
-            }
+        }
+        // A lock has kept it from expiring, or it has expired since its peek, perhaps before a
+        // later peek found another key gone. Only its own leader may say that it has.
+        if slots.iter().any(|slot| slot.header.is_overdue(self.leader_now_ms)) {
+            return Ok(StepReply::Unassisted);
         }
         let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
         Ok(StepReply::Evaluated { replies, missing, at })

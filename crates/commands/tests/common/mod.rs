@@ -99,6 +99,7 @@ impl Shard {
                     self.apply(self.executor.expire(&key, &self.cells).unwrap())
                 }
                 Outcome::Locked(key) => panic!("{key:?} is locked"),
+                Outcome::Lapsed => panic!("a carried value has expired"),
             }
         }
     }

@@ -152,6 +152,7 @@ impl Replica {
                 Op::BackupConfirmation(id) => marker = Some(Marker::BackupConfirmation(id)),
                 Op::Handoff { .. }
                 | Op::Age(_)
+                | Op::Expiring(_)
                 | Op::StoreReplies { .. }
                 | Op::DeleteReplies { .. } => {}
                 Op::NameVoters { .. } | Op::NameWitnesses { .. } => {}

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::{Promise, Violation};
-use crate::history::{Action, History, KeyId, Moment, OpId, Seen};
+use crate::history::{Action, History, KeyId, Moment, OpId, Seen, Step};
 
 /// A set of runs.
 type Set = u128;
@@ -79,7 +79,9 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
                     at: answer.at,
                     holder,
                     earliest_clock_ms: *answer.clocks_ms.start(),
-                    latest_clock_ms: *answer.clocks_ms.end(),
+                    latest_clock_ms: first_end_ms(history, operation)
+                        .saturating_add(answer.clock_spread_ms)
+                        .min(*answer.clocks_ms.end()),
                 }),
                 Some((_, Some(Seen::Cleared))) => None,
                 None if action.writes() => None,
@@ -95,6 +97,27 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
     }
     uses.sort_by_key(|used| used.began);
     uses
+}
+
+/// When the first of the leases ends that the operation found running. It saw all its keys at one
+/// instant, so it cannot have found another one expired that ends after that.
+fn first_end_ms(history: &History, operation: OpId) -> u64 {
+    let seen = history.acknowledged(operation).map_or(&[][..], |(_, seen)| seen);
+    let end_ms = |(step, seen): (&Step, &Seen)| {
+        let Seen::Holder(Some(holder)) = *seen else { return None };
+        let steps = &history.operations.get(holder)?.steps;
+        match steps.iter().find(|given| given.key == step.key)?.action {
+            Action::Swap { until_ms } => until_ms,
+            _ => None,
+        }
+    };
+    history.operations[operation]
+        .steps
+        .iter()
+        .zip(seen)
+        .filter_map(end_ms)
+        .min()
+        .unwrap_or(u64::MAX)
 }
 
 impl Use {

@@ -26,7 +26,7 @@ impl Story {
     }
 
     fn answer(&mut self, operation: OpId, outcome: Outcome) {
-        self.0.record_answer(self.0.operations[operation].sends[0], outcome, 50..=100);
+        self.0.record_answer(self.0.operations[operation].sends[0], outcome, 50..=100, 0);
     }
 
     fn call(&mut self, key: usize, action: Action, seen: Seen) -> OpId {

@@ -372,6 +372,12 @@ impl<'a> World<'a> {
         read(behind_ms, since_us)..=read(ahead_ms, self.env.now_us)
     }
 
+    /// How far apart any two hosts' dates may have been.
+    pub fn clock_spread_ms(&self) -> u64 {
+        let dates_ms = self.clocks_since(self.env.now_us);
+        dates_ms.end() - dates_ms.start()
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {
         let nodes = self.machines.iter().map(|machine| (Host::Node(machine.id), machine.region));
         nodes.chain(

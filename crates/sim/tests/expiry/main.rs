@@ -1,6 +1,7 @@
 //! Stories about keys' times to live, which need more than a scenario can say.
 
 mod dates;
+mod instants;
 mod replay;
 
 use onetrip_commands::{Command, Executor, Moment, Op, Reply};

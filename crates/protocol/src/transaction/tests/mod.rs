@@ -120,6 +120,10 @@ impl World {
                         Outcome::Overdue(key) => {
                             (None, self.executor.expire(&key, &self.cells).unwrap())
                         }
+                        Outcome::Lapsed => (
+                            Some(onetrip_commands::transaction::StepReply::GaveWay.encode()),
+                            Vec::new(),
+                        ),
                         Outcome::Done { reply, effects } => (Some(reply), effects),
                     };
                     apply(&mut self.cells, effects);

@@ -101,6 +101,9 @@ impl Sweeper {
         if sweep.more {
             (self.step_at_us, self.is_busy) = (now.mono_us + BUSY_GAP_US, true);
         }
+        if deadlines == Deadlines::Expiries && !sweep.expired.is_empty() {
+            shard.tail.log_expiring(core, now);
+        }
         if !sweep.effects.is_empty() {
             shard.log_removal(core, cx, &sweep.expired, sweep.effects);
         }

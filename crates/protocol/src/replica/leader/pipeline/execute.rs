@@ -49,7 +49,9 @@ impl Pipeline<'_, '_> {
         }
         self.flusher.check_may_run(self.core, self.cx, self.shard, command)?;
         let now = self.cx.now;
-        let mut now_ms = now.wall_ms.max(command.clock_ms());
+        // A write is first tried by the latest date that its replay might go by.
+        let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
+        let mut now_ms = now.wall_ms.max(replay_ms);
         let mut passable = self.transactions.passable_locks(command);
         let mut depends_on_our_clock = false;
         loop {
@@ -59,17 +61,28 @@ impl Pipeline<'_, '_> {
                     return Ok(Output { reply, effects, depends_on_our_clock });
                 }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
+                Outcome::Overdue(key) if passable.iter().any(|(locked, _)| *locked == key) => {
+                    // A locked key does not expire, so the request waits for the lock after all.
+                    passable.clear();
+                    continue;
+                }
+                Outcome::Overdue(_) | Outcome::Lapsed if now_ms > now.wall_ms => {
+                    // Only our own date expires keys. But a replay may go by the later one, so this
+                    // request must not complete by the fast path.
+                    depends_on_our_clock = !broken(Break::KeptKeyIsFast);
+                    now_ms = now.wall_ms;
+                    continue;
+                }
+                Outcome::Lapsed => {
+                    let output = Output::reply_only(StepReply::GaveWay.encode());
+                    return Ok(Output { depends_on_our_clock: true, ..output });
+                }
                 Outcome::Overdue(key) => key,
             };
-            if passable.iter().any(|(locked, _)| *locked == overdue) {
-                // A locked key does not expire, so the request must wait for the lock after all.
-                passable.clear();
-            } else if now_ms > now.wall_ms {
-                // The client's clock is ahead of ours, and only ours expires keys. But a replay may
-                // go by the client's, so this request must not complete by the fast path.
-                depends_on_our_clock = !broken(Break::KeptKeyIsFast);
-                now_ms = now.wall_ms;
-            } else if let Err(error) =
+            if self.phase.has_logged_barrier() {
+                self.shard.tail.log_expiring(self.core, now);
+            }
+            if let Err(error) =
                 self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)
             {
                 // A replay might not find the key overdue, and so not come to this error.

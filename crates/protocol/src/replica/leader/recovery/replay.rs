@@ -259,13 +259,12 @@ fn run_again(
         shard.log_skipped_copy(core, request, watermarks);
         return Replayed::Logged;
     }
-    // A request that completed met no key that was overdue by its own clock, so by that clock it
-    // meets none now. One that was sent while there was no leader must not see what had expired by
-    // then.
+    // A request that completed met no key that was overdue by this date, so it meets none now. One
+    // that was sent while there was no leader must not see what had expired by then.
     let command = &request.command;
     let now_ms = match broken(Break::ReplayByOwnClock) {
         true => cx.now.wall_ms,
-        false => command.clock_ms().min(cx.now.wall_ms),
+        false => shard.tail.replay_date_ms(command).min(cx.now.wall_ms),
     };
     // A key is still flushed here only if this request did not complete, or found it absent as it
     // will now.
@@ -298,7 +297,8 @@ fn run_again(
                 return Replayed::Stalled;
             }
             // A long script never takes the fast path, and no client sends a scan as a write.
-            Some(Outcome::Locked(_)) | None => return Replayed::Dropped,
+            // Nor has a decision completed that finds a value lapsed.
+            Some(Outcome::Locked(_) | Outcome::Lapsed) | None => return Replayed::Dropped,
         }
     }
 }

@@ -23,7 +23,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use onetrip_commands::{Effects, start_timers};
+use onetrip_commands::{Command, Effects, start_timers};
 
 use self::age::Age;
 use self::cache::Cache;
@@ -189,6 +189,23 @@ impl Tail {
             self.log(core, Op::Age(age_ms));
         }
         age_ms
+    }
+
+    /// Call this before keys are expired by today's date, unless writes are yet to be replayed.
+    pub fn log_expiring(&mut self, core: &Core, now: Now) {
+        if now.wall_ms > self.state.expired_by_ms {
+            self.log(core, Op::Expiring(now.wall_ms));
+        }
+    }
+
+    /// The latest date that a replay of `command` would go by, if the log ended here.
+    pub fn replay_date_ms(&self, command: &Command) -> u64 {
+        let expired_by_ms = self.state.expired_by_ms;
+        command.clock_ms().max(if broken(Break::ReplayBeforeLastExpiry) {
+            0
+        } else {
+            expired_by_ms
+        })
     }
 
     /// Has every replica tell `client` when it has the open entry.

@@ -137,9 +137,8 @@ pub fn grant_afresh(
     written_at: Index,
     peeked: &Bytes,
 ) {
-    let now_ms = if broken(Break::GrantOverdueValues) { 0 } else { cx.now.wall_ms };
     let values = match StepReply::decode(peeked) {
-        Some(StepReply::Seen(seen)) => seen.into_values_held_by(&id, now_ms),
+        Some(StepReply::Seen(seen)) => seen.into_values_held_by(&id),
         _ => None,
     };
     let after = (!broken(Break::GrantUncommittedValues)).then_some(written_at);
