@@ -70,6 +70,12 @@ impl Phase {
         }
     }
 
+    /// Whether the requests that wait for a leader may run, with the replays that they need.
+    pub fn may_work_off_queue(&self, core: &Core) -> bool {
+        self.may_run_requests()
+            && !matches!(self, Phase::Replaying(replay) if replay.waits_for_room(core))
+    }
+
     /// Whether recovery can go on without waiting for anything.
     pub fn has_work(&self, core: &Core) -> bool {
         match self {

@@ -93,7 +93,9 @@ impl Pipeline<'_, '_> {
     /// before it. Returns false if it can do neither.
     fn step_queue(&mut self) -> bool {
         let oldest = self.shard.parked.oldest(&Blocker::Leader);
-        let Some(work) = oldest.filter(|_| self.phase.may_run_requests()) else { return false };
+        let Some(work) = oldest.filter(|_| self.phase.may_work_off_queue(self.core)) else {
+            return false;
+        };
         if let Phase::Replaying(replay) = self.phase
             && let Some(id) = replay.needed_before(work.command())
         {

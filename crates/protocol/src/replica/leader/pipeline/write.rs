@@ -7,7 +7,7 @@ use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Step};
-use onetrip_commands::{Key, Reply, changes, token};
+use onetrip_commands::{Key, changes, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
@@ -15,6 +15,7 @@ use crate::ids::{Index, RequestId};
 use crate::message::{Advice, ClientBody, CommitRule, Position, Request, WriteResult};
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::{HomeSet, Output, Tags, Written};
+use crate::replica::leader::tail::logged_reads;
 use crate::replica::leader::transactions::FollowUp;
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
@@ -63,7 +64,7 @@ impl Pipeline<'_, '_> {
         let (request, command) = (&write.request, write.command());
         let mut output = self.execute(command, Some(request.id), mode)?;
         let depends_on_our_clock = output.depends_on_our_clock;
-        let is_cut_short =
+        let is_long_read =
             request.command.read_only && self.limit_logged_read(&mut output.reply)?;
         let follow_up =
             self.transactions.review(self.core, self.cx, self.shard, write, &mut output)?;
@@ -99,7 +100,7 @@ impl Pipeline<'_, '_> {
             passed_locks,
             follow_up,
             is_unwitnessed,
-            is_replayable: !(is_cut_short
+            is_replayable: !(is_long_read
                 || is_unwitnessed
                 || is_step_beneath_lock
                 || is_long
@@ -107,25 +108,19 @@ impl Pipeline<'_, '_> {
         })
     }
 
-    /// Keeps logged reads from crowding writes out of the log. Returns whether it has replaced the
-    /// reply by an error, which a replay would not do.
-    ///
-    /// A read that is pipelined between writes is logged with its reply, and long replies may fill
-    /// half of the log's tail. Beyond that they wait for room. But the client retries a logged read
-    /// until it commits, so a long pipeline of them could last for minutes, and is cut short.
+    /// Has a long reply wait for [room](logged_reads) in the log. But the client retries a logged
+    /// read until it commits, so a long pipeline of them could last for minutes, and is cut short.
+    /// Returns whether a replay might answer otherwise.
     fn limit_logged_read(&mut self, reply: &mut Bytes) -> Result<bool, Blocker> {
-        let settings = &self.core.settings;
-        let room_bytes = settings.tail_bytes / 2;
-        let is_long = reply.len() > settings.bounds.long_read_bytes.min(settings.tail_bytes / 4);
-        if !is_long || self.shard.tail.bytes(self.core) + reply.len() <= room_bytes {
-            return Ok(false);
+        if !logged_reads::lacks_room(self.core, &self.shard.tail, reply) {
+            return Ok(!logged_reads::is_replayed_in_full(reply));
         }
-        if reply.len() <= room_bytes
-            && self.throttles.costly.may_wait_for_room(settings, self.cx.now)
+        if reply.len() <= logged_reads::room_bytes(self.core)
+            && self.throttles.costly.may_wait_for_room(&self.core.settings, self.cx.now)
         {
             return Err(Blocker::Room);
         }
-        *reply = Reply::error("TRYAGAIN too many long reads of one key are pipelined").encode();
+        *reply = logged_reads::cut_short();
         Ok(true)
     }
 

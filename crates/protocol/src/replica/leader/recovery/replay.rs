@@ -22,7 +22,7 @@ use crate::ids::{Index, Now, Regions, RequestId, Seq};
 use crate::message::Request;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::shard::{Flusher, Output, Shard, Tags, Views, Watermarks};
-use crate::replica::leader::tail::{Tail, tokens};
+use crate::replica::leader::tail::{Tail, logged_reads, tokens};
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
 use crate::settings::FULL_MESSAGE_BYTES;
@@ -42,6 +42,9 @@ pub struct Replay {
     /// The bytes of all earlier rounds. The sender's messages grow while they drain a backlog, so
     /// rounds do too, or a narrow window would put the barrier off by a round trip for each write.
     earlier_bytes: usize,
+    /// The entry that filled the log's tail. Even replays that somebody waits for stop until it has
+    /// committed, since a short request can write a megabyte.
+    filled_at: Option<Index>,
     announce_at_us: u64,
     is_finished: bool,
 }
@@ -62,6 +65,7 @@ impl Replay {
             round_bytes: 0,
             last_round_at: None,
             earlier_bytes: 0,
+            filled_at: None,
             announce_at_us: 0,
             is_finished: false,
         }
@@ -81,9 +85,15 @@ impl Replay {
     pub fn has_work(&self, core: &Core) -> bool {
         match self.backlog.first() {
             _ if !self.is_indexed() => true,
+            _ if self.waits_for_room(core) => false,
             Some(_) => self.last_round_at.is_none_or(|index| index <= core.committed.index),
             None => !self.backlog.has_stalled(),
         }
+    }
+
+    /// Whether nothing may be replayed until the log has committed more.
+    pub fn waits_for_room(&self, core: &Core) -> bool {
+        self.filled_at.is_some_and(|index| index > core.committed.index)
     }
 
     /// Whether [`Replay::replay_in_order`] has found nothing left, so that the barrier is due.
@@ -207,6 +217,7 @@ impl Replay {
         let is_behind_stalled = self.backlog.is_stalled_on(&request.command.keys)
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);
+        let index = shard.tail.open_index(core);
         let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold) {
             // Had it completed, the log would have it before the gate was shut.
             true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
@@ -219,6 +230,10 @@ impl Replay {
         match replayed {
             Replayed::Logged => {
                 shard.tail.close_by(core, cx.now, 0);
+                // A tiny tail must not put the barrier off by a round trip for each write.
+                if shard.tail.bytes(core) >= core.settings.tail_bytes.max(FULL_MESSAGE_BYTES) {
+                    self.filled_at = Some(index);
+                }
                 self.writes += 1;
                 core.counters.recovered_writes += 1;
             }
@@ -278,7 +293,13 @@ fn run_again(
             &tokens::unpacked(core, &shard.tail, cx.store),
         );
         match outcome {
-            Some(Outcome::Done { reply, effects }) => {
+            Some(Outcome::Done { mut reply, effects }) => {
+                if command.read_only
+                    && !logged_reads::is_replayed_in_full(&reply)
+                    && logged_reads::lacks_room(core, &shard.tail, &reply)
+                {
+                    reply = logged_reads::cut_short();
+                }
                 let output = Output { effects, ..Output::reply_only(reply) };
                 shard.show_run(cx, request, None, &output);
                 shard.log_write(core, cx, request, watermarks, output);

@@ -12,6 +12,7 @@
 
 mod age;
 mod cache;
+pub mod logged_reads;
 mod overlay;
 pub mod replies;
 #[cfg(test)]
