@@ -83,9 +83,7 @@ impl Flush {
 
     /// A key that some transaction may have locked or claimed on this shard.
     pub fn locked_key(cells: &dyn Cells) -> Option<Key> {
-        transaction::ledger::list(cells)
-            .into_iter()
-            .find_map(|attempt| attempt.keys.into_iter().next())
+        transaction::ledger::any_key(cells)
     }
 
     /// Whether `attempt` is among those that a flush must wait for.

@@ -35,6 +35,8 @@ pub mod kind {
     pub const FLUSH_PROGRESS: u8 = 11;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
+    /// The number of a page of [`crate::changes::Pending`].
+    pub const PENDING: u8 = 33;
     /// A [`crate::transaction::Step`].
     pub const STEP: u8 = 8;
 }

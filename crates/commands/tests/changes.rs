@@ -4,7 +4,10 @@
 mod common;
 
 use common::Shard;
-use onetrip_commands::Reply;
+use onetrip_commands::changes::Pending;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::transaction::{AttemptId, Unfinished};
+use onetrip_commands::{Key, Reply};
 
 /// Runs each command, and expects these changes of it.
 #[track_caller]
@@ -94,4 +97,26 @@ fn expiry_shows_and_garbage_watches_and_tokens_do_not() {
     shard.now_ms = 10_000_000;
     shard.sweep();
     assert_eq!(shard.changes, ["brief expired"]);
+}
+
+#[test]
+fn a_lock_behind_a_long_ledger_is_found() {
+    let mut shard = Shard::default();
+    let locked = Key::user(b"gold");
+    // Two megabytes of attempts that have only a record, and the one with a lock in the last cell.
+    for number in 0..=255u8 {
+        let keys = Vec::from_iter((number == 255).then(|| locked.clone()));
+        let id = AttemptId::new(&[b't'; 8_000], 1, 1, number.into());
+        let bucket = postcard::to_stdvec(&[Unfinished { id, keys }][..]).unwrap();
+        shard.cells.insert(vec![0x21, number], bucket.into());
+    }
+    assert_eq!(Flush::locked_key(&shard.cells), Some(locked));
+
+    let (mut next, mut holders) = (Some(0), Vec::new());
+    while let Some(page) = next {
+        let pending = Pending::from_reply(&shard.submit(&Pending::command(page))).unwrap();
+        holders.push(pending.holders.len());
+        next = pending.next;
+    }
+    assert_eq!(holders, [0, 1]);
 }

@@ -12,11 +12,13 @@
 //! Every change gives the new value itself and no difference, so applying one twice does no harm.
 
 mod note;
+mod pending;
 mod stored;
 
 use bytes::Bytes;
 pub use note::is_note;
 pub(crate) use note::{Kind, Note};
+pub use pending::Pending;
 pub use stored::StoredKeys;
 
 use crate::Key;

@@ -40,6 +40,31 @@ pub fn list(cells: &dyn Cells) -> Vec<Unfinished> {
     all
 }
 
+/// A key that some attempt may have locked or claimed here. Unlike [`list`], it reads on past any
+/// number of attempts that have only a record.
+pub fn any_key(cells: &dyn Cells) -> Option<Key> {
+    let mut found = None;
+    cells.scan(&[LEDGER], &[LEDGER + 1], &mut |_, bucket| {
+        found = decode(bucket).into_iter().find_map(|attempt| attempt.keys.into_iter().next());
+        found.is_none()
+    });
+    found
+}
+
+/// The attempts with keys here, from the cell numbered `from` on, and the cell to go on from if the
+/// scan has ended early.
+pub fn holders(from: u8, cells: &dyn Cells) -> (Vec<AttemptId>, Option<u8>) {
+    let (mut holders, mut bytes, mut next) = (Vec::new(), 0, None);
+    cells.scan(&[LEDGER, from], &[LEDGER + 1], &mut |cell, bucket| {
+        let holding = decode(bucket).into_iter().filter(|attempt| !attempt.keys.is_empty());
+        holders.extend(holding.map(|attempt| attempt.id));
+        bytes += bucket.len();
+        next = cell[1].checked_add(1).filter(|_| bytes >= SCAN_BYTES);
+        next.is_none()
+    });
+    (holders, next)
+}
+
 fn bucket_cell(id: &AttemptId) -> Cell {
     vec![LEDGER, id.name().iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte))]
 }

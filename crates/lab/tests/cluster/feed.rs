@@ -370,3 +370,17 @@ fn a_cursor_passes_no_change_that_a_dead_consumer_left_unused() {
     assert!(!tool.wait().unwrap().success());
     assert_eq!(read(&cluster, node, &dying).len(), 3);
 }
+
+#[test]
+fn the_cursor_for_now_is_behind_all_of_an_acknowledged_flush() {
+    let cluster = TestCluster::on("single-node");
+    let (node, copy) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    for batch in 0..20 {
+        let keys: Vec<_> = (0..2_000).map(|key| format!("{{a}}{batch}:{key}")).collect();
+        let words = ["MSET"].into_iter().chain(keys.iter().flat_map(|key| [key, "1"]));
+        assert!(cluster.insist(node, &Vec::from_iter(words)).is_ok());
+    }
+    read(&cluster, node, &copy);
+    assert!(cluster.insist(node, &["FLUSHDB", "ASYNC"]).is_ok());
+    assert_eq!(read(&cluster, node, &copy).len(), 40_000);
+}

@@ -2,16 +2,17 @@
 //! begins later.
 //!
 //! A replica's commit index will not do. A write on the fast path is acknowledged before it is
-//! committed, and a transaction before its other shards have written their part. So this waits for
-//! the transactions that hold locks, and then has each leader commit an entry, the *fence*, behind
-//! all that it has run.
+//! committed, a transaction before its other shards have written their part, and a flush before its
+//! keys are deleted. So this waits for the transactions that hold locks and for flushes, and then
+//! has each leader commit an entry, the *fence*, behind all that it has run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onetrip_client::Client;
 use onetrip_commands::Reply;
-use onetrip_commands::transaction::{AttemptId, Step, StepReply};
+use onetrip_commands::changes::Pending;
+use onetrip_commands::transaction::AttemptId;
 use onetrip_protocol::ids::{Index, ShardId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -32,41 +33,45 @@ pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
         while !feed.retention.note_use(server).await {
             sleep(TRY_EVERY).await;
         }
-        let scans =
-            (0..client.map().shards()).map(|shard| outlast_transactions(client.clone(), shard));
+        let scans = (0..client.map().shards()).map(|shard| outlast_pending(client.clone(), shard));
         JoinSet::from_iter(scans).join_all().await;
         fence_all(server, &Vec::from_iter(0..client.map().shards())).await
     };
     match timeout(KEEP_TRYING, find).await {
         Ok(indexes) => Ok(Cursor::new(client.map().cluster, indexes)),
         Err(_) => Err(Reply::error(
-            "TRYAGAIN some shard has no leader, is overloaded, or does not hear this node; see \
-             `onetrip status`",
+            "TRYAGAIN some shard has no leader, is overloaded, is being flushed or restored, or \
+             does not hear this node; see `onetrip status`",
         )),
     }
 }
 
-/// Returns once the transactions that have keys in the shard now have committed their release.
-async fn outlast_transactions(client: Client, shard: ShardId) {
-    let mut awaited: Option<BTreeSet<AttemptId>> = None;
+/// Returns once the shard has committed all the deletions of its flush, and the releases of the
+/// transactions that have keys in it now.
+async fn outlast_pending(client: Client, shard: ShardId) {
+    let (mut awaited, mut awaits_flush) = (None::<BTreeSet<AttemptId>>, true);
     loop {
-        // A read with no keys is answered only once all that it has seen is committed.
-        let scan = client.submit_to_shard(shard, Step::ScanLedger.on(Vec::new(), 0)).await;
-        if let Some(StepReply::Unfinished(all)) =
-            scan.ok().and_then(|done| StepReply::decode(&done.reply))
-        {
-            let holding = all
-                .into_iter()
-                .filter(|attempt| !attempt.keys.is_empty())
-                .map(|attempt| attempt.id);
-            let left = holding
-                .filter(|id| awaited.as_ref().is_none_or(|awaited| awaited.contains(id)))
-                .collect();
-            if awaited.insert(left).is_empty() {
+        if let Some((is_flushing, mut holders)) = pending(&client, shard).await {
+            holders.retain(|id| awaited.as_ref().is_none_or(|awaited| awaited.contains(id)));
+            awaits_flush &= is_flushing;
+            if awaited.insert(holders).is_empty() && !awaits_flush {
                 return;
             }
         }
         sleep(TRY_EVERY).await;
+    }
+}
+
+/// Whether the shard is being flushed, and the attempts that have keys there.
+async fn pending(client: &Client, shard: ShardId) -> Option<(bool, BTreeSet<AttemptId>)> {
+    let (mut page, mut holders) = (0, BTreeSet::new());
+    loop {
+        // A read with no keys is answered only once all that it has seen is committed.
+        let done = client.submit_to_shard(shard, Pending::command(page)).await.ok()?;
+        let pending = Pending::from_reply(&Reply::decode(&done.reply))?;
+        holders.extend(pending.holders);
+        let Some(next) = pending.next else { return Some((pending.is_flushing, holders)) };
+        page = next;
     }
 }
 
