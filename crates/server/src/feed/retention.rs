@@ -5,7 +5,7 @@
 //! nothing.
 //!
 //! A consumer may come back to any node, after any minority of regions is lost. So before a cursor
-//! is given out, a majority of each shard's voters save until when the feed counts as in use. That
+//! is given out, a majority of each shard's voters save for how long the feed counts as in use. That
 //! time also travels with each snapshot, and nodes repeat it for those that were away.
 //!
 //! While it is in use, the log is kept for the retention time, as far as that fits in its bytes and
@@ -16,21 +16,22 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Index, Regions, majority};
 use onetrip_protocol::node::Phase;
 use onetrip_storage::{Disk, Holds};
+use parking_lot::Mutex;
 
 use crate::config::RetentionSettings;
 use crate::node::{Answer, NodeMessage, Question, Server, ask_all};
 
-const SAVED_AS: &str = "feed-in-use-until";
+const SAVED_AS: &str = "feed-in-use-for-ms";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 /// The feed counts as in use for one part in this many longer than it must, so that the nodes need
 /// seldom be asked again.
-const SPARE_SHARE: u64 = 8;
+const SPARE_SHARE: u32 = 8;
 /// The log is given up in about this many steps.
 const STEPS: u32 = 128;
 /// An entry counts for at least this much, which bounds the memory of the log's index to a
@@ -40,7 +41,7 @@ const LEAST_ENTRY_BYTES: u64 = 1 << 10;
 pub struct Retention {
     settings: RetentionSettings,
     /// A majority of each shard's voters have told this node that they keep their logs until then.
-    assured_until_ms: AtomicU64,
+    assured_until: Mutex<Instant>,
     /// How far back the log is being kept.
     reach_ms: AtomicU64,
 }
@@ -49,16 +50,12 @@ impl Retention {
     /// A cursor is about to be given out. True if a majority of each shard's voters will keep their
     /// logs for the retention time from now. It seldom has to ask them.
     pub async fn note_use(&self, server: &Server) -> bool {
-        let time_ms = self.settings.time.as_millis() as u64;
-        let needed_ms = wall_ms() + time_ms;
-        if time_ms == 0 || self.assured_until_ms.load(Relaxed) >= needed_ms {
+        let (time, asked) = (self.settings.time, Instant::now());
+        if time.is_zero() || *self.assured_until.lock() >= asked + time {
             return true;
         }
-        // A time that was asked for before may be saved by now, even on a slow disk.
-        let asked_ms = server.shards.feed_use().until_ms();
-        let until_ms =
-            if asked_ms >= needed_ms { asked_ms } else { needed_ms + time_ms / SPARE_SHARE };
-        let answers = ask_all(server, Question::KeepLog { until_ms }).await;
+        let time = time + time / SPARE_SHARE;
+        let answers = ask_all(server, Question::KeepLog(time)).await;
         let Some(map) = server.node_state().map.clone() else { return false };
         let mut keepers = vec![Regions::NONE; map.shards().into()];
         for (node, answer) in answers {
@@ -69,7 +66,8 @@ impl Retention {
         }
         let is_assured = keepers.iter().all(|regions| regions.len() >= majority(map.regions.len()));
         if is_assured {
-            self.assured_until_ms.fetch_max(until_ms, Relaxed);
+            let mut assured_until = self.assured_until.lock();
+            *assured_until = (asked + time).max(*assured_until);
         }
         is_assured
     }
@@ -92,29 +90,36 @@ impl Retention {
     /// must be called before any replica runs.
     pub fn start(server: Arc<Server>) -> std::io::Result<Arc<Retention>> {
         let settings = server.config.feed_retention(&server.resources, server.disk.total_bytes());
-        let retention =
-            Arc::new(Retention { settings, assured_until_ms: 0.into(), reach_ms: 0.into() });
+        let retention = Arc::new(Retention {
+            settings,
+            assured_until: Instant::now().into(),
+            reach_ms: 0.into(),
+        });
         let saved = server.disk.get(SAVED_AS).and_then(|saved| saved.try_into().ok());
-        let saved_ms = saved.map_or(0, u64::from_le_bytes);
-        let timeline = (wall_ms() < saved_ms).then(|| Timeline::of_log(&server.disk));
+        // Nothing that can be trusted says how much of that time has passed, so none has.
+        let left = Duration::from_millis(saved.map_or(0, u64::from_le_bytes));
+        let timeline = (!left.is_zero()).then(|| Timeline::of_log(&server.disk));
         hold_log(&server, timeline.as_ref());
-        server.shards.feed_use().confirm(saved_ms);
+        let saved = Instant::now() + left;
+        server.shards.feed_use().confirm(saved);
         let shared = retention.clone();
-        let run = move || shared.run(&server, timeline, saved_ms);
+        let run = move || shared.run(&server, timeline, saved);
         thread::Builder::new().name("feed-retention".into()).spawn(run).map(|_| retention)
     }
 
     /// `timeline` is present while the log is being kept.
-    fn run(&self, server: &Server, mut timeline: Option<Timeline>, mut saved_ms: u64) {
+    fn run(&self, server: &Server, mut timeline: Option<Timeline>, mut saved: Instant) {
         let feed_use = server.shards.feed_use();
-        let (mut until_ms, mut announced) = (saved_ms, Instant::now());
+        let (mut until, mut announced) = (saved, Instant::now());
+        let mut is_saved_as_in_use = timeline.is_some();
         loop {
-            until_ms = feed_use.wait_for_extension(until_ms, LOOK_EVERY);
+            until = feed_use.wait_for_extension(until, LOOK_EVERY);
             // A write to the log would make a disk that is empty or old look less so.
             if server.node_state().phase != Phase::Running {
                 continue;
             }
-            let is_in_use = wall_ms() < until_ms;
+            let left = until.saturating_duration_since(Instant::now());
+            let is_in_use = !left.is_zero();
             if is_in_use && server.disk.has_room_beside_store() {
                 let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk));
                 timeline.add(timeline.sample(server), self.settings);
@@ -127,14 +132,16 @@ impl Retention {
 
             // The log takes its changes in order, so the holds are in force once this is saved. A
             // failure has raised the disk's alarm.
-            if until_ms > saved_ms && server.disk.put(SAVED_AS, &until_ms.to_le_bytes()).is_ok() {
-                saved_ms = until_ms;
-                feed_use.confirm(saved_ms);
+            if (until > saved || is_saved_as_in_use != is_in_use)
+                && server.disk.put(SAVED_AS, &(left.as_millis() as u64).to_le_bytes()).is_ok()
+            {
+                (saved, is_saved_as_in_use) = (until, is_in_use);
+                feed_use.confirm(saved);
             }
             if is_in_use && announced.elapsed() >= ANNOUNCE_EVERY {
                 announced = Instant::now();
                 for &node in server.node_state().up.iter().filter(|&&node| node != server.id) {
-                    server.send(node, &NodeMessage::FeedInUse { until_ms });
+                    server.send(node, &NodeMessage::FeedInUse(feed_use.left()));
                 }
             }
         }
@@ -220,10 +227,6 @@ impl Timeline {
             .map(|shard| (shard, oldest.get(&shard).copied().unwrap_or(0)))
             .collect()
     }
-}
-
-fn wall_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 #[cfg(test)]

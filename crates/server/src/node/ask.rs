@@ -30,9 +30,7 @@ impl Question {
             }
             Question::TrustDisk => Answer::TrustedDisk(server.trust_disk().await),
             Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),
-            Question::KeepLog { until_ms } => {
-                Answer::KeepsLog(server.shards.keep_log_until(until_ms).await)
-            }
+            Question::KeepLog(time) => Answer::KeepsLog(server.shards.keep_log_for(time).await),
             Question::Backup(question) => {
                 Answer::Backup(server.shards.answer_backup(question).await)
             }

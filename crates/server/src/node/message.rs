@@ -1,5 +1,7 @@
 //! What nodes say to each other outside the replication of a shard.
 
+use std::time::Duration;
+
 use onetrip_gateway::RedisAddress;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::node::Heartbeat;
@@ -16,10 +18,8 @@ pub enum NodeMessage {
     Answer(u64, Answer),
     /// The sender, which is in the same region, serves Redis clients here.
     Serving(RedisAddress),
-    /// The change feed may have consumers until then, by the wall clock.
-    FeedInUse {
-        until_ms: u64,
-    },
+    /// The change feed may have consumers for this long.
+    FeedInUse(Duration),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -45,10 +45,8 @@ pub enum Question {
     /// Has the leaders of these shards commit an entry behind all that they have run, for the
     /// change feed.
     Fence(Vec<ShardId>),
-    /// Has the node keep its log for the change feed until then, by the wall clock.
-    KeepLog {
-        until_ms: u64,
-    },
+    /// Has the node keep its log for the change feed for this long.
+    KeepLog(Duration),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

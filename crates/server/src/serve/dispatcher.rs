@@ -38,7 +38,7 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
-            Ok(NodeMessage::FeedInUse { until_ms }) => server.shards.feed_use().extend(until_ms),
+            Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
         }
     }

@@ -60,10 +60,10 @@ impl Shards {
         &self.host.feed_use
     }
 
-    /// Has this node keep its log until then. Returns the shards of which it is a voter, or none if
-    /// its disk has not confirmed that in time.
-    pub async fn keep_log_until(&self, until_ms: u64) -> Vec<ShardId> {
-        if timeout(COMMIT_WITHIN, self.feed_use().extend_durably(until_ms)).await.is_err() {
+    /// Has this node keep its log for that long. Returns the shards of which it is a voter, or none
+    /// if its disk has not confirmed that in time.
+    pub async fn keep_log_for(&self, time: Duration) -> Vec<ShardId> {
+        if timeout(COMMIT_WITHIN, self.feed_use().extend_durably(time)).await.is_err() {
             return Vec::new();
         }
         let voters = self.statuses().into_iter().filter(|replica| replica.status.is_voter);

@@ -4,51 +4,79 @@
 //! log and saving the time, and it then confirms it. Whoever is about to rely on the log being kept
 //! waits for that: a time that is only in memory stops no compaction, and a restart forgets it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-/// Both times are by the wall clock, since nodes share them and they outlive a restart. Both only
-/// rise.
-#[derive(Default)]
+/// Another node's word is late by the time that it took to come. If nodes took it as it is, they
+/// would extend each other's times for ever.
+const HEARSAY_MARGIN: Duration = Duration::from_secs(2);
+
+/// Both times only rise. They are by the monotonic clock, and other nodes and the disk are told
+/// only how long is left, so that no node's date matters.
 pub struct FeedUse {
-    until_ms: Mutex<u64>,
+    until: Mutex<Instant>,
     extended: Condvar,
-    /// Invariant: at most `until_ms`.
-    confirmed_until_ms: watch::Sender<u64>,
+    /// Invariant: at most `until`.
+    confirmed_until: watch::Sender<Instant>,
+}
+
+impl Default for FeedUse {
+    fn default() -> FeedUse {
+        let now = Instant::now();
+        FeedUse {
+            until: now.into(),
+            extended: Condvar::new(),
+            confirmed_until: watch::Sender::new(now),
+        }
+    }
 }
 
 impl FeedUse {
-    pub fn until_ms(&self) -> u64 {
-        *self.until_ms.lock()
+    pub fn left(&self) -> Duration {
+        self.until.lock().saturating_duration_since(Instant::now())
     }
 
-    pub fn extend(&self, until_ms: u64) {
-        let mut current_ms = self.until_ms.lock();
-        if *current_ms < until_ms {
-            *current_ms = until_ms;
-            self.extended.notify_one();
+    /// Another node has this long left.
+    pub fn hear(&self, left: Duration) {
+        if left > self.left() + HEARSAY_MARGIN {
+            self.extend(Instant::now() + left);
         }
     }
 
-    /// Returns once the log is held until then, and would be after a restart too.
-    pub async fn extend_durably(&self, until_ms: u64) {
-        self.extend(until_ms);
-        let mut confirmed = self.confirmed_until_ms.subscribe();
-        confirmed.wait_for(|&ms| ms >= until_ms).await.expect("we have the sender");
+    /// Returns once the log is held for `time` from now, and would be after a restart too. It asks
+    /// for a little more, so that a repeat finds its time saved even if the disk is slow.
+    pub async fn extend_durably(&self, time: Duration) {
+        if time.is_zero() {
+            return;
+        }
+        let needed = Instant::now() + time;
+        if *self.until.lock() < needed {
+            self.extend(needed + time / 16);
+        }
+        let mut confirmed = self.confirmed_until.subscribe();
+        confirmed.wait_for(|&until| until >= needed).await.expect("we have the sender");
     }
 
-    /// Blocks until the time is beyond `seen_ms`, or for `timeout`. Returns the time.
-    pub fn wait_for_extension(&self, seen_ms: u64, timeout: Duration) -> u64 {
-        let mut until_ms = self.until_ms.lock();
-        self.extended.wait_while_for(&mut until_ms, |until_ms| *until_ms <= seen_ms, timeout);
-        *until_ms
+    /// Blocks until the time is beyond `seen`, or for `timeout`. Returns the time.
+    pub fn wait_for_extension(&self, seen: Instant, timeout: Duration) -> Instant {
+        let mut until = self.until.lock();
+        self.extended.wait_while_for(&mut until, |until| *until <= seen, timeout);
+        *until
     }
 
     /// The log is held for this time, which is on the disk.
-    pub fn confirm(&self, until_ms: u64) {
-        self.extend(until_ms);
-        self.confirmed_until_ms.send_replace(until_ms);
+    pub fn confirm(&self, until: Instant) {
+        self.extend(until);
+        self.confirmed_until.send_replace(until);
+    }
+
+    fn extend(&self, until: Instant) {
+        let mut current = self.until.lock();
+        if *current < until {
+            *current = until;
+            self.extended.notify_one();
+        }
     }
 }

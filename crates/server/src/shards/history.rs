@@ -81,7 +81,7 @@ pub async fn send(
     (shard, cells): (ShardId, CellsId),
     last: Index,
 ) -> Result<()> {
-    stream.send(&codec::encode(&host.feed_use.until_ms())).await?;
+    stream.send(&codec::encode(&host.feed_use.left())).await?;
     if let Some(sent) = host.history.begin_sending(shard) {
         let mut has_begun = false;
         while let from = sent.load(Relaxed) + 1
