@@ -2,10 +2,14 @@
 //! and by `onetrip-lab check`; these show that it does, on real disks and sockets.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use onetrip_lab::process::binary;
 use onetrip_lab::{Fault, UpOptions};
+use rand::prelude::*;
 
 use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
@@ -62,6 +66,70 @@ fn an_idle_node_notices_that_its_disk_hangs() {
     eventually("it says why not", || {
         get(&cluster, name, "/readyz").contains("stalled").then_some(())
     });
+}
+
+#[test]
+fn a_second_signal_ends_a_node_whose_disk_hangs() {
+    let mut cluster = TestCluster::with(|options| {
+        UpOptions { topology: Some("single-node".into()), ..options }.set("memory_mb", 128)
+    });
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.expect_to_end(&[&node.name]);
+    // It needs something to flush as it stops.
+    for key in 0..8 {
+        assert!(
+            cluster.insist(&node.name, &["SET", &key.to_string(), &"x".repeat(500_000)]).is_ok()
+        );
+    }
+    cluster.apply(Fault::hang_disk([&node.name]));
+    let pid = node.pid.unwrap();
+    // SAFETY: `kill` has no preconditions.
+    let signal = || unsafe { libc::kill(pid as i32, libc::SIGTERM) };
+    let has_workers = || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let mut names = threads.flat_map(|thread| fs::read_to_string(thread.path().join("comm")));
+        names.any(|name| name.starts_with("shard-"))
+    };
+    assert!(has_workers());
+    signal();
+    eventually("it has only its store left to close", || (!has_workers()).then_some(()));
+    signal();
+    eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
+}
+
+#[test]
+fn the_tool_gets_past_a_first_address_that_never_answers() {
+    let cluster = TestCluster::on("single-node");
+    let paused = TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = format!("{},{}", paused.local_addr().unwrap(), cluster.node(&cluster.names()[0]).resp);
+    eventually("the second address is asked", || {
+        let mut tool = Command::new(binary("onetrip").unwrap());
+        tool.args(["status", "--at", &at]).output().unwrap().status.success().then_some(())
+    });
+}
+
+/// The node hashes about a megabyte a second, so its shard outlasts the tool's patience.
+#[test]
+fn verify_waits_for_a_shard_that_is_slow_to_hash() {
+    let cluster = TestCluster::with(|options| {
+        UpOptions { topology: Some("single-node".into()), ..options }.set("shards", 1)
+    });
+    let (node, library) = (&cluster.names()[0], cluster.dir().join("slow_digests.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/slow_digests.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library);
+    assert!(compiler.status().unwrap().success());
+    let mut rng = StdRng::seed_from_u64(1);
+    for key in 0..60 {
+        let value: String = (0..250_000).map(|_| rng.random_range('!'..='~')).collect();
+        assert!(cluster.insist(node, &["SET", &key.to_string(), &value]).is_ok());
+    }
+    cluster.apply(Fault::term([node]));
+    let env = vec![format!("LD_PRELOAD={}", library.display())];
+    cluster.apply(Fault::Start { nodes: vec![node.clone()], env });
+    cluster.wait_until("the node is back", |status| status.is_whole());
+    let verdict = cluster.onetrip(node, &["verify", "--patience", "10"]).unwrap();
+    assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stdout));
 }
 
 #[test]

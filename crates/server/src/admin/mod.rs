@@ -6,6 +6,7 @@
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
 //! | `TRUST-DISKS [name...]` | Ends the nodes' wait for peers, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
+//! | `HASHING id` | A number that changes while any node is getting on with those hashes. |
 //! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
 //! | `NODE REPLACE old name address` | The same. |
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
@@ -90,6 +91,12 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
                     |answer| if let Answer::Digests(all) = answer { all } else { Vec::new() },
                 );
             json(&digests.collect::<Vec<_>>())
+        }
+        ("HASHING", [id]) => {
+            let id = id.parse().context("the id must be a number")?;
+            let answers = ask_all(server, Question::Hashing(id)).await.into_values();
+            let progress = |answer| if let Answer::Hashing(chunks) = answer { chunks } else { 0 };
+            json(&answers.map(progress).sum::<u64>())
         }
         ("NODE", [action, rest @ ..]) => {
             let version = membership::change_map(server, parse_change(action, rest)?).await?;

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -42,6 +43,9 @@ pub struct Target {
     /// Connects with TLS, and trusts the authority in this file
     #[arg(long, value_name = "FILE", env = "ONETRIP_TLS_CA", global = true)]
     tls_ca: Option<PathBuf>,
+    /// The place in `at` of the address that worked last.
+    #[arg(skip)]
+    working: AtomicUsize,
 }
 
 pub struct Connection {
@@ -64,17 +68,25 @@ impl std::error::Error for Rejection {}
 impl Target {
     /// If none works, the error is that of the last.
     pub fn connect(&self) -> anyhow::Result<Connection> {
-        self.connect_from(0)
+        self.connect_from(self.working.load(Relaxed))
     }
 
     /// As [`Target::connect`], but that many addresses are moved from the front of the list to its
     /// end.
     pub fn connect_from(&self, skipped: usize) -> anyhow::Result<Connection> {
-        let count = self.at.split(',').count();
-        let mut addresses =
-            self.at.split(',').map(str::trim).cycle().skip(skipped % count).take(count);
-        let first = self.connect_to(addresses.next().unwrap_or_default());
-        addresses.fold(first, |outcome, at| outcome.or_else(|_| self.connect_to(at)))
+        let addresses: Vec<_> = self.at.split(',').map(str::trim).collect();
+        let connect = |place: usize| {
+            let at = addresses[place % addresses.len()];
+            // The kernel accepts connections for a node that is paused. A login would show that.
+            // One that is starting answers only once on a connection, so this needs its own.
+            if addresses.len() > 1 && self.password()?.is_none() {
+                let answer = self.connect_to(at)?.exchange(&["PING"], POLL_WITHIN);
+                answer.with_context(|| format!("{at} does not answer"))?;
+            }
+            self.connect_to(at).inspect(|_| self.working.store(place % addresses.len(), Relaxed))
+        };
+        let others = skipped + 1..skipped + addresses.len();
+        others.fold(connect(skipped), |outcome, place| outcome.or_else(|_| connect(place)))
     }
 
     fn connect_to(&self, at: &str) -> anyhow::Result<Connection> {

@@ -17,8 +17,9 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 /// election.
 const ABSENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica that restarts or takes a snapshot skips the entry, so after this long without news a
-/// new one is logged. It doubles each time, since silence may also mean that there is much to hash.
+/// new one is logged. It doubles each time, so that the retries end.
 const FIRST_RETRY: Duration = Duration::from_secs(8);
+const ASK_PROGRESS_AFTER: Duration = Duration::from_secs(1);
 /// A log that has entries to commit, and commits none for this long, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// With no news for this long, the operator is told what is missing.
@@ -28,7 +29,7 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// Gives up when no replica has finished hashing for this long
+    /// Gives up when no replica has got on with its hashing for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience: u64,
 }
@@ -55,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
     let (mut id, mut most_answers, mut retry_after) = (rand::random::<u64>(), 0, FIRST_RETRY);
     let (mut last_news, mut last_retry) = (Instant::now(), Instant::now());
     let (mut stalls, mut last_explained) = (Stalls::default(), Instant::now());
+    let mut progress = 0;
     loop {
         let words: Vec<String> = ["DIGESTS".into(), id.to_string()]
             .into_iter()
@@ -66,6 +68,13 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
             most_answers = digests.len();
             last_retry = Instant::now();
             last_news = if retry_after == FIRST_RETRY { last_retry } else { last_news };
+        }
+        // A large shard takes minutes, and asking again would only queue more work behind it.
+        if last_retry.elapsed() > ASK_PROGRESS_AFTER {
+            let now: u64 = connection.poll(&["HASHING", &id.to_string()])?;
+            if std::mem::replace(&mut progress, now) != now && now > 0 {
+                (last_news, last_retry) = (Instant::now(), Instant::now());
+            }
         }
         let before = open.len();
         open.retain(|&shard| {

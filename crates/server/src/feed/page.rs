@@ -4,6 +4,9 @@
 //! shard's thread only hands over references to them. Older entries are read from the disk, by the
 //! feed's own threads.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use onetrip_commands::changes::{self, Change};
 use onetrip_protocol::ids::Index;
@@ -68,7 +71,7 @@ impl PageRequest {
             |wanted: &Wanted| server.shards.recent_entries(wanted.shard, wanted.after, share_bytes);
         let asked: Vec<_> = self.wanted.iter().map(ask).collect();
         // All reads of the disk are under way before any is waited for.
-        let mut finding = Vec::new();
+        let (mut finding, budget) = (Vec::new(), Arc::new(DiskBudget::new(self.bytes)));
         for (&wanted, recent) in self.wanted.iter().zip(asked) {
             let (done, found) = oneshot::channel::<Found>();
             finding.push(found);
@@ -85,10 +88,11 @@ impl PageRequest {
                 _ = done.send(Ok((recent.data, last)));
                 continue;
             }
-            let disk = server.disk.clone();
+            let (disk, budget) = (server.disk.clone(), budget.clone());
             feed.threads.run(move |_| {
                 if !done.is_closed() {
-                    _ = done.send(read_disk(&disk, recent.cells, wanted, last, share_bytes));
+                    let read = || read_disk(&disk, recent.cells, wanted, last, share_bytes);
+                    _ = done.send(budget.spend(last, read));
                 }
             });
         }
@@ -136,6 +140,28 @@ impl PageRequest {
     }
 }
 
+/// What one page may take from the disk. A read gives at least one entry, which may be far more
+/// than its shard's share, so the shards that come after a page's worth wait for the next page.
+struct DiskBudget {
+    most_bytes: usize,
+    spent_bytes: AtomicUsize,
+}
+
+impl DiskBudget {
+    fn new(most_bytes: usize) -> DiskBudget {
+        DiskBudget { most_bytes, spent_bytes: 0.into() }
+    }
+
+    fn spend(&self, last: Index, read: impl FnOnce() -> Found) -> Found {
+        if self.spent_bytes.load(Relaxed) >= self.most_bytes {
+            return Ok((Vec::new(), last));
+        }
+        read().inspect(|(data, _)| {
+            self.spent_bytes.fetch_add(data.iter().map(Bytes::len).sum(), Relaxed);
+        })
+    }
+}
+
 fn read_disk(disk: &Disk, cells: CellsId, wanted: Wanted, last: Index, max_bytes: usize) -> Found {
     let until = last.min(wanted.after + MOST_ENTRIES_FROM_DISK) + 1;
     match disk.read_log((wanted.shard, cells), (wanted.after + 1, until), max_bytes as u64) {
@@ -146,5 +172,19 @@ fn read_disk(disk: &Disk, cells: CellsId, wanted: Wanted, last: Index, max_bytes
         Ok(LogPage::Compacted { .. }) => Err(Progress::Compacted),
         // A failure has raised the disk's alarm.
         Ok(LogPage::Absent) | Err(_) => Err(Progress::Unable),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_does_not_load_a_large_entry_of_every_shard() {
+        let (budget, entry) = (DiskBudget::new(4 << 20), Bytes::from(vec![0; 3 << 20]));
+        let found = (0..64).map(|_| budget.spend(9, || Ok((vec![entry.clone()], 9))).ok().unwrap());
+        let (entries, lasts): (Vec<_>, Vec<_>) = found.unzip();
+        assert_eq!(entries.concat().len(), 2);
+        assert_eq!(lasts, [9; 64], "the others must still say that they have more");
     }
 }

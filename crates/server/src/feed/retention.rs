@@ -5,8 +5,8 @@
 //! nothing.
 //!
 //! A consumer may come back to any node, after any minority of regions is lost. So before a cursor
-//! is given out, a majority of each shard's voters save for how long the feed counts as in use. That
-//! time also travels with each snapshot, and nodes repeat it for those that were away.
+//! is given out, a majority of each shard's voters save for how long the feed counts as in use.
+//! That time also travels with each snapshot, and nodes repeat it for those that were away.
 //!
 //! While it is in use, the log is kept for the retention time, as far as that fits in its bytes and
 //! the disk has room. None of this bears on what a consumer is given: entries that are gone are an

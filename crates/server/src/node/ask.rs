@@ -28,6 +28,7 @@ impl Question {
                 start.iter().for_each(|&shard| server.shards.request_digest(shard, id));
                 Answer::Digests(DigestReport::all_of(server, id))
             }
+            Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
             Question::TrustDisk => Answer::TrustedDisk(server.trust_disk().await),
             Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),
             Question::KeepLog(time) => Answer::KeepsLog(server.shards.keep_log_for(time).await),

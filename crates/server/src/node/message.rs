@@ -47,6 +47,8 @@ pub enum Question {
     Fence(Vec<ShardId>),
     /// Has the node keep its log for the change feed for this long.
     KeepLog(Duration),
+    /// How far the node has got with the digests of this id.
+    Hashing(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub enum Answer {
     Fences(Vec<(ShardId, Index)>),
     /// The shards whose logs the node has, and will keep.
     KeepsLog(Vec<ShardId>),
+    Hashing(u64),
 }
 
 /// Asks one node for the changes in some of its shards.

@@ -68,20 +68,16 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut told_to_stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    shutdown::end_at_second_signal()?;
     let (server, gateway) = tokio::select! {
         started = start(config) => started?,
         () = told_to_stop() => return Ok(()),
     };
     told_to_stop().await;
     tracing::info!("handing off before stopping; a second signal stops at once");
-    let leave = async {
-        shutdown::hand_off(&server).await;
-        gateway.drain().await;
-    };
-    tokio::select! {
-        () = leave => server.shards.stop(),
-        () = told_to_stop() => {}
-    }
+    shutdown::hand_off(&server).await;
+    gateway.drain().await;
+    server.shards.stop();
     Ok(())
 }
 

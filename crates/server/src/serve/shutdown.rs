@@ -6,7 +6,9 @@
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Regions, majority};
+use tokio::signal::unix::{SignalKind, signal};
 
+use super::fail_stop::exit_now;
 use crate::node::{Event, Server};
 
 /// Beyond this, stopping at the cost of an election is better than not stopping.
@@ -14,6 +16,23 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
+
+/// It has a thread of its own, since the main one waits for the disk as it opens and closes it.
+pub fn end_at_second_signal() -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _inside = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    let wait = async move {
+        for _ in 0..2 {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        }
+        exit_now(0)
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(move || runtime.block_on(wait))?;
+    Ok(())
+}
 
 /// Tells the cluster that this node is going, and waits until it leads and witnesses nothing.
 pub async fn hand_off(server: &Server) {

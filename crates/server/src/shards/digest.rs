@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_storage::{Frozen, StorageError};
@@ -26,6 +27,9 @@ pub struct Digests {
     /// Newest first.
     recent: Mutex<VecDeque<(ShardId, u64, Digest)>>,
     bound: usize,
+    /// The id of each hash that is waiting or under way.
+    unfinished: Mutex<Vec<u64>>,
+    chunks_hashed: AtomicU64,
 }
 
 impl Digests {
@@ -34,6 +38,8 @@ impl Digests {
             pool: Pool::new("digest", 2),
             recent: Mutex::default(),
             bound: KEPT_A_SHARD * usize::from(shards),
+            unfinished: Mutex::default(),
+            chunks_hashed: 0.into(),
         }
     }
 
@@ -45,27 +51,38 @@ impl Digests {
             .map(|found| found.2)
     }
 
+    /// A number that changes for as long as this node is getting on with hashes for `id`.
+    pub fn progress(&self, id: u64) -> u64 {
+        if self.unfinished.lock().contains(&id) { self.chunks_hashed.load(Relaxed) } else { 0 }
+    }
+
     /// If too many are waiting it does nothing, and `verify` says that it could not compare them
     /// all.
     pub fn compute(self: Arc<Digests>, shard: ShardId, id: u64, index: Index, cells: Frozen) {
         if self.pool.waiting() >= self.bound {
             return;
         }
+        self.unfinished.lock().push(id);
         let digests = self.clone();
         self.pool.run(move |()| {
             // A failed read has raised the disk's alarm.
-            let Ok(digest) = hash(index, cells) else { return };
-            let mut recent = digests.recent.lock();
-            recent.push_front((shard, id, digest));
-            recent.truncate(digests.bound);
+            if let Ok(digest) = hash(index, cells, &digests.chunks_hashed) {
+                let mut recent = digests.recent.lock();
+                recent.push_front((shard, id, digest));
+                recent.truncate(digests.bound);
+            }
+            let mut unfinished = digests.unfinished.lock();
+            let place = unfinished.iter().position(|&other| other == id);
+            unfinished.swap_remove(place.expect("it was added above"));
         });
     }
 }
 
-fn hash(index: Index, cells: Frozen) -> Result<Digest, StorageError> {
+fn hash(index: Index, cells: Frozen, chunks_hashed: &AtomicU64) -> Result<Digest, StorageError> {
     let (mut reader, mut cells) = (Reader::new(cells), 0);
     while let Some(chunk) = reader.next_chunk()? {
         cells += chunk.cells;
+        chunks_hashed.fetch_add(1, Relaxed);
     }
     Ok(Digest { index, hash: reader.hash(), cells })
 }

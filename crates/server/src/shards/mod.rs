@@ -230,6 +230,11 @@ impl Shards {
         self.host.digests.get(shard, id)
     }
 
+    /// See [`Digests::progress`].
+    pub fn digest_progress(&self, id: u64) -> u64 {
+        self.host.digests.progress(id)
+    }
+
     pub fn stats(&self) -> ShardsStats {
         let malformed = self.host.malformed.load(Ordering::Relaxed);
         let mut stats = ShardsStats { malformed, ..ShardsStats::default() };
