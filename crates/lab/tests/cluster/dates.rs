@@ -3,15 +3,17 @@
 use std::fs;
 use std::process::Command;
 
-use onetrip_lab::UpOptions;
 use onetrip_lab::process::binary;
+use onetrip_lab::{Node, UpOptions};
+use tempfile::TempDir;
 
 use crate::harness::{TestCluster, eventually};
+use crate::membership::get;
 
 const DAY_S: i64 = 86_400;
 
-#[test]
-fn a_leader_with_a_wrong_date_deletes_nothing_and_is_named() {
+/// Three regions, and the folder in which [`set_error`] says how wrong each node's date is.
+fn cluster_with_settable_dates() -> (TestCluster, TempDir) {
     let errors = tempfile::tempdir().unwrap();
     let library = errors.path().join("wrong_clock.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/wrong_clock.c");
@@ -26,6 +28,31 @@ fn a_leader_with_a_wrong_date_deletes_nothing_and_is_named() {
         topology: Some("three-regions".into()),
         ..options
     });
+    (cluster, errors)
+}
+
+fn set_error(errors: &TempDir, node: &Node, seconds: i64) {
+    let draft = errors.path().join("draft");
+    fs::write(&draft, seconds.to_string()).unwrap();
+    fs::rename(draft, errors.path().join(node.pid.unwrap().to_string())).unwrap();
+}
+
+#[test]
+fn a_node_with_a_slow_date_has_the_others_keep_their_logs() {
+    let (cluster, errors) = cluster_with_settable_dates();
+    set_error(&errors, &cluster.node("eu-1"), -DAY_S);
+    assert!(cluster.insist("eu-1", &["FEED", "NOW"]).bytes().is_some());
+    eventually("another node keeps its log", || {
+        let metrics = get(&cluster, "us-east-1", "/metrics");
+        let mut lines = metrics.lines();
+        let line = lines.find(|line| line.starts_with("onetrip_feed_retained_seconds"))?;
+        (line.rsplit(' ').next()?.parse::<f64>().unwrap() > 0.0).then_some(())
+    });
+}
+
+#[test]
+fn a_leader_with_a_wrong_date_deletes_nothing_and_is_named() {
+    let (cluster, errors) = cluster_with_settable_dates();
     let wrong = eventually("a node leads", || cluster.leaders().into_iter().next());
     let right = cluster.names().into_iter().find(|name| *name != wrong).unwrap();
     let month = (30 * DAY_S).to_string();
@@ -35,9 +62,7 @@ fn a_leader_with_a_wrong_date_deletes_nothing_and_is_named() {
     }
 
     for (days, side) in [(40, "ahead of"), (-40, "behind")] {
-        let (draft, pid) = (errors.path().join("draft"), cluster.node(&wrong).pid.unwrap());
-        fs::write(&draft, (days * DAY_S).to_string()).unwrap();
-        fs::rename(draft, errors.path().join(pid.to_string())).unwrap();
+        set_error(&errors, &cluster.node(&wrong), days * DAY_S);
         assert_eq!(cluster.insist(&wrong, &["EXPIRE", &keys[0], &month]).int(), Some(1));
         for (key, node) in keys.iter().flat_map(|key| [(key, &right), (key, &wrong)]) {
             let left_s = cluster.insist(node, &["TTL", key]).int().unwrap();
