@@ -143,9 +143,7 @@ impl Witness {
             if pool.get(id).is_some() {
                 return Ok(());
             }
-            if pool.conflicts_with(&self.arena, id.session, keys)
-                && !broken(Break::WitnessIgnoresConflicts)
-            {
+            if pool.conflicts_with(id.session, keys) && !broken(Break::WitnessIgnoresConflicts) {
                 return Err(Refusal::Conflict);
             }
         }
@@ -173,7 +171,7 @@ impl Witness {
     fn insert(&mut self, term: Term, id: RequestId, keys: &[Key], body: &[u8]) {
         let record = Record::new(self.arena.put(body), self.open_batch() as u32);
         let pool = self.pools.entry(term).or_insert_with(|| Pool::new(self.key_hashes));
-        pool.insert(&self.arena, id, keys, record);
+        pool.insert(id, keys, record);
         self.batches.back_mut().expect("one is always open").live += 1;
         self.records += 1;
     }

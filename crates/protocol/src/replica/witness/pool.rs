@@ -1,10 +1,11 @@
-//! The records of one term, with an exact index of their keys.
+//! The records of one term, with an index of their keys.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Bound;
 
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
+use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use onetrip_commands::{CommandRef, Key};
 use smallvec::SmallVec;
@@ -29,9 +30,10 @@ pub struct Record {
     pub body: Span,
     /// The low bits of the number of the batch that it was saved in.
     pub batch: u32,
-    /// The hashes of its keys, so that it can be dropped without reading its body, which has long
-    /// left the processor's cache. With fewer than three keys the last hash is repeated, and with
-    /// more there is `None`. A purchase has three: two keys and a ONCE token.
+    /// The short hashes of its keys, so that it can be dropped without reading its body, which has
+    /// long left the processor's cache. With fewer than three keys the last hash is repeated. With
+    /// more, or with two that are equal, there is `None`. A purchase has three: two keys and a ONCE
+    /// token.
     hashes: Option<[u32; INLINE_HASHES]>,
 }
 
@@ -46,18 +48,27 @@ impl Record {
     }
 }
 
-/// Points at a session's newest record on one key.
+/// Stands for a key. Two keys with one of these would only send a write by the ordered path.
+#[derive(Clone, Copy, PartialEq)]
+struct Digest {
+    short: u32,
+    long: u64,
+}
+
+/// Counts a session's records on one key.
 ///
-/// It holds no copy of the key, so it takes 24 bytes. A match of hashes is checked against the
-/// record's own bytes, so the index is exact all the same. The newest record is enough because a
-/// session's writes to one key are committed, and so dropped, in order.
+/// Invariant: it is there for as long as any of them is. They need not go in order, since a client
+/// may withhold from the leader a write that it has given to the witnesses.
 struct Claim {
-    hash: u32,
+    key: Digest,
     session: u32,
-    seq: Seq,
-    /// Two of the record's keys have one hash, so nothing tells which this stands for. It stays
-    /// with its record instead of passing to a newer one.
-    is_pinned: bool,
+    records: u32,
+}
+
+impl Claim {
+    fn place(&self) -> u64 {
+        spread(self.key.short)
+    }
 }
 
 /// The records that were accepted in one term.
@@ -77,8 +88,10 @@ impl Pool {
         Pool { key_hashes, ..Pool::default() }
     }
 
-    fn hash(&self, key: &Key) -> u32 {
-        hash_key(&self.hasher, self.key_hashes, key)
+    fn digest(&self, key: &Key) -> Digest {
+        let long = self.hasher.hash_one(key);
+        let short = self.key_hashes.map(|_| hash_key(&self.hasher, self.key_hashes, key));
+        Digest { short: short.unwrap_or(long as u32), long }
     }
 
     pub fn get(&self, id: RequestId) -> Option<&Record> {
@@ -86,54 +99,39 @@ impl Pool {
     }
 
     /// Whether another session has a record on one of the keys.
-    pub fn conflicts_with(&self, arena: &Arena, session: SessionId, keys: &[Key]) -> bool {
-        let (own, mut checker) = (self.numbers.get(&session), Checker::default());
-        keys.iter().any(|key| {
-            let hash = self.hash(key);
-            let is_rival = |claim: &Claim| {
-                claim.hash == hash
-                    && Some(&claim.session) != own
-                    && checker.is_on(arena, &self.sessions, claim, key)
-            };
-            self.claims.find(spread(hash), is_rival).is_some()
+    pub fn conflicts_with(&self, session: SessionId, keys: &[Key]) -> bool {
+        let own = self.numbers.get(&session);
+        keys.iter().map(|key| self.digest(key)).any(|key| {
+            let is_rival = |claim: &Claim| claim.key == key && Some(&claim.session) != own;
+            self.claims.find(spread(key.short), is_rival).is_some()
         })
     }
 
     /// Adds the record of a request that has none here, and claims its keys.
-    pub fn insert(&mut self, arena: &Arena, id: RequestId, keys: &[Key], mut record: Record) {
-        let seq = id.seq;
+    pub fn insert(&mut self, id: RequestId, keys: &[Key], mut record: Record) {
         let session = *self.numbers.entry(id.session).or_insert_with(|| {
             while self.sessions.contains_key(&self.last_number) {
                 self.last_number = self.last_number.wrapping_add(1);
             }
             self.last_number
         });
-        let mut checker = Checker::default();
-        let mut hashes: SmallVec<[_; 4]> = keys.iter().map(|key| (self.hash(key), key)).collect();
-        hashes.sort_unstable_by_key(|&(hash, _)| hash);
-        if (1..=INLINE_HASHES).contains(&hashes.len()) {
-            record.hashes = Some(std::array::from_fn(|at| hashes[at.min(hashes.len() - 1)].0));
+        let mut keys: SmallVec<[_; 4]> = keys.iter().map(|key| self.digest(key)).collect();
+        if (1..=INLINE_HASHES).contains(&keys.len()) {
+            keys.sort_unstable_by_key(|key| key.short);
+            let are_distinct = keys.is_sorted_by(|left, right| left.short < right.short);
+            let hashes = std::array::from_fn(|at| keys[at.min(keys.len() - 1)].short);
+            record.hashes = are_distinct.then_some(hashes);
         }
-        let replaced = self.sessions.entry(session).or_default().insert(seq, record);
+        let replaced = self.sessions.entry(session).or_default().insert(id.seq, record);
         assert!(replaced.is_none(), "a repeat is not recorded again");
-        let has_equal_hashes = hashes.windows(2).any(|pair| pair[0].0 == pair[1].0);
-        for (hash, key) in hashes {
-            let claim = Claim { hash, session, seq, is_pinned: has_equal_hashes };
-            let is_ours = |old: &Claim| {
-                (old.hash, old.session) == (hash, session)
-                    && !(old.is_pinned || has_equal_hashes)
-                    && checker.is_on(arena, &self.sessions, old, key)
-            };
-            match self.claims.find_mut(spread(hash), is_ours) {
-                Some(old) => old.seq = old.seq.max(seq),
-                None => {
-                    _ = self.claims.insert_unique(spread(hash), claim, |claim| spread(claim.hash))
-                }
-            }
+        for key in keys {
+            let is_ours = |claim: &Claim| (claim.key, claim.session) == (key, session);
+            let entry = self.claims.entry(spread(key.short), is_ours, Claim::place);
+            entry.or_insert(Claim { key, session, records: 0 }).get_mut().records += 1;
         }
     }
 
-    /// Takes a record out, along with the claims that point at it.
+    /// Takes a record out, along with its part in the claims.
     pub fn remove(&mut self, arena: &Arena, id: RequestId) -> Option<Record> {
         let session = *self.numbers.get(&id.session)?;
         let records = self.sessions.get_mut(&session).expect("a numbered session has records");
@@ -142,23 +140,37 @@ impl Pool {
             self.sessions.remove(&session);
             self.numbers.remove(&id.session);
         }
-        let hashes: SmallVec<[u32; 4]> = match record.hashes {
-            None => record.keys(arena).iter().map(|key| self.hash(key)).collect(),
-            Some(known) => known.into_iter().collect(),
-        };
-        for hash in hashes {
-            let is_this =
-                |claim: &Claim| (claim.hash, claim.session, claim.seq) == (hash, session, id.seq);
-            if let Ok(claim) = self.claims.find_entry(spread(hash), is_this) {
+        let keys = self
+            .digests_of(session, &record)
+            .unwrap_or_else(|| record.keys(arena).iter().map(|key| self.digest(key)).collect());
+        for key in keys {
+            let is_ours = |claim: &Claim| (claim.key, claim.session) == (key, session);
+            let found = self.claims.find_entry(spread(key.short), is_ours).ok();
+            let mut claim = found.expect("a record has claimed its keys");
+            claim.get_mut().records -= 1;
+            if claim.get().records == 0 {
                 claim.remove();
             }
         }
         // A claim that outlived its record would keep its key off the fast path for the whole term.
         assert!(!self.sessions.is_empty() || self.claims.is_empty());
         if self.claims.capacity() > 4096.max(16 * self.claims.len()) {
-            self.claims.shrink_to(2 * self.claims.len(), |claim| spread(claim.hash));
+            self.claims.shrink_to(2 * self.claims.len(), Claim::place);
         }
         Some(record)
+    }
+
+    /// Those of the record's keys, if its short hashes are enough to tell them.
+    fn digests_of(&self, session: u32, record: &Record) -> Option<SmallVec<[Digest; 4]>> {
+        let mut hashes = SmallVec::from(record.hashes?);
+        hashes.dedup();
+        let digest = |short| {
+            let near = self.claims.iter_hash(spread(short));
+            let mut alike = near.filter(|it| (it.key.short, it.session) == (short, session));
+            let key = alike.next()?.key;
+            alike.all(|other| other.key == key).then_some(key)
+        };
+        hashes.into_iter().map(digest).collect()
     }
 
     /// The records beyond `after`, in the order of their ids.
@@ -170,32 +182,6 @@ impl Pool {
                 .iter(after)
                 .map(move |(seq, record)| (RequestId { session, seq }, record))
         })
-    }
-}
-
-/// Checks claims against their records. It keeps the last record's keys, or a write with a thousand
-/// keys behind another would decode that one a thousand times.
-#[derive(Default)]
-struct Checker {
-    record: Option<(u32, Seq)>,
-    keys: Vec<Key>,
-}
-
-impl Checker {
-    fn is_on(
-        &mut self,
-        arena: &Arena,
-        sessions: &HashMap<u32, BySeq<Record>>,
-        claim: &Claim,
-        key: &Key,
-    ) -> bool {
-        if self.record.replace((claim.session, claim.seq)) != Some((claim.session, claim.seq)) {
-            self.keys = sessions[&claim.session]
-                .get(claim.seq)
-                .expect("a claim has its record")
-                .keys(arena);
-        }
-        self.keys.binary_search(key).is_ok()
     }
 }
 
@@ -222,17 +208,17 @@ mod tests {
 
     fn record(pool: &mut Pool, arena: &mut Arena, request: Request) {
         let body = arena.put(&codec::encode(&request));
-        pool.insert(arena, request.id, request.keys(), Record::new(body, 0));
+        pool.insert(request.id, request.keys(), Record::new(body, 0));
     }
 
-    fn conflicts(pool: &Pool, arena: &Arena, request: Request) -> bool {
-        pool.conflicts_with(arena, request.id.session, request.keys())
+    fn conflicts(pool: &Pool, request: Request) -> bool {
+        pool.conflicts_with(request.id.session, request.keys())
     }
 
     fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
         let mut seen = HashMap::default();
         let mut keys = (0u64..).map(|n| Key::user(n.to_string().as_bytes()));
-        keys.find_map(|key| Some((seen.insert(pool.hash(&key), key.clone())?, key)))
+        keys.find_map(|key| Some((seen.insert(pool.digest(&key).short, key.clone())?, key)))
             .expect("hashes are few")
     }
 
@@ -241,8 +227,8 @@ mod tests {
         let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
         let (a, b) = keys_with_one_hash(&pool);
         record(&mut pool, &mut arena, request(1, 1, &[&a]));
-        assert!(conflicts(&pool, &arena, request(2, 1, &[&a])));
-        assert!(!conflicts(&pool, &arena, request(2, 1, &[&b])));
+        assert!(conflicts(&pool, request(2, 1, &[&a])));
+        assert!(!conflicts(&pool, request(2, 1, &[&b])));
     }
 
     #[test]
@@ -252,10 +238,34 @@ mod tests {
         record(&mut pool, &mut arena, request(1, 1, &[&a, &b]));
         record(&mut pool, &mut arena, request(1, 2, &[&a]));
         record(&mut pool, &mut arena, request(1, 3, &[&a]));
-        assert!(conflicts(&pool, &arena, request(2, 1, &[&b])));
+        assert!(conflicts(&pool, request(2, 1, &[&b])));
         for seq in 1..=3 {
             pool.remove(&arena, request(1, seq, &[]).id);
         }
         assert!(pool.claims.is_empty());
+    }
+
+    #[test]
+    fn a_record_keeps_its_key_when_a_newer_one_goes_first() {
+        let (mut pool, mut arena, key) = (Pool::default(), Arena::new(usize::MAX), Key::user(b"k"));
+        record(&mut pool, &mut arena, request(1, 1, &[&key]));
+        record(&mut pool, &mut arena, request(1, 2, &[&key]));
+        pool.remove(&arena, request(1, 2, &[]).id);
+        assert!(conflicts(&pool, request(2, 1, &[&key])));
+        pool.remove(&arena, request(1, 1, &[]).id);
+        assert!(!conflicts(&pool, request(2, 1, &[&key])));
+    }
+
+    /// Decoding one for each key would take time in the square of their number.
+    #[test]
+    fn recording_decodes_no_earlier_record() {
+        let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
+        let keys = Vec::from_iter((0..8).map(|name| Key::user(&[name])));
+        for (seq, half) in (1..).zip(keys.chunks(4)) {
+            pool.insert(request(1, seq, &[]).id, half, Record::new(arena.put(b"no request"), 0));
+        }
+        let all = Vec::from_iter(&keys);
+        record(&mut pool, &mut arena, request(1, 3, &all));
+        assert!(conflicts(&pool, request(2, 1, &all)));
     }
 }
