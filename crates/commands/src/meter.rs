@@ -9,6 +9,8 @@ use crate::{Reply, limits};
 pub mod cost {
     pub const CALL: usize = 40;
     pub const SCRIPT: usize = 500;
+    /// Sorting one of a script's keys among the others.
+    pub const KEY_SORTED: usize = 8;
     pub const CELL_READ: usize = 50;
     pub const CELL_VISITED: usize = 10;
 

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use crate::keyspace::Slot;
 use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
-use crate::meter::cost;
+use crate::meter::{Meter, cost};
 use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, undeclared};
-use crate::program::{Call, Program, malformed};
+use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::unknown_in_script;
 use crate::{Reply, limits, panics, token};
@@ -92,8 +92,8 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
 /// The rest of a block goes on after a failed script, so that script alone is undone.
 fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
     let mut saved = Vec::new();
-    for key in spec.key_indexes(args)? {
-        let index = scope.index_of(args[key])?;
+    for key in distinct_keys(spec, args, scope.meter)? {
+        let index = scope.index_of(key)?;
         scope.meter.charge(cost::CELL_VISITED * (1 + scope.slots[index].edits.len()))?;
         saved.push((index, scope.slots[index].clone()));
     }
@@ -102,6 +102,15 @@ fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&
             scope.slots[index] = slot;
         }
     })
+}
+
+/// A script's KEYS, in order and each once. It may be given one key any number of times.
+fn distinct_keys<'a>(spec: &Spec, args: &[&'a [u8]], meter: &Meter) -> Result<Args<'a>, Reply> {
+    let mut keys: Args = spec.key_indexes(args)?.map(|index| args[index]).collect();
+    meter.charge(keys.len() * cost::KEY_SORTED)?;
+    keys.sort_unstable();
+    keys.dedup();
+    Ok(keys)
 }
 
 /// An error that a script returns is its answer, and its writes stand. One that it raises is a
@@ -113,6 +122,7 @@ fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -
     check_script_size(args[0])?;
     let (keys, argv) = args[2..].split_at(spec.key_indexes(args)?.len());
     let meter = scope.meter;
+    let declared = distinct_keys(spec, args, meter)?;
     // Each script of a block draws other numbers.
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
@@ -129,8 +139,8 @@ fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -
         }
         if !called.is_script() {
             for name in called.key_indexes(args)?.map(|index| args[index]) {
-                let position = keys.iter().position(|&key| key == name);
-                meter.charge(position.ok_or_else(|| meter.halt(undeclared(name)))? / 64)?;
+                meter.charge(cost::comparing(name.len()))?;
+                declared.binary_search(&name).map_err(|_| meter.halt(undeclared(name)))?;
             }
         }
         scope.run(called, args)

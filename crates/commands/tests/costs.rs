@@ -311,3 +311,26 @@ fn the_sweep_of_a_deleted_set_stops_among_deleted_cells_and_never_goes_back() {
     assert_eq!(shard.run("SCARD copy"), Reply::Int(100));
     assert!(shard.cells.len() < 2 * 110, "{} cells are left", shard.cells.len());
 }
+
+#[test]
+fn a_scripts_last_key_costs_no_more_to_find_than_its_first() {
+    let names = Vec::from_iter((0..10_000).map(|name| name.to_string()));
+    for position in [1, names.len()] {
+        let script = format!(
+            "local t = {{}} for i = 1, 7000 do t[i] = KEYS[{position}] end
+             for _ = 1, 4 do redis.call('EXISTS', unpack(t)) end"
+        );
+        let words = ["EVAL", &script, "10000"].into_iter().chain(names.iter().map(|it| &it[..]));
+        assert_eq!(Shard::default().call(&Vec::from_iter(words)), Reply::Nil);
+    }
+}
+
+#[test]
+fn a_key_that_a_blocks_script_is_given_many_times_is_saved_once() {
+    let fields = String::from_iter((0..1_000).map(|field| format!(" {field} v")));
+    let lines = [format!("HSET k{fields}"), format!("EVAL return(1) 1000{}", " k".repeat(1_000))];
+    let block =
+        Command::block(&common::ops(&[&lines[0], &lines[1]]), &[], None, Default::default());
+    let replies = vec![Reply::Int(1_000), Reply::Int(1)];
+    assert_eq!(Shard::default().submit(&block.unwrap()), Reply::Array(replies));
+}
