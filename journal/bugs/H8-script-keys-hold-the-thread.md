@@ -21,4 +21,4 @@ A script's keys are sorted once, without repeats, and then searched by halving. 
 
 ## The cost
 
-Every script sorts its keys, and is charged eight steps for each.
+Every script sorts its keys, and is charged eight steps for each beyond the eighth.

@@ -242,7 +242,7 @@ impl Command {
 }
 
 /// Scripts share 256 tags, which spreads them over the shards.
-fn script_key(sha: &[u8]) -> Key {
+pub(crate) fn script_key(sha: &[u8]) -> Key {
     // Longer than a SHA-1 is enough to match none.
     let sha = sha[..sha.len().min(41)].to_ascii_lowercase();
     Key::hidden(Space::Script, &sha[..sha.len().min(2)], &sha)

@@ -52,7 +52,7 @@ impl<'a> Listed<'a> {
                 .find(|&at| program[at + 1..].starts_with(name))
                 .map(Listed::InProgram);
         }
-        let (tag, name) = key.token_parts().filter(|(tag, _)| tag.len() <= SHORT_BYTES)?;
+        let (tag, name) = key.parts_in(Space::Token).filter(|(tag, _)| tag.len() <= SHORT_BYTES)?;
         Some(Listed::Token(earlier.iter().position(|key| key.tag() == tag)? as u8, name))
     }
 

@@ -6,6 +6,8 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::limits;
+
 /// A user's key or a hidden one. The first byte says which, so the two can never collide.
 ///
 /// A user's key goes on with its name; a hidden one with its tag's length, its tag and its name.
@@ -73,9 +75,28 @@ impl Key {
         self.0.first() == Some(&(Space::Token as u8))
     }
 
-    /// A token's tag and name, from which [`Key::hidden`] would make it again.
-    pub(crate) fn token_parts(&self) -> Option<(&[u8], &[u8])> {
-        let (length, rest) = self.0.strip_prefix(&[Space::Token as u8])?.split_first_chunk()?;
+    /// `None` for bytes that are no key of any space, or are beyond the limits. The names of cells
+    /// keep only other keys apart.
+    pub(crate) fn space(&self) -> Option<Space> {
+        if let Some(name) = self.user_name() {
+            return (name.len() <= limits::KEY_BYTES).then_some(Space::User);
+        }
+        let is_in = |&space: &Space| {
+            self.parts_in(space).is_some_and(|(tag, name)| {
+                tag.len() <= limits::KEY_BYTES && name.len() <= limits::TOKEN_BYTES
+            })
+        };
+        [Space::Token, Space::Script, Space::System, Space::Decision].into_iter().find(is_in)
+    }
+
+    /// Whether a user's request can name it, and so a transaction can lock it.
+    pub(crate) fn is_lockable(&self) -> bool {
+        matches!(self.space(), Some(Space::User | Space::Token))
+    }
+
+    /// The tag and name from which [`Key::hidden`] would make it again in that space.
+    pub(crate) fn parts_in(&self, space: Space) -> Option<(&[u8], &[u8])> {
+        let (length, rest) = self.0.strip_prefix(&[space as u8])?.split_first_chunk()?;
         rest.split_at_checked(usize::from(u16::from_be_bytes(*length)))
     }
 

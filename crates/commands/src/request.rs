@@ -107,7 +107,8 @@ fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&
 /// A script's KEYS, in order and each once. It may be given one key any number of times.
 fn distinct_keys<'a>(spec: &Spec, args: &[&'a [u8]], meter: &Meter) -> Result<Args<'a>, Reply> {
     let mut keys: Args = spec.key_indexes(args)?.map(|index| args[index]).collect();
-    meter.charge(keys.len() * cost::KEY_SORTED)?;
+    // The first few are within the cost of any script.
+    meter.charge(keys.len().saturating_sub(keys.inline_size()) * cost::KEY_SORTED)?;
     keys.sort_unstable();
     keys.dedup();
     Ok(keys)
@@ -139,7 +140,7 @@ fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -
         }
         if !called.is_script() {
             for name in called.key_indexes(args)?.map(|index| args[index]) {
-                meter.charge(cost::comparing(name.len()))?;
+                meter.charge(cost::copying(name.len()))?;
                 declared.binary_search(&name).map_err(|_| meter.halt(undeclared(name)))?;
             }
         }

@@ -114,6 +114,16 @@ pub(crate) fn is_at_rest(header: &Header) -> bool {
     matches!(header.value, Value::String(_)) && header.holder.is_none() && header.claimant.is_none()
 }
 
+/// Whether it is a header as [`keep_reply`] leaves it. A packed token has no cell that an expiry or
+/// the sweep of garbage could change.
+pub(crate) fn is_newly_kept(header: &Header) -> bool {
+    let Header { value, timer, expire_at_ms, mark, generation, .. } = header;
+    matches!(
+        (value, timer, expire_at_ms, mark, generation),
+        (Value::String(_), Some(_), None, None, 0)
+    )
+}
+
 /// The cell of the token's header while it is loose.
 pub fn loose_cell(key: &Key) -> Cell {
     layout::header_cell(key)
@@ -187,10 +197,8 @@ pub(crate) fn keep_reply(token: &mut Slot, fingerprint: &[u8], reply: &[u8], tim
 pub(crate) fn refuse(token: &mut Slot, mut body: Reader) -> Option<Bytes> {
     let (now_ms, life_ms) = (body.number()?, body.number()?);
     let (fingerprint, old_fingerprint) = (body.take(8)?, body.bytes()?);
-    token.key.is_token().then(|| {
-        earlier_reply(token, fingerprint, || old_fingerprint.to_vec()).unwrap_or_else(|| {
-            keep_reply(token, fingerprint, body.0, Timer { life_ms, id: now_ms });
-            Bytes::copy_from_slice(body.0)
-        })
+    earlier_reply(token, fingerprint, || old_fingerprint.to_vec()).or_else(|| {
+        keep_reply(token, fingerprint, body.0, Timer { life_ms, id: now_ms });
+        Some(Bytes::copy_from_slice(body.0))
     })
 }

@@ -6,7 +6,7 @@
 //! [`Handler`].
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -90,6 +90,7 @@ pub(crate) struct Shared {
     /// What a client is sent first.
     map: RwLock<Batch>,
     pub shards: AtomicU16,
+    pub regions: AtomicUsize,
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
     pub dialer: Dialer,
@@ -132,6 +133,7 @@ impl Endpoint {
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
             map: RwLock::default(),
             shards: AtomicU16::new(0),
+            regions: AtomicUsize::new(0),
             refused: RwLock::default(),
             dialer,
             client_buffers: BufferBudget::new((4 * queue_bytes).max(MIN_CLIENT_BUFFER_BYTES)),
@@ -182,6 +184,7 @@ impl Endpoint {
             shares_shards: partners.contains(&member.id),
         };
         self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+        self.0.regions.store(map.regions.len(), Ordering::Relaxed);
         self.0.shards.store(map.shards(), Ordering::Relaxed);
         let mut announcement = Batch::default();
         announcement.push_for(Addressee::Client, NODE_CHANNEL, map);

@@ -264,6 +264,7 @@ async fn serve(
                             client,
                             access,
                             shards: endpoint.0.shards.load(Ordering::Relaxed),
+                            regions: endpoint.0.regions.load(Ordering::Relaxed),
                         }
                         .check(&frame)?;
                     }

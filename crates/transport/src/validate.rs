@@ -5,7 +5,7 @@
 
 use onetrip_commands::Command;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{ClientId, MAX_REGIONS, Seq, SessionId, ShardId};
+use onetrip_protocol::ids::{ClientId, Seq, SessionId, ShardId};
 use onetrip_protocol::message::{Request, ToReplica};
 
 use crate::frame::MIN_ITEM_HEADER_BYTES;
@@ -21,13 +21,13 @@ const FORWARDED: &str = "a request that claims to be forwarded";
 impl Access {
     /// Whether this level may run `command`, or else what is wrong with it.
     ///
-    /// Lying about `read_only` gains nothing: the executor drops the effects of a command that
-    /// claims it.
+    /// A user's command must be on [the list](Command::screen), which has no write that claims to
+    /// be a read.
     pub fn allows(self, command: &Command) -> Result<(), &'static str> {
         if self < Access::ReadWrite && !command.read_only {
             Err("a write by a read-only user")
-        } else if self < Access::Member && command.keys.iter().any(|key| key.is_system()) {
-            Err("a command on the cluster's own keys")
+        } else if self < Access::Member {
+            command.screen()
         } else {
             Ok(())
         }
@@ -38,6 +38,7 @@ pub(crate) struct Validator {
     pub client: ClientId,
     pub access: Access,
     pub shards: u16,
+    pub regions: usize,
 }
 
 impl Validator {
@@ -53,12 +54,13 @@ impl Validator {
             match codec::decode::<ToReplica<&[u8]>>(message)? {
                 ToReplica::Write { request, .. } => {
                     let Request { id, completed_below, follows, region, origin, command } =
-                        codec::decode(request)?;
+                        codec::decode::<Request>(request)?;
                     require(origin.is_none(), FORWARDED)?;
                     require(
-                        completed_below <= id.seq && usize::from(region) < MAX_REGIONS,
+                        completed_below <= id.seq && usize::from(region) < self.regions,
                         "an impossible write",
                     )?;
+                    require(!command.keys.is_empty(), "a write with no keys")?;
                     self.check_request(shard, id.session, id.seq, &follows, &command)?;
                 }
                 ToReplica::Read { read, .. } => {

@@ -4,9 +4,9 @@ use bytes::Bytes;
 
 use super::collection::{Kind, Summary};
 use super::timer::Timer;
-use crate::Key;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
+use crate::{Key, limits};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it
 /// is watched or locked, or has garbage.
@@ -249,6 +249,14 @@ impl Value {
     /// Whether it is kept in field cells, whose names depend on the header's generation.
     pub fn has_cells(&self) -> bool {
         self.is_hash() || self.is_long_string() || self.is_collection()
+    }
+
+    /// Whether it is no longer a string than a user may store.
+    pub fn is_within_limits(&self) -> bool {
+        match self {
+            Value::LongString { length } => *length <= limits::VALUE_BYTES,
+            other => other.string_bytes() <= limits::VALUE_BYTES,
+        }
     }
 
     /// Those that are in the header itself.

@@ -13,12 +13,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::rehearsal::{Calls, Rehearsal, Rehearser};
+use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
 use crate::keyspace::{Fields, Header, Slot, Value, layout};
 use crate::meter::Meter;
 use crate::program::{Call, Program};
 use crate::table::Verb;
-use crate::{Cells, Command, Key, Reply, limits};
+use crate::{Cells, Command, Key, Reply, limits, token};
 
 /// A hash this small travels whole even if nobody asked, until a step has read the second amount.
 const SMALL_HASH_BYTES: usize = 12 << 10;
@@ -28,6 +29,9 @@ const GUESSES: usize = 64;
 const GUESS_BYTES: usize = 128;
 /// A field is charged this many bytes more, for the work of decoding it.
 pub const FIELD_OVERHEAD: usize = 32;
+/// A member's field has a byte before its name.
+const LONGEST_FIELD_BYTES: usize = 1 + limits::MEMBER_BYTES;
+const _: () = assert!(limits::FIELD_BYTES <= LONGEST_FIELD_BYTES);
 
 /// What to read of the keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -163,6 +167,40 @@ impl Change {
         self.key.as_bytes().len() + header.as_ref().map_or(0, Bytes::len) + fields_size(edits)
     }
 
+    /// Whether a decision could have made them. A writer may put any value in a user's key, but not
+    /// a header or a size that the rest of the node does not expect.
+    pub(super) fn are_possible(changes: &[Change]) -> bool {
+        // The name of each field's cell repeats its key.
+        let name_bytes = changes.iter().map(|Change { key, update }| {
+            update.as_ref().map_or(0, |(_, edits)| edits.len() * key.as_bytes().len())
+        });
+        name_bytes.sum::<usize>() <= 3 * limits::EFFECT_BYTES
+            && changes.iter().all(Change::is_possible)
+    }
+
+    fn is_possible(&self) -> bool {
+        let Some((header, edits)) = &self.update else { return self.key.is_lockable() };
+        let Some(header) = header.as_ref().map_or(Some(Header::default()), Header::decode) else {
+            return false;
+        };
+        let is_possible_edit = |(field, value): (&Bytes, &Option<Bytes>)| {
+            field.len() <= LONGEST_FIELD_BYTES
+                && value.as_ref().is_none_or(|value| {
+                    header.value.has_cells() && value.len() <= limits::VALUE_BYTES
+                })
+        };
+        match self.key.space() {
+            // Any change takes a watch mark off, with its timer.
+            Some(Space::User) => {
+                (header.mark.is_none() && header.timer.is_none())
+                    && header.value.is_within_limits()
+                    && edits.iter().all(is_possible_edit)
+            }
+            Some(Space::Token) => edits.is_empty() && token::is_newly_kept(&header),
+            _ => false,
+        }
+    }
+
     /// The same key, with nothing to write.
     pub fn without_update(self) -> Change {
         Change { update: None, ..self }
@@ -258,6 +296,10 @@ pub struct StandIn<'a> {
 impl<'a> StandIn<'a> {
     pub fn new(carried: &'a Carried) -> Option<StandIn<'a>> {
         let header = carried.header.as_ref().map_or(Some(Header::default()), Header::decode)?;
+        // A command may make room for a long string by the length that its header claims.
+        if header.value.is_long_string() && !header.value.is_within_limits() {
+            return None;
+        }
         Some(StandIn {
             carried,
             prefix_length: layout::field_cell(
@@ -314,10 +356,7 @@ impl Cells for StandIn<'_> {
             return self.carried.header.clone();
         };
         let known = self.carried.fields.get(field);
-        if known.is_none()
-            && !self.carried.whole
-            && field.len() <= limits::FIELD_BYTES.max(1 + limits::MEMBER_BYTES)
-        {
+        if known.is_none() && !self.carried.whole && field.len() <= LONGEST_FIELD_BYTES {
             self.missed_fields.borrow_mut().insert(Bytes::copy_from_slice(field));
         }
         known?.clone()

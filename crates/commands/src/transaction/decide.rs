@@ -80,6 +80,7 @@ impl<'a> Run<'a> {
         (requests, carried): (&[Command], &[Carried]),
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
+        require(id.is_well_formed())?;
         let (record_slot, None) = self.record::<Verdict>(&id.0)? else {
             return Ok(StepReply::Aborted);
         };
@@ -101,7 +102,6 @@ impl<'a> Run<'a> {
 
         // Records sort last.
         let own_keys = &self.keys[..self.keys.iter().take_while(|key| !is_record(key)).count()];
-        require(id.0.as_bytes().len() <= 2 * limits::KEY_BYTES)?;
         let meter = Meter::default();
         let mut slots = executor::load(own_keys, self.cells, &meter);
         if meter.running().is_err() {
@@ -121,7 +121,7 @@ impl<'a> Run<'a> {
             }
         }
         if let Some(blocker) = blocker {
-            self.enter(id, Some(own_keys.to_vec()));
+            self.enter_keys(id, own_keys)?;
             slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
             return Ok(StepReply::Blocked(blocker));
         }
@@ -139,14 +139,7 @@ impl<'a> Run<'a> {
 
         let is_staged = !receipts.is_empty();
         require(!is_staged || !is_too_long(id, own_keys))?;
-        self.enter(
-            id,
-            Some(if is_staged {
-                [own_keys, std::slice::from_ref(&id.0)].concat()
-            } else {
-                Vec::new()
-            }),
-        );
+        self.enter_record(id, own_keys, is_staged)?;
         let mut write_back = Vec::with_capacity(carried.len());
         let mut traffic = Vec::new();
         for mut slot in slots {
@@ -166,6 +159,8 @@ impl<'a> Run<'a> {
             slot.header.claimant.take_if(|claimant| claimant == id);
             slot.flush(&mut self.effects);
         }
+        // The carried values may be forged, and nobody checks a record's changes later.
+        require(Change::are_possible(&write_back))?;
         let in_full = replies.len() == requests.len();
         let commit = Commit { replies, missing, write_back: write_back.clone(), traffic };
         let (record, reply) = match is_staged {
@@ -259,7 +254,7 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn forget(&mut self) -> Result<StepReply, Stop> {
-        require(self.keys.len() <= STEP_BATCH)?;
+        require(self.keys.len() <= STEP_BATCH && self.keys.iter().all(AttemptId::is_valid_key))?;
         let mut bytes = 0;
         for key in self.keys {
             // The rest stay in the ledger, where a scan finds them, or else they expire.
@@ -270,7 +265,7 @@ impl<'a> Run<'a> {
             bytes += slot.header.value.string_bytes();
             // An aborted attempt's entry stands for its claims here, and goes when they do.
             if matches!(record, Some(Verdict::Committed { .. } | Verdict::Staged)) {
-                self.enter(&AttemptId(key.clone()), None);
+                self.strike_record(&AttemptId(key.clone()));
             }
             self.write_record(slot, None);
         }

@@ -41,7 +41,12 @@ fn body(command: &Command) -> Option<&[u8]> {
 
 impl Step {
     pub fn of(command: &Command) -> Option<Step> {
-        crate::bounded::decode(body(command)?)
+        Step::decode(body(command)?)
+    }
+
+    /// The encoding would let a tag take several bytes, and so hide it from the functions below.
+    pub(super) fn decode(body: &[u8]) -> Option<Step> {
+        body.first().filter(|&&tag| tag < 0x80).and_then(|_| crate::bounded::decode(body))
     }
 
     /// Whether the command is a [`Step::DecideEarly`] or a [`Step::Read`], whose answers wait for
@@ -93,7 +98,8 @@ impl Step {
         matches!(body(command), Some([tag::SCAN_LEDGER | tag::READ..=tag::UNASSISTED, ..]))
     }
 
-    /// `None` unless the command is a lock or a decision.
+    /// `None` unless the command is a lock or a decision. One that claims to be a read is neither,
+    /// since it will not be run.
     pub fn heading(command: &Command) -> Option<Heading> {
         let (id, is_early, may_offer) = match body(command)? {
             [tag::LOCK, rest @ ..] => postcard::from_bytes(rest).ok()?,
@@ -104,18 +110,16 @@ impl Step {
         };
         let takes_locks = body(command)?[0] == tag::LOCK;
         Some(Heading { id, takes_locks, is_early, may_offer })
-            .filter(|heading| heading.id.is_well_formed())
+            .filter(|heading| heading.id.is_well_formed() && !command.read_only)
     }
 }
 
-/// The distinct keys of `requests`, in order, by shard. They came inside a step, where nothing has
-/// checked them, so it is `None` if they are too many, or if any is one that a user's request
-/// cannot name.
+/// The distinct keys of `requests`, in order, by shard. It is `None` if they are too many, or if
+/// any is one that a user's request cannot name.
 pub fn keys_by_shard(requests: &[Command], shards: u16) -> Option<BTreeMap<u16, Vec<Key>>> {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     for (count, key) in requests.iter().flat_map(|request| &request.keys).enumerate() {
-        let is_allowed = key.user_name().is_some() || key.is_token();
-        if !is_allowed || count > limits::REQUEST_KEYS {
+        if !key.is_lockable() || count > limits::REQUEST_KEYS {
             return None;
         }
         parts.entry(key.shard(shards)).or_default().push(key.clone());

@@ -2,22 +2,29 @@
 //!
 //! It is spread over a fixed set of cells, so that reading it never walks over the tombstones of
 //! past transactions. Unrelated steps share those cells, which is sound because no write's reply
-//! depends on them.
+//! depends on them, short of their being full.
+//!
+//! Invariant: whatever steps a client sends, a key that an attempt has locked or claimed is in that
+//! attempt's entry. Nothing else would lead a lock resolver to it.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{AttemptId, Run, encode};
+use super::{AttemptId, Run, Stop, encode, require};
 use crate::keyspace::layout::LEDGER;
-use crate::{Cell, Cells, Key};
+use crate::{Cell, Cells, Key, bounded, limits};
 
 /// A scan ends after about this much. The next one gets further, once these are dealt with.
 const SCAN_BYTES: usize = 1 << 20;
+/// Each step writes its cell whole, and that must fit in a log entry. This is room for several of
+/// the largest transactions.
+const BUCKET_BYTES: usize = 4 * limits::REQUEST_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unfinished {
     pub id: AttemptId,
-    /// Those that it may have locked or claimed here. Until a staged decision's are released, its
-    /// record is among them.
+    /// Those that it may have locked or claimed here. If there are some and it has a record here,
+    /// as a staged decision has, that record comes last among them.
     pub keys: Vec<Key>,
 }
 
@@ -75,24 +82,72 @@ pub fn keys_of(id: &AttemptId, cells: &dyn Cells) -> Vec<Key> {
     bucket.into_iter().find(|entry| entry.id == *id).map(|entry| entry.keys).unwrap_or_default()
 }
 
+/// What an [`Unfinished`] says.
+#[derive(Default)]
+struct Entry {
+    /// In order.
+    keys: Vec<Key>,
+    has_record: bool,
+}
+
+impl Entry {
+    fn of(Unfinished { id, mut keys }: Unfinished) -> Entry {
+        let has_record = keys.is_empty() || keys.pop_if(|last| *last == id.0).is_some();
+        Entry { keys, has_record }
+    }
+
+    fn listed_as(mut self, id: &AttemptId) -> Option<Unfinished> {
+        self.keys.extend((self.has_record && !self.keys.is_empty()).then(|| id.0.clone()));
+        (self.has_record || !self.keys.is_empty())
+            .then(|| Unfinished { id: id.clone(), keys: self.keys })
+    }
+
+    fn add(&mut self, keys: &[Key]) {
+        self.keys.extend_from_slice(keys);
+        self.keys.sort();
+        self.keys.dedup();
+    }
+
+    fn strike(&mut self, keys: &[Key]) {
+        self.keys.retain(|key| keys.binary_search(key).is_err());
+    }
+}
+
 impl Run<'_> {
-    /// Sets an attempt's entry, or with `None` removes it.
-    pub(super) fn enter(&mut self, id: &AttemptId, keys: Option<Vec<Key>>) {
-        self.update_entry(id, |_| keys);
+    /// Notes that the attempt may have locked or claimed `keys`.
+    pub(super) fn enter_keys(&mut self, id: &AttemptId, keys: &[Key]) -> Result<(), Stop> {
+        self.update_entry(id, |entry| entry.add(keys))
     }
 
-    /// Notes that the attempt has no locks or claims here any more. If it has a record here, its
-    /// entry stays.
-    pub(super) fn enter_release(&mut self, id: &AttemptId) {
-        let has_record = |keys: &Vec<Key>| keys.last().is_none_or(|last| *last == id.0);
-        self.update_entry(id, |keys| keys.filter(has_record).map(|_| Vec::new()));
+    /// Notes that the attempt has been decided on `keys`, which stay locked only if it is staged.
+    pub(super) fn enter_record(
+        &mut self,
+        id: &AttemptId,
+        keys: &[Key],
+        is_staged: bool,
+    ) -> Result<(), Stop> {
+        self.update_entry(id, |entry| {
+            entry.has_record = true;
+            if is_staged { entry.add(keys) } else { entry.strike(keys) }
+        })
     }
 
+    /// Notes that the attempt has given up `keys`.
+    pub(super) fn strike_keys(&mut self, id: &AttemptId, keys: &[Key]) {
+        _ = self.update_entry(id, |entry| entry.strike(keys));
+    }
+
+    /// Notes that the attempt's record is gone.
+    pub(super) fn strike_record(&mut self, id: &AttemptId) {
+        _ = self.update_entry(id, |entry| entry.has_record = false);
+    }
+
+    /// It fails only if the entry grows.
     fn update_entry(
         &mut self,
         id: &AttemptId,
-        update: impl FnOnce(Option<Vec<Key>>) -> Option<Vec<Key>>,
-    ) {
+        update: impl FnOnce(&mut Entry),
+    ) -> Result<(), Stop> {
         let cell = bucket_cell(id);
         let pending = self
             .effects
@@ -102,13 +157,21 @@ impl Run<'_> {
         let before = pending.unwrap_or_else(|| self.cells.get(&cell));
         let mut bucket = before.as_deref().map(decode).unwrap_or_default();
         let at = bucket.iter().position(|entry| entry.id == *id);
-        let keys = update(at.map(|at| bucket.remove(at).keys));
+        let mut entry = at.map(|at| Entry::of(bucket.remove(at))).unwrap_or_default();
+        update(&mut entry);
+        // A lock resolver must be able to name them all in one release.
+        require(entry.keys.len() < bounded::MAX_ITEMS)?;
         let at = at.unwrap_or(bucket.len());
-        bucket.splice(at..at, keys.map(|keys| Unfinished { id: id.clone(), keys }));
+        bucket.splice(at..at, entry.listed_as(id));
         let after = (!bucket.is_empty()).then(|| encode(&bucket));
+        let [bytes_before, bytes] = [&before, &after].map(|it| it.as_ref().map_or(0, Bytes::len));
+        if bytes > bytes_before.max(BUCKET_BYTES) {
+            return Err(Stop::LedgerIsFull);
+        }
         if after != before {
             self.effects.retain(|(written, _)| *written != cell);
             self.effects.push((cell, after));
         }
+        Ok(())
     }
 }

@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 
 use super::rehearsal::Rehearser;
 use super::{
-    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_record, is_too_long, ledger,
-    require,
+    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_too_long, ledger, require,
 };
 use crate::keyspace::{Header, Slot};
-use crate::limits;
 use crate::lua::Interpreter;
 use crate::meter::Meter;
+use crate::{Key, limits};
 
 /// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
 /// way.
@@ -40,7 +39,7 @@ impl Run<'_> {
         spare_busy: bool,
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
-        require(is_record(&id.0) && !self.keys.iter().any(is_record))?;
+        require(id.is_well_formed() && self.keys.iter().all(Key::is_lockable))?;
         if is_too_long(id, self.keys) {
             return Ok(StepReply::TooLarge);
         }
@@ -80,7 +79,7 @@ impl Run<'_> {
             }
             slots.push(slot);
         }
-        self.enter(id, Some(self.keys.to_vec()));
+        self.enter_keys(id, self.keys)?;
         slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
     }
@@ -90,14 +89,15 @@ impl Run<'_> {
         id: &AttemptId,
         changes: Vec<Change>,
     ) -> Result<StepReply, Stop> {
+        let named = changes.into_iter().filter(|it| self.keys.binary_search(&it.key).is_ok());
         let mut updates: BTreeMap<_, _> =
-            changes.into_iter().filter_map(|change| Some((change.key, change.update?))).collect();
+            named.filter_map(|change| Some((change.key, change.update?))).collect();
         // No decision makes more. Its last request names up to the limit, and a long string is one
         // more for each key. The batch's earlier requests and the deletions of small hashes are
         // bounded in steps, to less.
         let edits: usize = updates.values().map(|(_, edits)| edits.len()).sum();
         require(edits <= 2 * limits::REQUEST_FIELDS + self.keys.len())?;
-        self.enter_release(id);
+        self.strike_keys(id, self.keys);
         let (mut others_bytes, mut listed) = (0, None);
         for key in self.keys {
             // An attempt that was too large names keys that it never took, and reading them all has

@@ -27,6 +27,7 @@ pub(crate) mod horizon;
 pub(crate) mod ledger;
 mod lock;
 mod rehearsal;
+mod screening;
 mod snapshot;
 mod staging;
 
@@ -40,6 +41,7 @@ pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
 pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED};
+pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
 use crate::key::Space;
@@ -50,6 +52,9 @@ use crate::{Cells, Command, Effects, Key, Outcome, Reply, late, limits, shard_of
 
 /// The most requests that one step runs, and the most records that one forgets.
 pub const STEP_BATCH: usize = 256;
+
+/// An attempt's birth, client and serial.
+const ATTEMPT_NAME_BYTES: usize = 6 + 8 + 6;
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another
 /// attempt.
@@ -81,7 +86,13 @@ impl AttemptId {
     }
 
     fn is_well_formed(&self) -> bool {
-        is_record(&self.0) && self.0.as_bytes().len() <= 2 * limits::KEY_BYTES
+        AttemptId::is_valid_key(&self.0)
+    }
+
+    /// The records of [receipts](Receipt) are in the same space, under shorter names.
+    fn is_valid_key(key: &Key) -> bool {
+        key.space() == Some(Space::Decision)
+            && key.as_bytes().len() == key.tag_range().end + ATTEMPT_NAME_BYTES
     }
 
     fn born_ms(&self) -> u64 {
@@ -204,7 +215,7 @@ pub enum StepReply {
     Unassisted,
     /// An early decision did not get its locks, or gave them up to end a deadlock. Or else a lock
     /// or a decision met a write that a new leader has yet to replay, or a lock met a flush, or
-    /// a locked value expired before the decision. Nothing was changed.
+    /// a locked value expired before the decision, or the ledger is full. Nothing was changed.
     GaveWay,
     Seen(Seen),
     /// As in a [`Commit`], but `missing` is what any of the remaining requests lacked.
@@ -295,8 +306,7 @@ pub fn earliest_stamp_ms<'a>(
 
 /// Whether putting `id` in the header of each of `keys` would write too much.
 fn is_too_long(id: &AttemptId, keys: &[Key]) -> bool {
-    let id_bytes = id.0.as_bytes().len();
-    id_bytes > 2 * limits::KEY_BYTES || id_bytes * keys.len() > limits::TRANSACTION_BYTES
+    id.0.as_bytes().len() * keys.len() > limits::TRANSACTION_BYTES
 }
 
 /// A step as it runs.
@@ -314,6 +324,8 @@ enum Stop {
     Malformed,
     Overdue(Key),
     Lapsed,
+    /// The ledger has no room for the attempt's keys.
+    LedgerIsFull,
 }
 
 /// `None` if the step is malformed.
@@ -327,7 +339,7 @@ pub(crate) fn execute(
     let mut step = Reader(step);
     let mut run =
         Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
-    let reply = match crate::bounded::decode(step.0)? {
+    let reply = match Step::decode(step.0)? {
         Step::Lock { stamp_ms, .. } if late::refuses(stamp_ms, cells, &mut lua.allowance) => {
             Ok(StepReply::Late)
         }
@@ -353,6 +365,11 @@ pub(crate) fn execute(
         Ok(reply) => Some(Outcome::Done { reply: reply.encode(), effects: run.effects }),
         Err(Stop::Overdue(key)) => Some(Outcome::Overdue(key)),
         Err(Stop::Lapsed) => Some(Outcome::Lapsed),
+        Err(Stop::LedgerIsFull) => {
+            // Other attempts have filled it, so a replay might find room.
+            lua.allowance.insist_on_the_log();
+            Some(Outcome::Done { reply: StepReply::GaveWay.encode(), effects: Effects::new() })
+        }
         Err(Stop::Malformed) => None,
     }
 }

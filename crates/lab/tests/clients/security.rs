@@ -153,11 +153,8 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     let mut lie =
         onetrip_commands::Command::parse(&["DEL", "k"], onetrip_client::moment()).unwrap();
     lie.read_only = true;
-    // The read behind it makes the client send it as a write too.
-    let stream = onetrip_client::StreamId::fresh();
-    for sent in [reader.submit_on(stream, lie.clone()), reader.submit_on(stream, lie)] {
-        assert!(Reply::decode(&sent.await.unwrap().reply).is_error());
-    }
+    let lied = reader.submit(lie).await;
+    assert!(matches!(lied, Err(Error::Invalid(why)) if why.starts_with("NOPERM")));
     assert_eq!(reader.pipeline().call(&["GET", "k"]).await, Ok(Reply::bulk("v")));
 
     let log = std::fs::read_to_string(dir.join("a-1.log")).unwrap();

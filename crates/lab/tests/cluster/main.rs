@@ -14,6 +14,7 @@ mod feed;
 mod flushing;
 mod gray_failures;
 mod harness;
+mod hostile;
 mod lab;
 mod load;
 mod membership;

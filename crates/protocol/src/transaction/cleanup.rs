@@ -197,7 +197,7 @@ impl Cleanup {
                 self.keep_or_close(serial, ending);
             }
             (Purpose::Resolve(serial), reply) => {
-                let Unfinished { id, keys } =
+                let Unfinished { id, mut keys } =
                     self.resolving.remove(&serial).expect("it was asked about");
                 match reply {
                     Some(StepReply::Committed(commit)) if !broken(Break::ResolverIgnoresCommit) => {
@@ -217,6 +217,7 @@ impl Cleanup {
                         }
                     }
                     Some(_) => {
+                        keys.retain(|key| key != id.key());
                         let shard = keys.first().map(|key| key.shard(self.shards));
                         self.unlock(cx, serial, id, shard.map(|shard| (shard, keys)).into_iter());
                     }

@@ -125,6 +125,11 @@ struct Context<'a, T> {
 
 impl<T> Context<'_, T> {
     fn send(&mut self, purpose: Purpose, shard: ShardId, command: Command) {
+        // Only nodes resolve locks. A user's client that sent any other step off the list would be
+        // disconnected each time that it tried.
+        if !matches!(purpose, Purpose::Resolve(_) | Purpose::Verify(_) | Purpose::ScanLedger) {
+            debug_assert_eq!(command.screen(), Ok(()));
+        }
         self.host.submit(shard, 0, command, Token::Step(Ticket { purpose, shard }));
     }
 }

@@ -13,6 +13,7 @@ use onetrip_protocol::message::{Execute, Read, Request, ToReplica, ViewVersion};
 
 use crate::coverage::Stat;
 use crate::dice::Dice;
+use crate::forger;
 use crate::world::{EPOCH_MS, Host, Message, World};
 
 /// Its answers go to a gateway that does not exist.
@@ -34,6 +35,10 @@ const COMMANDS: &[&[&str]] = &[
 ];
 
 pub fn attack(world: &mut World, dice: &mut Dice) {
+    // With one shard, the simulator runs no lock resolver.
+    if world.env.setup.shards > 1 {
+        send_forged_steps(world, dice);
+    }
     for _ in 0..MESSAGES_PER_ATTACK {
         let shard = dice.below(world.env.setup.shards.into()) as ShardId;
         let message = message(dice);
@@ -48,6 +53,32 @@ pub fn attack(world: &mut World, dice: &mut Dice) {
                     Message::Request(shard, CLIENT, message),
                 );
             }
+        }
+    }
+}
+
+/// Sends what a node's door would let in of a [`forger`]'s commands, in a session that works.
+fn send_forged_steps(world: &mut World, dice: &mut Dice) {
+    let (now_us, shards) = (world.env.now_us, world.env.setup.shards);
+    let now_ms = EPOCH_MS + now_us / 1000;
+    let session = SessionId { client: CLIENT, born_ms: now_ms / 2000 * 2000 + 2 };
+    let commands = Vec::from_iter((0..3).flat_map(|_| forger::commands(dice, now_ms, shards)));
+    for (seq, (_, command)) in (100 * now_us + 1..).zip(commands) {
+        let Some(key) = command.keys.first().filter(|_| command.screen().is_ok()) else { continue };
+        let (shard, follows, view) = (key.shard(shards), Default::default(), Default::default());
+        let message = if command.read_only && dice.chance(0.7) {
+            let read = Read { session, ticket: seq, began_at: seq, follows, origin: None, command };
+            ToReplica::Read { read, view }
+        } else {
+            let id = RequestId { session, seq };
+            let request =
+                Request { id, completed_below: 0, follows, region: 0, origin: None, command };
+            let execute = dice.chance(0.9).then_some(Execute { view, witnesses: Regions::NONE });
+            ToReplica::Write { request: request.encode(), record: dice.chance(0.7), execute }
+        };
+        for node in 0..world.machines.len() as NodeId {
+            let message = Message::Request(shard, CLIENT, message.clone());
+            world.env.send(Host::of_client(CLIENT), Host::Node(node), message);
         }
     }
 }

@@ -178,6 +178,8 @@ async fn a_native_client_is_held_to_its_access() {
     assert!(passes(node, "reader", shard, |own| read(own, get())).await);
     assert!(!passes(node, "reader", shard, |own| write(own, set())).await);
     assert!(!passes(node, "reader", shard, |own| read(own, set())).await);
+    let lie = || Command { read_only: true, ..set() };
+    assert!(!passes(node, "reader", shard, |own| write(own, lie())).await);
     assert!(!passes(node, "writer", shard, |own| write(own ^ 1, set())).await);
     assert!(!passes(node, "writer", shard ^ 1, |own| write(own, set())).await);
     assert!(

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Base, Collection, Order, Summary, Update, member_field};
-use crate::keyspace::{Slot, Value};
+use crate::keyspace::{Fields, Slot, Value};
 use crate::meter::{Meter, cost};
 use crate::table::Verb;
 use crate::{Reply, limits};
@@ -73,17 +73,34 @@ impl Slot<'_> {
         let can_read = !self.is_partial
             && meter.store_steps() < limits::STEPS / 16
             && meter.written_bytes() < limits::EFFECT_BYTES / 8;
-        let (Value::Collection(summary @ Summary { members: ..=DELETED_AT_ONCE, .. }), true) =
-            (&self.stored.value, can_read)
-        else {
+        let deletions = match self.stored.value {
+            Value::Collection(summary @ Summary { members: ..=DELETED_AT_ONCE, .. })
+                if can_read =>
+            {
+                self.deletions_of(summary, meter)?
+            }
+            _ => None,
+        };
+        let Some(deletions) = deletions else {
             self.header.generation = self.stored.generation.saturating_add(1);
             return meter.charge_write(self.cell.len());
         };
-        let mut collection = Collection::new(self, *summary, Base::Stored, meter);
-        collection.clear()?;
-        self.edits = collection.finish()?.fields;
+        self.edits = deletions;
         meter.charge_store(self.edits.len() * cost::FIELD_WRITE)?;
         meter.charge_write(self.edits.keys().map(|field| self.cell.len() + field.len()).sum())
+    }
+
+    /// The edits that delete each cell of a small stored collection. `None` if they are too much
+    /// work to find, as in a tree that a client has forged, whose key must still be able to go.
+    fn deletions_of(&self, summary: Summary, meter: &Meter) -> Result<Option<Fields>, Reply> {
+        let trial = Meter::default();
+        trial.set_brief(true);
+        let mut collection = Collection::new(self, summary, Base::Stored, &trial);
+        let update = collection.clear().and_then(|()| collection.finish());
+        // At most this, after which the request reads no further collection.
+        meter.charge_store(trial.store_steps().min(limits::STEPS / 16))?;
+        meter.charge(trial.steps())?;
+        Ok(update.ok().map(|update| update.fields))
     }
 
     /// Notes a call of `verb` on this key, if it is [wanted](Slot::calls). `args` are those after

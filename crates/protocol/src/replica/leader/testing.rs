@@ -181,8 +181,13 @@ impl Leading {
 
     /// Sends the leader a read by a client that has written nothing.
     pub fn read(&mut self, line: &str) -> Vec<Answer> {
+        self.read_with(command(line))
+    }
+
+    /// The same with any command.
+    pub fn read_with(&mut self, command: Command) -> Vec<Answer> {
         let (session, view) = (id(99, 0).session, self.leader.view().version);
-        let (follows, command) = (Default::default(), command(line));
+        let follows = Default::default();
         let read = Read { session, ticket: 0, began_at: 0, follows, origin: None, command };
         self.step(|leader, core, cx| leader.handle_read(core, cx, read, view))
     }

@@ -214,7 +214,12 @@ impl Replay {
         id: RequestId,
     ) {
         let (Some(request), may_hold) = self.backlog.take(core, id) else { return };
+        // A decision must not stall, or its record would, and the release might depend on that. It
+        // need not either. Steps have a session of their own, so witnesses kept it apart from the
+        // stalled write, and if it completed then that one did not.
+        let is_decision = Step::heading(&request.command).is_some_and(|it| !it.takes_locks);
         let is_behind_stalled = self.backlog.is_stalled_on(&request.command.keys)
+            && !is_decision
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);
         let index = shard.tail.open_index(core);

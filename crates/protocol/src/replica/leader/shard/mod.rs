@@ -171,8 +171,8 @@ impl Shard {
             .log(core, Op::Write { id: request.id, completed_below, reply: Default::default() });
     }
 
-    /// Logs the expiry of `overdue`, which a request on `keys` has met. It fails only through a bug
-    /// of ours, with the error that the request should get.
+    /// Logs the expiry of `overdue`, which a request on `keys` has met. It fails only on a damaged
+    /// key, with the error that the request should get.
     pub fn expire(
         &mut self,
         core: &mut Core,
@@ -183,7 +183,10 @@ impl Shard {
     ) -> Result<(), Reply> {
         cx.store.allow_disk_reads(true);
         let effects = cx.executor.expire(overdue, &self.tail.over(cx.store))?;
-        assert!(!effects.is_empty(), "an overdue key can be removed");
+        // A packed token has no cell to remove. A backup may hold one with a forged time to live.
+        if effects.is_empty() {
+            return Err(Reply::error("ERR this ONCE token is damaged; nothing was changed"));
+        }
         self.log_removal(core, cx, std::slice::from_ref(overdue), effects);
         // The request runs again after this. One run for each of many overdue keys would take time
         // in the square of their number, so they all go now.

@@ -72,7 +72,9 @@ impl Grants {
             return Vec::new();
         }
         let lock = |key: &Key| Some((key.clone(), self.by_key.get(key)?.holder.clone()));
-        command.keys.iter().filter_map(lock).collect()
+        // A decision beneath its own attempt's lock would strike that lock from the ledger.
+        let own = Step::heading(command).map(|heading| heading.id);
+        command.keys.iter().filter_map(lock).filter(|(_, id)| Some(id) != own.as_ref()).collect()
     }
 
     /// Notes that a command which ran beneath `locks` is logged in entry `index`. Even if it

@@ -87,7 +87,8 @@ impl Transactions {
         }
         match (Step::of(work.command()), work) {
             (Some(Step::DecideEarly { id, after, requests }), Work::Write(write))
-                if shard.tail.state().is_new(write.request.id) =>
+                if shard.tail.state().is_new(write.request.id)
+                    && Step::heading(&write.request.command).is_some() =>
             {
                 // A staged decision locks its own keys, so a stream of them would keep a flush
                 // waiting for ever.

@@ -58,7 +58,7 @@ impl Transactions {
         };
         let (outcome, waits) =
             (StepReply::decode(&output.reply), Blocker::Shards(write.request.id));
-        if Step::is_stage(write.command()) {
+        if write.completed.as_ref().is_some_and(Step::is_stage) {
             let Some(StepReply::Staged(_, commit)) =
                 outcome.filter(|_| output.reply.len() <= MAX_STAGED_BYTES)
             else {
@@ -77,6 +77,14 @@ impl Transactions {
         }
         let logged = match outcome {
             _ if !heading.is_early => return Ok(None),
+            // The attempt's own decision may have been staged, or may yet commit with the values
+            // that it has. So the failure of another under its id must release nothing.
+            _ if !heading.takes_locks
+                && write.completed.is_none()
+                && self.decisions.is_anothers(&heading.id, &write.request) =>
+            {
+                return Ok(None);
+            }
             Some(StepReply::Granted(carried))
                 if heading.may_offer && staging::are_idle(core, shard, &write.command().keys) =>
             {

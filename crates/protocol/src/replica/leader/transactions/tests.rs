@@ -1,6 +1,8 @@
-use onetrip_commands::transaction::Wanted;
+use onetrip_commands::Reply;
+use onetrip_commands::transaction::{Carried, Receipt, StepReply, Wanted};
 
 use super::*;
+use crate::codec;
 use crate::message::{PeerBody, Request};
 use crate::replica::leader::Leader;
 use crate::replica::leader::testing::{Leading, command, id, request};
@@ -96,4 +98,102 @@ fn a_failed_decision_releases_a_late_lock_once_the_failure_is_committed() {
     assert_eq!(sent(&mut shard), []);
     shard.commit();
     assert!(matches!(sent(&mut shard)[..], [ShardBody::Release(_)]));
+}
+
+/// An early decision with `id` that sets a key here and one in shard 1.
+fn early_decision(shard: &Leading, id: &AttemptId) -> Command {
+    let requests = vec![command(&format!("MSET {} a {} b", name_in(0), name_in(1)))];
+    let decision = Step::DecideEarly { id: id.clone(), after: Vec::new(), requests };
+    decision.on(vec![id.key().clone()], shard.host.now.wall_ms)
+}
+
+fn write_as(client: u64, command: Command) -> Request {
+    Request { command, ..request(id(client, 1), "PING") }
+}
+
+/// What a lock would carry of the key in shard 1, which does not exist.
+fn absent_key() -> Vec<Carried> {
+    let carried = (Key::user(name_in(1).as_bytes()), None::<()>, [(); 0].as_slice(), true);
+    vec![codec::decode(&codec::encode(&carried)).unwrap()]
+}
+
+#[test]
+fn an_early_decision_that_claims_to_be_a_read_is_not_completed() {
+    for read_only in [false, true] {
+        let mut shard = leading();
+        let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, 1, 1);
+        let decision = Command { read_only, ..early_decision(&shard, &id) };
+        hear(&mut shard, ShardBody::Lock { id, news: LockNews::Granted(absent_key()) });
+        assert_eq!(shard.write(write_as(1, decision))[0].0.is_error(), read_only);
+        let value = if read_only { Reply::Nil } else { Reply::bulk("a") };
+        assert_eq!(shard.read(&format!("GET {}", name_in(0)))[0].0, value);
+    }
+}
+
+#[test]
+fn another_decision_under_its_id_does_not_end_a_staged_attempt() {
+    for read_only in [false, true] {
+        let mut shard = leading();
+        let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, 1, 1);
+        let receipt = Receipt::issue(Receipt::key_for(1, 2, 1), 1, &mut Vec::new());
+        let news = LockNews::Offered(absent_key(), receipt.clone());
+        hear(&mut shard, ShardBody::Lock { id: id.clone(), news });
+        let decision = early_decision(&shard, &id);
+        let reply = shard.write(write_as(1, decision.clone()))[0].0.encode();
+        let Some(StepReply::Staged(_, commit)) = StepReply::decode(&reply) else { panic!() };
+
+        assert_eq!(shard.write(write_as(2, Command { read_only, ..decision })).len(), 1);
+        shard.commit();
+        assert_eq!(sent(&mut shard), []);
+        hear(&mut shard, ShardBody::Lock { id, news: LockNews::Confirmed(receipt) });
+        let [ShardBody::Release(release)] = &sent(&mut shard)[..] else { panic!("no release") };
+        let Some(Step::Release { changes, .. }) = Step::of(release) else { panic!() };
+        assert!(changes.len() == 1 && commit.write_back.contains(&changes[0]));
+    }
+}
+
+#[test]
+fn a_staged_decision_that_the_leader_did_not_make_does_not_stop_it() {
+    let receipt = Receipt::issue(Receipt::key_for(1, 2, 1), 1, &mut Vec::new());
+    for receipts in [vec![], vec![receipt]] {
+        let mut shard = leading();
+        let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, 1, 1);
+        let keys = vec![id.key().clone()];
+        let stage = Step::Stage { id, receipts, requests: vec![], carried: vec![] }.on(keys, 0);
+        assert_eq!(shard.write(write_as(1, stage)).len(), 1);
+    }
+}
+
+#[test]
+fn a_decision_does_not_run_beneath_its_own_attempts_lock() {
+    let (mut shard, incr) = (leading(), command(&format!("INCR {}", name_in(0))));
+    let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, 1, 1);
+    let wanted = Wanted::default();
+    let lock = Step::Lock {
+        id: id.clone(),
+        is_early: true,
+        may_offer: false,
+        wanted,
+        spare_busy: false,
+        stamp_ms: None,
+    };
+    shard.write(write_as(1, lock.on(incr.keys.clone(), 0)));
+    let keys = vec![incr.keys[0].clone(), id.key().clone()];
+    let decide =
+        Step::Decide { id: id.clone(), after: vec![], requests: vec![incr], carried: vec![] };
+    let reply = shard.write(write_as(2, decide.on(keys, 0)))[0].0.encode();
+    assert_eq!(StepReply::decode(&reply), Some(StepReply::Blocked(id)));
+}
+
+#[test]
+fn a_read_that_wants_too_much_is_not_copied_to_other_shards() {
+    for (name_bytes, peeks) in [(1_000, 1), (1_000_000, 0)] {
+        let mut shard = leading();
+        let wanted = (vec![vec![b'f'; name_bytes]], "", false, "");
+        let wanted = codec::decode(&codec::encode(&wanted)).unwrap();
+        let requests = vec![command(&format!("MGET {} {}", name_in(0), name_in(1)))];
+        let keys = vec![AttemptId::new(name_in(0).as_bytes(), 1, 1, 1).key().clone()];
+        shard.read_with(Step::Read { requests, wanted, busiest: 0 }.on(keys, 0));
+        assert_eq!(sent(&mut shard).len(), peeks);
+    }
 }

@@ -25,7 +25,7 @@ use self::ending::Release;
 use super::mailbox::Mailbox;
 use super::{shard_count, staging};
 use crate::ids::{Index, Now, RequestId, ShardId};
-use crate::message::Request;
+use crate::message::{Origin, Request};
 use crate::replica::leader::parked::{Address, Blocker, Parked};
 use crate::replica::leader::shard::Shard;
 use crate::replica::{Context, Core};
@@ -52,6 +52,8 @@ pub struct Decisions {
 #[derive(Default)]
 struct Decision {
     request: Option<RequestId>,
+    /// The origin of that request, if it is a copy of a forwarded one.
+    origin: Option<RequestId>,
     /// The attempts before it in a pipeline. It waits for whatever they wait for.
     after: Vec<AttemptId>,
     /// The values of the locks that are committed or offered.
@@ -113,7 +115,11 @@ impl Decisions {
         let mut keys = parts.remove(&core.shard).unwrap_or_default();
         let may_stage = may_stage && staging::are_idle(core, shard, &keys);
         let Some(decision) = self.entry(core, cx.now, &id) else { return Ok(None) };
-        if *decision.request.get_or_insert(request.id) != request.id || decision.gives_way() {
+        if *decision.request.get_or_insert(request.id) != request.id {
+            return Ok(None);
+        }
+        decision.origin = request.origin.as_ref().map(Origin::id);
+        if decision.gives_way() {
             return Ok(None);
         }
         decision.after.clone_from(&after);
@@ -210,6 +216,17 @@ impl Decisions {
                 decision.wake(parked);
             }
         }
+    }
+
+    /// Whether the attempt has a decision that is neither `request` nor a copy of it.
+    pub fn is_anothers(&self, id: &AttemptId, request: &Request) -> bool {
+        let origin = request.origin.as_ref().map(Origin::id);
+        self.by_attempt.get(id).is_some_and(|decision| {
+            decision
+                .origin
+                .or(decision.request)
+                .is_some_and(|it| it != origin.unwrap_or(request.id))
+        })
     }
 
     /// Whether an older attempt is known to wait for this one.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use onetrip_commands::transaction::{LastPeek, Seen, Step, Wanted, keys_by_shard};
 use onetrip_commands::{Command, Key, limits};
 
+use crate::codec;
 use crate::ids::{Now, SessionId, ShardId};
 use crate::message::Read;
 use crate::replica::leader::parked::Work;
@@ -16,12 +17,17 @@ use crate::shard_message::{Serial, ShardBody};
 const MAX_ROUNDS: u32 = 8;
 /// What a reading is charged beyond its bytes.
 const OVERHEAD: usize = 1024;
+/// Each shard's peek has a copy of what is wanted. If a round's copies would take more than this,
+/// the client is told to lock.
+const MAX_PEEKS_BYTES: usize = 1 << 20;
 
 /// A client's read, and how far it has got.
 pub struct Reading {
     read: Read,
     requests: Vec<Command>,
     wanted: Wanted,
+    /// The size of `wanted` in a peek.
+    wanted_bytes: usize,
     /// The shard that is peeked at last.
     busiest: ShardId,
     parts: BTreeMap<ShardId, Part>,
@@ -62,6 +68,7 @@ impl Reading {
     ) -> Option<Reading> {
         let Step::Read { requests, wanted, busiest } = step else { return None };
         let keys = keys_by_shard(&requests, shards).filter(|keys| keys.contains_key(&busiest))?;
+        let wanted_bytes = codec::encode(&wanted).len();
         let parts = keys.into_iter().map(|(shard, keys)| (shard, Part { keys, ..Part::default() }));
         let until_us = now.mono_us + 2 * settings.election_timeout_us;
         // Where rounds are slow, the keys of a whole batch will not stand still, and more reads
@@ -70,7 +77,17 @@ impl Reading {
         let last_round_us =
             if is_batch { now.mono_us + settings.election_timeout_us / 4 } else { until_us };
         let (read, parts) = (read.clone(), parts.collect());
-        Some(Reading { read, requests, wanted, busiest, parts, rounds: 0, last_round_us, until_us })
+        Some(Reading {
+            read,
+            requests,
+            wanted,
+            wanted_bytes,
+            busiest,
+            parts,
+            rounds: 0,
+            last_round_us,
+            until_us,
+        })
     }
 
     /// The session and the ticket of the client's read.
@@ -80,7 +97,7 @@ impl Reading {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        OVERHEAD + 3 * self.read.command.program.len() + self.seen_bytes()
+        OVERHEAD + 3 * self.read.command.program.len() + self.peeks_bytes() + self.seen_bytes()
     }
 
     /// Whether its time is up.
@@ -90,7 +107,9 @@ impl Reading {
 
     /// Whether another round is worth trying.
     pub fn may_begin_round(&self, now: Now) -> bool {
-        self.rounds < MAX_ROUNDS && now.mono_us <= self.last_round_us
+        self.rounds < MAX_ROUNDS
+            && now.mono_us <= self.last_round_us
+            && self.peeks_bytes() <= MAX_PEEKS_BYTES
     }
 
     /// Forgets what was seen, and returns the new round's first peeks.
@@ -190,6 +209,11 @@ impl Reading {
 
     fn seen(&self) -> impl Iterator<Item = &Seen> + Clone {
         self.parts.values().filter_map(|part| Some(&part.seen.as_ref()?.1))
+    }
+
+    /// The copies of what is wanted that one round sends.
+    fn peeks_bytes(&self) -> usize {
+        self.wanted_bytes * self.parts.len()
     }
 
     fn seen_bytes(&self) -> usize {
