@@ -6,9 +6,10 @@ old time in its request, after the old leader had expired one of its two keys.
 
 **Cause.** Each shard judged expiry at its own moment: at the lock, the peek or the decision.
 
-**Fix.** A decision, staged or not, and the evaluation of a read without locks, check the values that
-other shards sent against their own date. If one is past its time, the command starts again. That
-answer depends on the leader's clock, so it takes the ordered path. For replays, the log notes the
+**Fix.** A decision, staged or not, checks the values that other shards sent against its own date,
+and a read without locks checks them against the date of its last peek. If one is past its time, the
+command starts again. A decision says so by the ordered path, since that depends on its clock.
+For replays, the log notes the
 date of each expiry, and no replay goes by an earlier one. Two leaders' dates can differ, so this
 holds for deadlines that are further apart than they do.
 

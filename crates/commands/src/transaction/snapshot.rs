@@ -31,6 +31,8 @@ pub struct Seen {
     /// What the records of receipts among the keys say.
     #[serde(deserialize_with = "crate::bounded::list")]
     receipts_up_to: Vec<(Key, u64)>,
+    /// The date by which none of the values had expired.
+    date_ms: u64,
 }
 
 /// Names the instant that a read has seen, by the peek that was taken then.
@@ -83,6 +85,7 @@ impl Seen {
 impl Run<'_> {
     pub(super) fn peek(&self, wanted: &Wanted, lua: &mut Interpreter) -> Result<StepReply, Stop> {
         let (mut seen, mut bytes, meter) = (Seen::default(), 0, Meter::default());
+        seen.date_ms = self.leader_now_ms;
         let mut rehearser = Rehearser::new(&wanted.rehearsals, self.cells, lua);
         for key in self.keys {
             if is_record(key) {
@@ -150,7 +153,8 @@ impl Run<'_> {
         }
         // A lock has kept it from expiring, or it has expired since its peek, perhaps before a
         // later peek found another key gone. Only its own leader may say that it has.
-        if slots.iter().any(|slot| slot.header.is_overdue(self.leader_now_ms)) {
+        let date_ms = seen.iter().map(|shard| shard.date_ms).max().unwrap_or(0);
+        if slots.iter().any(|slot| slot.header.is_overdue(date_ms)) {
             return Ok(StepReply::Unassisted);
         }
         let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
