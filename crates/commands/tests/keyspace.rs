@@ -318,3 +318,26 @@ fn a_key_that_changes_between_long_strings_and_other_types_leaves_no_cell_behind
         }
     }
 }
+
+#[test]
+fn time_does_not_go_back_from_one_script_on_a_key_to_the_next() {
+    const TELL: &str = "redis.call('HINCRBY', KEYS[1], 'calls', 1) \
+        local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000";
+    let mut shard = Shard::default();
+    let tell_at = |shard: &mut Shard, now_ms| {
+        shard.now_ms = now_ms;
+        shard.eval(TELL)
+    };
+    assert_eq!(tell_at(&mut shard, 5_000), Reply::Int(5_000));
+    shard.run("HSET k other 1");
+    assert_eq!(tell_at(&mut shard, 4_900), Reply::Int(5_000), "it was overtaken");
+    assert_eq!(tell_at(&mut shard, 5_100), Reply::Int(5_100));
+
+    shard.now_ms = 5_050;
+    let across = Command::parse(&["EVAL", TELL, "2", "k", "other"], shard.moment()).unwrap();
+    let is_local = |key: &onetrip_commands::Key| key.user_name() != Some(b"k");
+    assert_eq!(shard.submit_across(&across, is_local).0, Reply::Int(5_100));
+
+    assert_eq!(tell_at(&mut shard, 1 << 40), Reply::Int(1 << 40));
+    assert_eq!(tell_at(&mut shard, 6_000), Reply::Int(6_000), "a wrong date does not stick");
+}

@@ -88,6 +88,7 @@ impl<'a> Slot<'a> {
         self.header.value = Value::Absent;
         self.header.expire_at_ms = None;
         self.header.traffic = Default::default();
+        self.header.told_time_ms = 0;
     }
 
     /// Comes before every change, and tells watchers of it.

@@ -30,6 +30,8 @@ pub struct Scope<'s, 'a> {
     pub slots: &'s mut [Slot<'a>],
     pub meter: &'s Meter,
     pub moment: Moment,
+    /// What TIME answers, once it has been asked.
+    time_ms: Option<u64>,
 }
 
 /// A command and its first key.
@@ -44,7 +46,33 @@ struct Call<'s, 'a> {
     seed: u64,
 }
 
-impl<'a> Scope<'_, 'a> {
+impl<'s, 'a> Scope<'s, 'a> {
+    pub fn new(slots: &'s mut [Slot<'a>], meter: &'s Meter, moment: Moment) -> Scope<'s, 'a> {
+        Scope { slots, meter, moment, time_ms: None }
+    }
+
+    /// The request's own time, unless one that overtook it on one of its keys was told a later one.
+    /// That is kept with the key, so a replay and another shard's decision agree.
+    fn time_ms(&mut self) -> u64 {
+        /// No request is overtaken by more. A time further ahead came from a wrong date.
+        const MAX_OVERTAKEN_MS: u64 = 600_000;
+        let now_ms = self.moment.now_ms;
+        *self.time_ms.get_or_insert_with(|| {
+            let told_ms = self.slots.iter().map(|slot| slot.header.told_time_ms);
+            told_ms.filter(|&ms| ms <= now_ms + MAX_OVERTAKEN_MS).fold(now_ms, u64::max)
+        })
+    }
+
+    /// Call this when the request has run. If it asked the time, the keys that it changed keep it.
+    pub fn keep_told_time(&mut self) {
+        let Some(time_ms) = self.time_ms else { return };
+        for slot in self.slots.iter_mut() {
+            if slot.changed && slot.exists() && slot.key.user_name().is_some() {
+                slot.header.told_time_ms = time_ms;
+            }
+        }
+    }
+
     pub fn index_of(&self, name: &[u8]) -> Result<usize, Reply> {
         // Users' keys sort first, so a hidden one is greater than any name.
         self.slots
@@ -72,7 +100,8 @@ impl<'a> Scope<'_, 'a> {
             Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),
             Ping | Echo => return Err(spec.wrong_arity()),
             Time => {
-                let parts = [self.moment.now_ms / 1000, self.moment.now_ms % 1000 * 1000];
+                let time_ms = self.time_ms();
+                let parts = [time_ms / 1000, time_ms % 1000 * 1000];
                 return Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()));
             }
             Eval | EvalSha | EvalRo | EvalShaRo => {

@@ -214,7 +214,7 @@ impl<'a> Run<'a> {
             // Its keys count against it as they would on one shard. If they are too much, it is
             // halted.
             _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
-            let mut scope = Scope { slots: &mut copies, meter: &meter, moment: program.moment };
+            let mut scope = Scope::new(&mut copies, &meter, program.moment);
             let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
             stand_ins.iter().for_each(StandIn::forget_calls);
             let reply = request::run(&program, &mut scope, lua, undo);

@@ -143,7 +143,7 @@ impl Rehearsal {
                 .collect::<Option<_>>()?;
             spec.accepts(args.len()).then_some(())?;
             let before = meter.steps();
-            _ = Scope { slots: std::slice::from_mut(slot), meter, moment }.run(spec, &args);
+            _ = Scope::new(std::slice::from_mut(slot), meter, moment).run(spec, &args);
             lua.note_command(meter.steps() - before, meter);
         }
         Some(())
