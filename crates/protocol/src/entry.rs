@@ -102,6 +102,11 @@ pub enum Op {
     BackupConfirmation(u64),
     /// Keys are about to be expired by this date.
     Expiring(u64),
+    /// The leader's date is this far beyond the shard's age.
+    DateLead(u64),
+    /// Forgets all of an idle session but its name. It claims to be born in the future, so the
+    /// horizon cannot move past it yet.
+    RetireSession(SessionId),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

@@ -52,6 +52,9 @@ pub struct State {
     /// The latest date by which keys were expired after a barrier. A replay by an earlier one could
     /// find a key alive beside one that has gone, though that one was to last longer.
     pub expired_by_ms: u64,
+    /// The furthest that any leader's date has been beyond the age. Sessions are dated by the sum
+    /// of the two, so that those born under a date which was later put back still grow old.
+    pub date_lead_ms: u64,
     /// Which ONCE tokens are kept, and until when.
     pub tokens: Periods,
     /// Invariant: every forgotten session was born before this, so none can pass for new.
@@ -97,6 +100,8 @@ struct Session {
     /// The writes whose replies are in cells.
     stored: SeqSet,
     closed: bool,
+    /// Its writes are refused as if it were forgotten.
+    is_retired: bool,
     last_used: Index,
 }
 
@@ -176,16 +181,22 @@ impl State {
                 (session.closed, session.last_used) = (true, index);
             }
             Op::ForgetSession(id) => {
-                let mut session = self.sessions.remove(&id).unwrap_or_default();
-                self.reply_bytes -= session.reply_bytes;
-                self.stored_runs -= session.stored.runs();
-                while let Some(run) = session.stored.pop_through(Seq::MAX) {
-                    self.needless.push_back((id, run));
-                }
+                self.remove_session(id);
                 if !broken(Break::NoHorizon) {
                     self.horizon_ms = self.horizon_ms.max(id.born_ms.saturating_add(1));
                 }
             }
+            Op::RetireSession(id) => {
+                self.remove_session(id);
+                let retired = Session {
+                    closed: true,
+                    is_retired: true,
+                    last_used: index,
+                    ..Session::default()
+                };
+                self.sessions.insert(id, retired);
+            }
+            Op::DateLead(lead_ms) => self.date_lead_ms = lead_ms,
             Op::Token(op) => self.tokens.apply(&op),
             Op::Expiring(date_ms) => self.expired_by_ms = self.expired_by_ms.max(date_ms),
             Op::Age(age_ms) => self.age_ms = age_ms,
@@ -193,6 +204,15 @@ impl State {
             | Op::BackupMarker(_)
             | Op::BackupConfirmation(_)
             | Op::Handoff { .. } => {}
+        }
+    }
+
+    fn remove_session(&mut self, id: SessionId) {
+        let mut session = self.sessions.remove(&id).unwrap_or_default();
+        self.reply_bytes -= session.reply_bytes;
+        self.stored_runs -= session.stored.runs();
+        while let Some(run) = session.stored.pop_through(Seq::MAX) {
+            self.needless.push_back((id, run));
         }
     }
 
@@ -213,13 +233,13 @@ impl State {
 
     /// Says whether the request has run, and with what result.
     pub fn dedup_status(&self, id: RequestId) -> DedupStatus {
-        let Some(session) = self.sessions.get(&id.session) else {
-            if id.session.born_ms < self.horizon_ms {
-                return DedupStatus::Decided(WriteResult::SessionExpired {
-                    horizon_ms: self.horizon_ms,
-                });
+        let session = match self.sessions.get(&id.session) {
+            Some(session) if !session.is_retired => session,
+            None if id.session.born_ms >= self.horizon_ms => return DedupStatus::New,
+            _ => {
+                let horizon_ms = self.horizon_ms;
+                return DedupStatus::Decided(WriteResult::SessionExpired { horizon_ms });
             }
-            return DedupStatus::New;
         };
         match session.replies.get(id.seq) {
             Some(reply) => DedupStatus::Decided(WriteResult::Reply(reply.into())),
@@ -263,6 +283,11 @@ impl State {
     /// Whether the session has logged anything, and has not been forgotten.
     pub fn knows(&self, id: SessionId) -> bool {
         self.sessions.contains_key(&id)
+    }
+
+    /// Whether nothing is left of the session but its name.
+    pub fn is_retired(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(|session| session.is_retired)
     }
 
     /// Whether the write's reply is in the state itself.

@@ -3,7 +3,7 @@
 use onetrip_commands::{Command, Executor, Moment};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Regions, RequestId, SessionId};
-use onetrip_protocol::message::{Execute, Request, ToReplica};
+use onetrip_protocol::message::{Execute, Read, Request, ToReplica};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
@@ -69,4 +69,40 @@ fn countless_gaps_and_sessions_are_bounded() {
             sizes_after(30 * SECOND_US, |world| send(world, flood, &["GET", "x"]));
         assert!(state_bytes < 1 << 20, "{state_bytes}");
     }
+}
+
+#[test]
+fn replies_of_a_session_that_is_dated_in_the_future_leave_the_store() {
+    let story = |world: &mut World| {
+        send(world, [(2 * EPOCH_MS, 1)].into_iter(), &["SET", "x", &"x".repeat(10_000)]);
+        send(world, (2..102).map(|seq| (2 * EPOCH_MS, seq)), &["GET", "x"]);
+    };
+    assert_eq!(sizes_after(330 * SECOND_US, story).1, 0);
+}
+
+#[test]
+fn reads_that_wait_in_vain_add_only_so_many_sessions_of_the_future() {
+    let story = |world: &mut World| {
+        for number in 0..150_000 {
+            let read = Read {
+                session: SessionId { client: CLIENT, born_ms: 2 * EPOCH_MS + number },
+                ticket: number,
+                began_at: 2,
+                follows: [1].into_iter().collect(),
+                origin: None,
+                command: Command::parse(&["GET", "x"], Moment::default()).unwrap(),
+            };
+            let read = ToReplica::Read { read, view: Default::default() };
+            world.env.send(
+                Host::of_client(CLIENT),
+                Host::Node(0),
+                Message::Request(0, CLIENT, read),
+            );
+            if number % 1_000 == 0 {
+                world.run_until(world.env.now_us + SECOND_US / 2);
+            }
+        }
+    };
+    let (state_bytes, _) = sizes_after(30 * SECOND_US, story);
+    assert!(state_bytes < 1 << 20, "{state_bytes}");
 }

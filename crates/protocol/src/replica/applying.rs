@@ -140,7 +140,9 @@ impl Replica {
             match op {
                 Op::Write { id, .. } => core.witness.drop_request(id),
                 Op::Barrier => core.witness.drop_terms_before(entry.term),
-                Op::CloseSession(_) | Op::ForgetSession(_) => refuses_more = true,
+                Op::CloseSession(_) | Op::ForgetSession(_) | Op::RetireSession(_) => {
+                    refuses_more = true
+                }
                 Op::Token(ref op) => core.tokens.apply(
                     &core.committed.tokens,
                     entry.index,
@@ -152,6 +154,7 @@ impl Replica {
                 Op::BackupConfirmation(id) => marker = Some(Marker::BackupConfirmation(id)),
                 Op::Handoff { .. }
                 | Op::Age(_)
+                | Op::DateLead(_)
                 | Op::Expiring(_)
                 | Op::StoreReplies { .. }
                 | Op::DeleteReplies { .. } => {}

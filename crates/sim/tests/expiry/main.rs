@@ -2,7 +2,9 @@
 
 mod dates;
 mod instants;
+mod leftovers;
 mod replay;
+mod sessions;
 
 use onetrip_commands::{Command, Executor, Moment, Op, Reply};
 use onetrip_protocol::client::{Failure, Path};

@@ -54,7 +54,7 @@ impl Maintenance {
         self.sweepers.iter().filter_map(Sweeper::due_us).min()
     }
 
-    /// Takes a step of each sweep whose time has come.
+    /// Takes a step of each sweep whose time has come, and keeps up with the tags that are emptied.
     pub fn sweep_if_due(
         &mut self,
         core: &mut Core,
@@ -62,6 +62,9 @@ impl Maintenance {
         phase: &Phase,
         shard: &mut Shard,
     ) {
+        if may_run(core, cx.now, phase, &shard.tail) {
+            shard.collect_empty_tags(core, cx, false);
+        }
         for sweeper in &mut self.sweepers {
             if sweeper.is_due(cx.now) {
                 sweeper.step(core, cx, shard, may_run(core, cx.now, phase, &shard.tail), false);
@@ -113,7 +116,7 @@ impl Maintenance {
         if tail.bytes(core) > logged_bytes {
             tail.close_by(core, now, core.settings.batch_delay_us);
         }
-        shard.collect_empty_tags(core, cx);
+        shard.collect_empty_tags(core, cx, true);
     }
 }
 

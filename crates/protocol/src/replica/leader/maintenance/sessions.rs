@@ -3,6 +3,10 @@
 //! A *closed* session runs no further writes. A *forgotten* one is gone from the state, and the
 //! state's horizon moves past its birth, so that it cannot pass for a new one. A repeat in it is
 //! then refused. So forgetting can cost a client an answer, but never runs a write twice.
+//!
+//! A session that claims to be born in the future cannot be forgotten yet, or the horizon would
+//! shut out every honest client. It is *retired* instead, which keeps only its name, and the
+//! [throttles](crate::replica::leader::pipeline::Throttles) bound how many of those there are.
 
 use crate::entry::Op;
 use crate::ids::{Index, Now, SessionId};
@@ -65,9 +69,15 @@ impl SessionCleanup {
         if now.mono_us >= self.forget_at_us {
             // Forgetting a young session would move the horizon past others that are about to be
             // used.
-            let born_before_ms = now.wall_ms.saturating_sub(core.settings.session_ttl_ms);
-            let idle = tail.state().sessions_unused_since(self.idle_since);
-            ops.extend(idle.filter(|id| id.born_ms < born_before_ms).map(Op::ForgetSession));
+            let date_ms = tail.session_date_ms(now);
+            let born_before_ms = date_ms.saturating_sub(core.settings.session_ttl_ms);
+            for id in tail.state().sessions_unused_since(self.idle_since) {
+                if id.born_ms < born_before_ms {
+                    ops.push(Op::ForgetSession(id));
+                } else if id.born_ms > date_ms && !tail.state().is_retired(id) {
+                    ops.push(Op::RetireSession(id));
+                }
+            }
             (self.idle_since, self.forget_at_us) = (core.committed.index, end_of_ttl_us(core, now));
         }
         ops.dedup();
@@ -86,7 +96,8 @@ pub fn forget_excess(core: &Core, now: Now, tail: &mut Tail) -> bool {
         return false;
     }
     // Forgetting an unborn one would move the horizon past every honest client's next session.
-    let is_born = |(_, id): &(Index, SessionId)| id.born_ms < now.wall_ms;
+    let date_ms = tail.session_date_ms(now);
+    let is_born = |(_, id): &(Index, SessionId)| id.born_ms < date_ms;
     let born_count = state.sessions().filter(is_born).count();
     let has_many_unborn = state.sessions().len() - born_count > MAX_SESSIONS / 4;
     if born_count > MAX_SESSIONS {

@@ -41,7 +41,7 @@ impl Pipeline<'_, '_> {
             return Ok(Deduplicated::Handled);
         }
         match tail.state().dedup_status(id) {
-            DedupStatus::New if self.throttles.would_bloat(tail.state(), now, request) => {
+            DedupStatus::New if self.throttles.would_bloat(tail, now, request) => {
                 self.refuse(id.session.client);
             }
             DedupStatus::New => return self.check_order(request),

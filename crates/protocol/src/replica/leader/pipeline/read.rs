@@ -10,6 +10,13 @@ use crate::replica::leader::parked::Blocker;
 impl Pipeline<'_, '_> {
     /// Runs a read and answers it, unless something is in its way.
     pub(super) fn read(&mut self, read: &Read, mode: ExecutionMode) -> Result<(), Blocker> {
+        // If it waits in vain for a write, its session is closed, and so enters the state.
+        if !read.follows.is_empty()
+            && self.throttles.refuses_session(&self.shard.tail, self.cx.now, read.session)
+        {
+            self.refuse(read.session.client);
+            return Ok(());
+        }
         self.check_follows(read.session, &read.follows)?;
         let result = if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
             WriteResult::Reply(self.execute(&read.command, None, mode)?.reply)

@@ -169,7 +169,7 @@ impl Flusher {
         if !is_warm && cx.now.mono_us < self.step_at_us {
             return;
         }
-        if !is_serving || !shard.tail.has_slack(core, cx.now) {
+        if !is_serving || !shard.tail.has_slack(core, cx.now) || !shard.has_room_for_empty_tags() {
             self.step_at_us = cx.now.mono_us + RETRY_US;
             return;
         }

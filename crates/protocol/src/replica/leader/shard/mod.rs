@@ -145,6 +145,7 @@ impl Shard {
     ) {
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         self.tail.count_write();
+        self.tail.log_date_lead(core, cx.now);
         let (id, completed_below) = match &request.origin {
             None => (request.id, watermarks.session),
             Some(origin) => {
@@ -247,8 +248,14 @@ impl Shard {
     }
 
     /// Takes the homes away from a few tags that have no keys left.
-    pub fn collect_empty_tags(&mut self, core: &mut Core, cx: &mut Context) {
-        self.tags.collect(core, cx, &mut self.tail, &mut self.homes, &mut self.warming);
+    pub fn collect_empty_tags(&mut self, core: &mut Core, cx: &mut Context, is_tick: bool) {
+        self.tags.collect(is_tick, core, cx, &mut self.tail, &mut self.homes, &mut self.warming);
+    }
+
+    /// Whether sweeps and flushes may go on. Otherwise the tags that they emptied would be lost
+    /// track of.
+    pub fn has_room_for_empty_tags(&self) -> bool {
+        !self.tags.is_behind()
     }
 
     /// Shows a run of a write to a host that has asked to see them, as the simulator does. A replay

@@ -3,6 +3,9 @@
 //! It waits a while first: a player who deletes a key and writes it again should keep the fast
 //! path. The queue is the leader's alone, so a change of leader leaves a few seconds' worth of
 //! one-byte cells.
+//!
+//! When many keys go at once there is no time to wait. The tags are then checked as fast as they
+//! come, and sweeps and flushes pause if even that falls behind.
 
 use std::collections::VecDeque;
 
@@ -17,6 +20,10 @@ use crate::replica::{Context, Core, Task, Warm, WarmWork};
 
 const MAX_QUEUED: usize = 1 << 16;
 const CHECKS_PER_TICK: usize = 128;
+/// Tags beyond this many are checked without delay.
+const HURRY_FROM: usize = MAX_QUEUED / 2;
+/// The most that are checked in one hurried step, or are being fetched because of such steps.
+const CHECKS_IN_A_HURRY: usize = 1_024;
 
 /// The tags that have lost a key, and may be empty.
 #[derive(Default)]
@@ -40,19 +47,33 @@ impl TagCollector {
         }
     }
 
-    /// Checks the tags that are due, and logs the removal of the empty ones' homes.
+    /// Whether background deletions must wait, to leave room for those of clients.
+    pub fn is_behind(&self) -> bool {
+        self.queue.len() > MAX_QUEUED / 4 * 3
+    }
+
+    /// Checks the tags that are due, and logs the removal of the empty ones' homes. Between ticks,
+    /// only those are due that the queue has too many.
     pub fn collect(
         &mut self,
+        is_tick: bool,
         core: &mut Core,
         cx: &mut Context,
         tail: &mut Tail,
         homes: &mut Homes,
         warming: &mut Warming,
     ) {
-        let mut checks: Vec<_> = self.warming.drain(..).map(|tag| (tag, true)).collect();
-        let due =
-            std::iter::from_fn(|| self.queue.pop_front_if(|(at_us, _)| *at_us <= cx.now.mono_us));
-        checks.extend(due.take(CHECKS_PER_TICK).map(|(_, tag)| (tag, false)));
+        let mut checks = Vec::new();
+        if is_tick {
+            checks.extend(self.warming.drain(..).map(|tag| (tag, true)));
+            let due = std::iter::from_fn(|| {
+                self.queue.pop_front_if(|(at_us, _)| *at_us <= cx.now.mono_us)
+            });
+            checks.extend(due.take(CHECKS_PER_TICK).map(|(_, tag)| (tag, false)));
+        }
+        let excess = self.queue.len().saturating_sub(HURRY_FROM);
+        let hurried = excess.min(CHECKS_IN_A_HURRY.saturating_sub(self.warming.len()));
+        checks.extend(self.queue.drain(..hurried).map(|(_, tag)| (tag, false)));
         for (tag, may_read_disk) in checks {
             self.queued.remove(&tag);
             cx.store.allow_disk_reads(may_read_disk);

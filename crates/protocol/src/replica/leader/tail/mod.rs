@@ -43,6 +43,8 @@ use crate::tokens::{Packs, TokenOp};
 const WRITE_OVERHEAD: usize = 160;
 /// While anything is being timed by it, a change of leader sets the age back by about this at most.
 const LOG_AGE_EVERY_MS: u64 = 1_000;
+/// The date's lead over the age is logged again once it has grown by this much.
+const LOG_LEAD_EVERY_MS: u64 = 60_000;
 
 /// What the leader has logged beyond the store.
 pub struct Tail {
@@ -190,6 +192,20 @@ impl Tail {
             self.log(core, Op::Age(age_ms));
         }
         age_ms
+    }
+
+    /// The date by which sessions are old or unborn. Unlike today's date, it never goes back by
+    /// more than [`LOG_LEAD_EVERY_MS`] and what the age loses when the leader changes.
+    pub fn session_date_ms(&self, now: Now) -> u64 {
+        now.wall_ms.max(self.age_ms(now).saturating_add(self.state.date_lead_ms))
+    }
+
+    /// Call this with each write, since that may be the first of a session born today.
+    pub fn log_date_lead(&mut self, core: &Core, now: Now) {
+        let lead_ms = now.wall_ms.saturating_sub(self.age_ms(now));
+        if lead_ms > self.state.date_lead_ms + LOG_LEAD_EVERY_MS {
+            self.log(core, Op::DateLead(lead_ms));
+        }
     }
 
     /// Call this before keys are expired by today's date, unless writes are yet to be replayed.

@@ -9,16 +9,18 @@ mod rate_limiter;
 
 use self::bulk::BulkThrottle;
 use self::rate_limiter::RateLimiter;
-use crate::ids::{Index, Now, RequestId};
+use crate::ids::{Index, Now, RequestId, SessionId};
 use crate::message::Request;
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
-use crate::state::State;
+use crate::replica::leader::tail::Tail;
 
 /// The state notes which replies are in cells as runs of consecutive writes. Beyond this many runs
 /// in all, a session that has more than [`FREE_RUNS`] may leave no further gaps.
 const MAX_RUNS: usize = 32_768;
 const FREE_RUNS: usize = 4;
+/// An honest client's date may be this far ahead of its leader's.
+const DATES_DIFFER_BY_MS: u64 = 6_000;
 
 /// One shard's throttles.
 #[derive(Default)]
@@ -57,13 +59,19 @@ impl Throttles {
 
     /// Whether a new write would grow a part of the state that is full. Honest clients alone never
     /// bring that about.
-    pub fn would_bloat(&self, state: &State, now: Now, request: &Request) -> bool {
-        let id = request.id;
+    pub fn would_bloat(&self, tail: &Tail, now: Now, request: &Request) -> bool {
+        let (id, state) = (request.id, tail.state());
         let leaves_gap = || {
             id.seq > request.completed_below && state.is_new(RequestId { seq: id.seq - 1, ..id })
         };
-        let is_unborn = || id.session.born_ms > now.wall_ms && !state.knows(id.session);
         state.runs() > MAX_RUNS && state.runs_of(id.session) > FREE_RUNS && leaves_gap()
-            || self.refuses_unborn_sessions && is_unborn()
+            || self.refuses_session(tail, now, id.session)
+    }
+
+    /// Whether the session is new, and one too many of those that cannot be forgotten yet.
+    pub fn refuses_session(&self, tail: &Tail, now: Now, session: SessionId) -> bool {
+        self.refuses_unborn_sessions
+            && session.born_ms > tail.session_date_ms(now) + DATES_DIFFER_BY_MS
+            && !tail.state().knows(session)
     }
 }
