@@ -13,9 +13,9 @@ use onetrip_commands::restore::{self, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 
-use super::connection::{Connection, Target};
+use super::connection::{Rejection, Target};
 use super::progress::{Notice, bytes_bar};
-use crate::backup::file::Reader;
+use crate::backup::file::{Reader, Summary};
 use crate::backup::{Begun, Request};
 use crate::shards::chunks::{self, Chunk};
 
@@ -26,6 +26,7 @@ const REQUEST_BYTES: usize = 2 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
 const KEEP_TRYING: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const CHANGED: &str = "another backup has taken the file's place; put the first one back";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(Args { target, from, check }: Args) -> Result<()> {
-    let (plan, checksum) = survey(&from).with_context(|| {
+    let (plan, file) = survey(&from).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
     let contents = format!(
@@ -53,14 +54,23 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
         return Ok(());
     }
 
-    let finish = |id| keep_trying::<()>(&target, &Request::FinishRestore { id, file: checksum });
+    // A wrong address or password is told at once.
+    target.connect()?;
+    let (begin, checksum) = (Request::BeginRestore { file: file.checksum }, file.checksum);
+    let finish = |id| keep_trying(&target, &Request::FinishRestore { id, file: checksum });
     let mut notice = Notice::default();
     let outcome = loop {
-        match target.connect()?.backup(&Request::BeginRestore { file: checksum })? {
+        let is_final = anyhow::Error::is::<Rejection>;
+        match keep_trying_unless(is_final, &target, &begin).map_err(|error| {
+            match is_final(&error) {
+                true => error,
+                false => error.context("users may be kept out until you run the restore again"),
+            }
+        })? {
             Begun::NotYet => notice.show(&anyhow!("deleted keys are still being cleared away")),
             Begun::Write { restore, shards } => {
                 let send = |requests| send_at_once(&target, restore, requests);
-                let written = write(&from, &plan, checksum, Wave::new(shards, &send));
+                let written = write(&from, &plan, &file, Wave::new(shards, &send));
                 break written.and_then(|()| finish(restore));
             }
             Begun::Finish { restore } => break finish(restore),
@@ -72,18 +82,14 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
     Ok(())
 }
 
-fn write(from: &Path, plan: &Plan, checksum: u64, mut wave: Wave) -> Result<()> {
-    let again = read_file(from, "restoring", |cells| {
+fn write(from: &Path, plan: &Plan, file: &Surveyed, mut wave: Wave) -> Result<()> {
+    read_again(from, file, "restoring", |cells| {
         for (name, value) in cells {
             plan.copy(name, value, |name, value| wave.add(name, value));
             wave.send_if_full()?;
         }
         Ok(())
     })?;
-    ensure!(
-        again == checksum,
-        "the file changed while it was being read; start the cluster from empty data folders first"
-    );
     for (name, value) in &plan.settled_cells {
         wave.add(name, value);
         wave.send_if_full()?;
@@ -91,31 +97,51 @@ fn write(from: &Path, plan: &Plan, checksum: u64, mut wave: Wave) -> Result<()> 
     wave.send()
 }
 
-/// Checks the whole file. Returns what to write, and the file's checksum.
-pub(super) fn survey(path: &Path) -> Result<(Plan, u64)> {
-    const NOT_VALID: &str = "it holds a cell that is not valid";
-    let mut survey = Survey::default();
-    let checksum = read_file(path, "checking", |cells| {
-        cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
-    })?;
-    Ok((survey.settle().context(NOT_VALID)?, checksum))
+/// What tells a file that has been checked from any other.
+pub(super) struct Surveyed {
+    pub summary: Summary,
+    checksum: u64,
 }
 
-/// Returns the file's checksum.
-pub(super) fn read_file(
+/// Checks the whole file, and finds what to write.
+pub(super) fn survey(path: &Path) -> Result<(Plan, Surveyed)> {
+    const NOT_VALID: &str = "it holds a cell that is not valid";
+    let mut survey = Survey::default();
+    let file = read_file(path, None, "checking", |cells| {
+        cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
+    })?;
+    Ok((survey.settle().context(NOT_VALID)?, file))
+}
+
+/// A newer backup may have taken the name since the survey. None of its cells is visited.
+pub(super) fn read_again(
     path: &Path,
+    file: &Surveyed,
+    doing: &str,
+    visit: impl FnMut(&[chunks::NamedValue]) -> Result<()>,
+) -> Result<()> {
+    let again = read_file(path, Some(&file.summary), doing, visit)?;
+    ensure!(again.checksum == file.checksum, CHANGED);
+    Ok(())
+}
+
+fn read_file(
+    path: &Path,
+    expected: Option<&Summary>,
     doing: &str,
     mut visit: impl FnMut(&[chunks::NamedValue]) -> Result<()>,
-) -> Result<u64> {
+) -> Result<Surveyed> {
     let file = File::open(path)?;
     let bar = bytes_bar(file.metadata()?.len(), doing);
-    let (mut reader, _) = Reader::new(BufReader::new(file))?;
+    let (mut reader, summary) = Reader::new(BufReader::new(file))?;
+    // Each record's checksum covers the summary too, so all that follows it is of the same backup.
+    ensure!(expected.is_none_or(|expected| *expected == summary), CHANGED);
     while let Some(chunk) = reader.next_chunk()? {
         visit(&chunks::parse(&chunk)?)?;
         bar.set_position(reader.offset());
     }
     bar.finish_and_clear();
-    Ok(reader.checksum())
+    Ok(Surveyed { summary, checksum: reader.checksum() })
 }
 
 /// Cells that are written together. The new cluster may have another number of shards.
@@ -156,9 +182,8 @@ impl Wave<'_> {
 
 fn send_at_once(target: &Target, id: u64, requests: Vec<Chunks>) -> Result<()> {
     std::thread::scope(|scope| {
-        let send = |chunks| {
-            scope.spawn(move || keep_trying::<()>(target, &Request::Restore { id, chunks }))
-        };
+        let send =
+            |chunks| scope.spawn(move || keep_trying(target, &Request::Restore { id, chunks }));
         let senders: Vec<_> = requests.into_iter().map(send).collect();
         senders.into_iter().try_for_each(|sender| sender.join().expect("sending does not panic"))
     })
@@ -182,11 +207,21 @@ fn pack(by_shard: &mut [Vec<Chunk>]) -> Vec<Chunks> {
 }
 
 /// Rides out elections and restarts. The requests of a restore may all be repeated.
-fn keep_trying<T: DeserializeOwned>(target: &Target, request: &Request) -> Result<T> {
+fn keep_trying(target: &Target, request: &Request) -> Result<()> {
+    keep_trying_unless(|_| false, target, request)
+}
+
+fn keep_trying_unless<T: DeserializeOwned>(
+    is_final: fn(&anyhow::Error) -> bool,
+    target: &Target,
+    request: &Request,
+) -> Result<T> {
     let started = Instant::now();
     loop {
-        match target.connect().and_then(|mut connection: Connection| connection.backup(request)) {
-            Err(_) if started.elapsed() < KEEP_TRYING => std::thread::sleep(RETRY_AFTER),
+        match target.connect().and_then(|mut connection| connection.backup(request)) {
+            Err(error) if !is_final(&error) && started.elapsed() < KEEP_TRYING => {
+                std::thread::sleep(RETRY_AFTER)
+            }
             outcome => return outcome,
         }
     }
@@ -199,7 +234,25 @@ mod tests {
     use onetrip_commands::{Key, header_cell};
 
     use super::*;
-    use crate::backup::file::{Summary, Writer};
+    use crate::backup::file::Writer;
+
+    #[test]
+    fn no_cell_is_restored_from_a_backup_that_has_taken_the_files_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("latest");
+        let take = |taken_ms, chunk: Chunk| {
+            let summary = Summary { cluster: 1, shards: 1, taken_ms, indexes: vec![1] };
+            let mut writer = Writer::new(File::create(&path).unwrap(), &summary).unwrap();
+            writer.add(&chunk.bytes).unwrap();
+            writer.finish().unwrap();
+        };
+        take(1, Chunk::default());
+        let (_, file) = survey(&path).unwrap();
+        let mut chunk = Chunk::default();
+        chunk.push(&header_cell(&Key::user(b"newer")), b"");
+        take(2, chunk);
+        read_again(&path, &file, "", |_| panic!("the newer backup is being written")).unwrap_err();
+    }
 
     #[test]
     fn the_cells_of_a_large_locked_key_are_restored_in_bounded_waves() {
@@ -207,7 +260,7 @@ mod tests {
         let path = dir.path().join("backup");
         let summary = Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1] };
         Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
-        let (mut plan, checksum) = survey(&path).unwrap();
+        let (mut plan, file) = survey(&path).unwrap();
         let (header, value) = (header_cell(&Key::user(b"items")), Bytes::from(vec![7; 100_000]));
         let field =
             |field: u16| ([&header[..], &[1], &field.to_be_bytes()].concat(), value.clone());
@@ -219,7 +272,7 @@ mod tests {
             waves.borrow_mut().push((requests.len(), cells.sum::<usize>()));
             Ok(())
         };
-        write(&path, &plan, checksum, Wave::new(4, &note)).unwrap();
+        write(&path, &plan, &file, Wave::new(4, &note)).unwrap();
         let waves = waves.into_inner();
         assert!(waves.iter().all(|&(requests, _)| requests < 2 * REQUESTS_AT_ONCE), "{waves:?}");
         assert_eq!(waves.iter().map(|&(_, cells)| cells).sum::<usize>(), 600);

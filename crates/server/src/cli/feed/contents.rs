@@ -14,7 +14,7 @@ use onetrip_protocol::ids::ShardId;
 use super::{Output, UNDELIVERED};
 use crate::backup::file::{Reader, Summary};
 use crate::cli::feed_json::Changes;
-use crate::cli::restore::{read_file, survey};
+use crate::cli::restore::{read_again, survey};
 use crate::feed::Cursor;
 use crate::feed::encode::{self, Position};
 
@@ -32,14 +32,10 @@ fn summary(path: &Path) -> Result<Summary> {
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
 pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
-    let (plan, _) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut printer = Printer {
-        cursor,
-        shards: summary(path)?.shards,
-        read: BTreeMap::new(),
-        encoded: Vec::new(),
-    };
-    read_file(path, "printing", |cells| {
+    let (plan, file) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut printer =
+        Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
+    read_again(path, &file, "printing", |cells| {
         cells.iter().for_each(|(name, value)| {
             plan.copy(name, value, |name, value| printer.add(name, value))
         });

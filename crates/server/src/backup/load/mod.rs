@@ -9,6 +9,13 @@
 //!
 //! So users see an empty shard, a refusal, or all of the shard's part of the backup. The gates show
 //! how far a restore had got when it broke off, and another of the same file carries on from there.
+//!
+//! The first shard's gate decides between attempts, and whether one may still be given up. An
+//! attempt takes it before any other, and sets it to loading while it has them all. From then on no
+//! gate opens until the restore is whole.
+
+#[cfg(test)]
+mod tests;
 
 use std::time::{Duration, Instant};
 
@@ -24,6 +31,7 @@ use crate::node::Server;
 use crate::shards::chunks;
 
 const KEEP_TRYING: Duration = Duration::from_secs(30);
+const NO_ANSWER: &str = "a shard does not answer, and users may be kept out until you try again";
 const HAS_KEYS: &str = "this cluster already has keys; nothing was changed. Restore into a new one";
 
 /// What the operator's tool is to do next.
@@ -39,32 +47,7 @@ pub enum Begun {
 
 /// Readies every shard for the backup whose checksum is `file`.
 pub async fn begin(server: &Server, file: u64) -> Result<Begun> {
-    let gates = Gates::of(server)?;
-    let states = gates.states().await?;
-    let attempt = rand::random();
-    let mut restore = attempt;
-    if let Some(&GateState::Loading { restore: earlier, file: earlier_file }) =
-        states.iter().find(|state| state.is_loading())
-    {
-        ensure!(
-            earlier_file == file,
-            "this cluster has a part of another backup; nothing was changed. Restore that file \
-             again, or start the cluster from empty data folders"
-        );
-        restore = earlier;
-        if states.contains(&GateState::Done { restore }) {
-            return Ok(Begun::Finish { restore });
-        }
-    }
-
-    let unready: Vec<_> = (0..).zip(states).filter(|(_, state)| !state.is_loading()).collect();
-    let readied = gates.ready(&unready, attempt, GateState::Loading { restore, file }).await;
-    if let Ok(true) = readied {
-        return Ok(Begun::Write { restore, shards: gates.shards });
-    }
-    let abandoned = gates.abandon(&unready, attempt).await;
-    readied?;
-    abandoned.map(|()| Begun::NotYet)
+    Gates::of(server)?.begin(file, rand::random()).await
 }
 
 pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>) -> Result<()> {
@@ -73,7 +56,11 @@ pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>)
         ensure!(*shard < gates.shards, "there is no shard {shard}");
         Ok(gates.gate(*shard).write(restore, chunks::parse(chunk)?))
     };
-    gates.run_all_ok(chunks.iter().map(command).collect::<Result<_>>()?).await
+    match gates.run_all_ok(chunks.iter().map(command).collect::<Result<_>>()?).await {
+        // Another run with the same file has written all the cells.
+        Err(_) if gates.states().await?.contains(&GateState::Done { restore }) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 pub async fn finish(server: &Server, restore: u64, file: u64) -> Result<()> {
@@ -83,15 +70,51 @@ pub async fn finish(server: &Server, restore: u64, file: u64) -> Result<()> {
     gates.run_all_ok((0..gates.shards).map(open).collect()).await
 }
 
-struct Gates<'a> {
-    client: &'a Client,
+/// What runs the gates' commands. After an error, any of them may have run, or may yet.
+trait Runner {
+    /// The replies, in order.
+    async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>>;
+}
+
+struct Gates<'a, R = Client> {
+    runner: &'a R,
     shards: u16,
 }
 
 impl Gates<'_> {
     fn of(server: &Server) -> Result<Gates<'_>> {
         let client = server.client().context("this node has not joined its cluster yet")?;
-        Ok(Gates { client, shards: server.config.shards() })
+        Ok(Gates { runner: client, shards: server.config.shards() })
+    }
+}
+
+impl<R: Runner> Gates<'_, R> {
+    async fn begin(&self, file: u64, attempt: u64) -> Result<Begun> {
+        let states = self.states().await?;
+        let restore = match states.iter().find(|state| state.is_loading()) {
+            Some(&GateState::Loading { restore, file: earlier_file }) => {
+                ensure!(
+                    earlier_file == file,
+                    "this cluster has a part of another backup; nothing was changed. Restore that \
+                     file again, or start the cluster from empty data folders"
+                );
+                if states.contains(&GateState::Done { restore }) {
+                    return Ok(Begun::Finish { restore });
+                }
+                restore
+            }
+            _ => match self.decide(&states, attempt, file).await {
+                Ok(true) => attempt,
+                undecided => {
+                    let abandoned = self.abandon(states[0], attempt).await;
+                    undecided?;
+                    return abandoned.map(|()| Begun::NotYet);
+                }
+            },
+        };
+        self.run_all_ok((1..self.shards).map(|shard| self.load(shard, restore, file)).collect())
+            .await?;
+        Ok(Begun::Write { restore, shards: self.shards })
     }
 
     fn gate(&self, shard: ShardId) -> Gate {
@@ -104,49 +127,51 @@ impl Gates<'_> {
         Ok(self.inspect(&starts).await?.into_iter().map(|found| found.state).collect())
     }
 
-    /// Takes these gates from their states to `loading`. False if their shards are not settled yet.
-    async fn ready(
-        &self,
-        unready: &[(ShardId, GateState)],
-        attempt: u64,
-        loading: GateState,
-    ) -> Result<bool> {
+    fn load(&self, shard: ShardId, restore: u64, file: u64) -> Command {
+        let reserved = GateState::Reserved { attempt: restore };
+        self.gate(shard).change(reserved, GateState::Loading { restore, file })
+    }
+
+    /// Takes the gates from their `states` to reserved, and the first on to loading. False if the
+    /// shards are not settled yet.
+    async fn decide(&self, states: &[GateState], attempt: u64, file: u64) -> Result<bool> {
         // The first look spares a cluster in use from having its users turned away.
-        if !self.are_empty(unready).await? {
+        if !self.are_empty().await? {
             return Ok(false);
         }
         let reserved = GateState::Reserved { attempt };
-        let reserve = |&(shard, state): &(_, _)| self.gate(shard).change(state, reserved);
-        self.run_all_ok(unready.iter().map(reserve).collect()).await?;
-        if !self.are_empty(unready).await? {
+        let reserve = |shard| self.gate(shard).change(states[usize::from(shard)], reserved);
+        for shards in [0..1, 1..self.shards] {
+            self.run_all_ok(shards.map(reserve).collect()).await?;
+        }
+        if !self.are_empty().await? {
             return Ok(false);
         }
-        // The first shard goes alone, so that two restores at once cannot each get some shards.
-        let (first, rest) = unready.split_at(unready.len().min(1));
-        for shards in [first, rest] {
-            let load = |&(shard, _): &(_, _)| self.gate(shard).change(reserved, loading);
-            self.run_all_ok(shards.iter().map(load).collect()).await?;
-        }
-        Ok(true)
+        self.run_all_ok(vec![self.load(0, attempt, file)]).await.map(|()| true)
     }
 
-    /// Lets users in again wherever this attempt has reserved a gate, or one that broke off had.
-    async fn abandon(&self, unready: &[(ShardId, GateState)], attempt: u64) -> Result<()> {
-        let (states, mut commands) = (self.states().await?, Vec::new());
-        for &(shard, before) in unready {
-            let now = states[usize::from(shard)];
-            if let GateState::Reserved { attempt: holder } = now
-                && (holder == attempt || now == before)
-            {
-                commands.push(self.gate(shard).change(now, GateState::Abandoned { attempt }));
-            }
+    /// Lets users in again, unless a restore is decided or another attempt has begun since the
+    /// first gate was found as `before`.
+    async fn abandon(&self, before: GateState, attempt: u64) -> Result<()> {
+        let states = self.states().await?;
+        let open = |shard| {
+            let state = states[usize::from(shard)];
+            matches!(state, GateState::Reserved { .. })
+                .then(|| self.gate(shard).change(state, GateState::Abandoned { attempt }))
+        };
+        if [before, GateState::Reserved { attempt }].contains(&states[0]) {
+            self.runner.run_all(Vec::from_iter(open(0))).await?;
         }
-        self.run_all(commands).await.map(drop)
+        // If it is open now, then whoever had reserved the others has lost it for good.
+        if !self.states().await?[0].is_shut() {
+            self.runner.run_all((1..self.shards).filter_map(open).collect()).await?;
+        }
+        Ok(())
     }
 
-    /// Fails if any of these shards has keys. False if one is not settled yet.
-    async fn are_empty(&self, shards: &[(ShardId, GateState)]) -> Result<bool> {
-        let mut places: Vec<_> = shards.iter().map(|&(shard, _)| (shard, Bytes::new())).collect();
+    /// Fails if a shard has keys. False if one is not settled yet.
+    async fn are_empty(&self) -> Result<bool> {
+        let mut places: Vec<_> = (0..self.shards).map(|shard| (shard, Bytes::new())).collect();
         let mut are_settled = true;
         while !places.is_empty() {
             let found = self.inspect(&places).await?;
@@ -164,28 +189,30 @@ impl Gates<'_> {
 
     async fn inspect(&self, places: &[(ShardId, Bytes)]) -> Result<Vec<Inspection>> {
         let commands = places.iter().map(|(shard, from)| self.gate(*shard).inspect(from));
-        let replies = self.run_all(commands.collect()).await?;
+        let replies = self.runner.run_all(commands.collect()).await?;
         let found = replies.iter().map(Inspection::from_reply).collect::<Option<_>>();
         found.context("could not look into every shard")
     }
 
     async fn run_all_ok(&self, commands: Vec<Command>) -> Result<()> {
-        let replies = self.run_all(commands).await?;
+        let replies = self.runner.run_all(commands).await?;
         ensure!(replies.iter().all(|reply| *reply == Reply::OK), "another restore has begun here");
         Ok(())
     }
+}
 
-    /// The replies, in order. The client may have room for only some of the commands at a time.
+impl Runner for Client {
+    /// The client may have room for only some of the commands at a time.
     async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>> {
         let (started, mut replies) = (Instant::now(), vec![None; commands.len()]);
         loop {
             let unanswered = (0..commands.len()).filter(|&at| replies[at].is_none());
-            let submit = |at: usize| (at, self.client.submit(commands[at].clone()));
+            let submit = |at: usize| (at, self.submit(commands[at].clone()));
             for (at, pending) in unanswered.map(submit).collect::<Vec<_>>() {
                 match pending.await {
                     Ok(done) => replies[at] = Some(Reply::decode(&done.reply)),
                     Err(_) if started.elapsed() < KEEP_TRYING => {}
-                    Err(error) => return Err(error.into()),
+                    Err(error) => return Err(error).context(NO_ANSWER),
                 }
             }
             if replies.iter().all(Option::is_some) {

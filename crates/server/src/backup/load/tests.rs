@@ -1,0 +1,115 @@
+//! Restores that begin at once, on shards in memory that lose and delay commands.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use onetrip_commands::{Cell, Executor, Moment, Outcome};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const SHARDS: u16 = 3;
+
+struct Cluster {
+    executor: Executor,
+    shards: Vec<BTreeMap<Cell, Bytes>>,
+    dice: StdRng,
+    /// Of each command.
+    chance_of_failure: f64,
+    /// These have not run, and may at any time.
+    delayed: Vec<Command>,
+    has_keys: bool,
+}
+
+impl Cluster {
+    fn states(&self) -> Vec<GateState> {
+        self.shards.iter().map(|cells| GateState::of(cells)).collect()
+    }
+
+    fn run(&mut self, command: &Command) -> Reply {
+        let cells = &mut self.shards[usize::from(command.keys[0].shard(SHARDS))];
+        if GateState::of(cells).turns_away(command) {
+            return Reply::decode(&Gate::refusal());
+        }
+        let outcome = self.executor.execute(command, Default::default(), 0, cells);
+        let Outcome::Done { reply, effects } = outcome else { panic!("nothing holds a key") };
+        cells.extend(effects.into_iter().filter_map(|(cell, value)| Some((cell, value?))));
+        self.has_keys |= !Gate::is_command(command);
+        let states = self.states();
+        if states.iter().any(|state| state.is_loading()) {
+            assert!(states.iter().all(|state| state.is_shut()), "users are let in: {states:?}");
+            assert!(!self.has_keys, "a user's key is behind the gates");
+        }
+        Reply::decode(&reply)
+    }
+
+    fn run_one_delayed(&mut self) {
+        let at = self.dice.random_range(0..self.delayed.len());
+        let command = self.delayed.swap_remove(at);
+        self.run(&command);
+    }
+}
+
+impl Runner for RefCell<Cluster> {
+    async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>> {
+        let mut replies = Vec::new();
+        for command in commands {
+            let turns = 1 << self.borrow_mut().dice.random_range(0..5);
+            for _ in 0..turns {
+                tokio::task::yield_now().await;
+            }
+            let cluster = &mut *self.borrow_mut();
+            if !cluster.delayed.is_empty() && cluster.dice.random_bool(0.2) {
+                cluster.run_one_delayed();
+            }
+            if cluster.dice.random_bool(cluster.chance_of_failure) {
+                cluster.delayed.push(command);
+                replies.push(None);
+            } else {
+                replies.push(Some(cluster.run(&command)));
+            }
+        }
+        replies.into_iter().collect::<Option<_>>().context("no answer")
+    }
+}
+
+#[tokio::test]
+async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
+    for seed in 0..2_000 {
+        let user = Command::parse(&["SET", &format!("key{seed}"), "1"], Moment::default()).unwrap();
+        let cluster = RefCell::new(Cluster {
+            executor: Executor::default(),
+            shards: vec![BTreeMap::new(); SHARDS.into()],
+            dice: StdRng::seed_from_u64(seed),
+            chance_of_failure: [0.0, 0.02, 0.1][seed as usize % 3],
+            delayed: Vec::new(),
+            has_keys: false,
+        });
+        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let twice = async |attempt| {
+            _ = gates.begin(7, attempt).await;
+            _ = gates.begin(7, attempt + 1).await;
+        };
+        let write = async {
+            for _ in 0..seed % 500 {
+                tokio::task::yield_now().await;
+            }
+            (seed % 2 == 0).then(|| cluster.borrow_mut().run(&user))
+        };
+        tokio::join!(twice(10), twice(20), twice(30), write);
+
+        cluster.borrow_mut().chance_of_failure = 0.0;
+        while !cluster.borrow().delayed.is_empty() {
+            cluster.borrow_mut().run_one_delayed();
+        }
+        let begun = gates.begin(7, 40).await;
+        let (states, has_keys) = (cluster.borrow().states(), cluster.borrow().has_keys);
+        match begun {
+            Ok(Begun::Write { restore, .. }) => {
+                assert_eq!(states, [GateState::Loading { restore, file: 7 }; SHARDS as usize]);
+            }
+            _ => assert!(has_keys && !states.iter().any(|it| it.is_shut()), "{seed}: {states:?}"),
+        }
+    }
+}
