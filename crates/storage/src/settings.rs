@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit};
+
 const MIB: usize = 1 << 20;
 
 /// The settings of a [`crate::Disk`].
@@ -23,6 +25,8 @@ pub struct DiskSettings {
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
     pub store_bytes_per_s: usize,
+    /// Small blob files are merged beyond about this many. Each may take two open files.
+    pub spare_blob_files: u64,
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
     /// memory.
     pub tries_page_cache: bool,
@@ -31,6 +35,7 @@ pub struct DiskSettings {
 impl DiskSettings {
     /// The defaults for a store that may use this much memory.
     pub fn new(memory_bytes: usize) -> DiskSettings {
+        let most_open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(1024, |(soft, _)| soft);
         DiskSettings {
             memory_bytes,
             // Room for two write buffers' entries, their witness records, and the retained log.
@@ -40,6 +45,7 @@ impl DiskSettings {
             flush_after: Duration::from_secs(60),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
+            spare_blob_files: (most_open_files / 16).min(1024),
             tries_page_cache: true,
         }
     }

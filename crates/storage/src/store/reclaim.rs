@@ -122,7 +122,10 @@ impl Reclaimer {
                     state.slow_ranges.retain(|range| !ranges.contains(range));
                     state.paused_until = Some(Instant::now() + began.elapsed() * PAUSE_FACTOR);
                 }
-                Due::Recheck => collector.raise_cutoff_if_stuck(db)?,
+                Due::Recheck => {
+                    collector.reconsider(db)?;
+                    collector.raise_cutoff_if_stuck(db)?;
+                }
             }
         }
         Ok(())

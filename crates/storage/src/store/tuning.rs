@@ -15,6 +15,9 @@ use crate::{DiskSettings, StorageError};
 const MIB: u64 = 1 << 20;
 /// Compaction has fallen behind once this many flushed files wait for it.
 pub const MANY_NEW_FILES: u64 = 14;
+/// As a share of the oldest blob files. It is below a half, which is what a node is left with when
+/// its region doubles.
+pub const GARBAGE_WORTH_A_COMPACTION: f64 = 0.35;
 /// A ninth of a share. Flushing is little work, but comes all at once.
 const FLUSH_NICER_BY: i32 = 10;
 const PREPOPULATE_ON_FLUSH: i32 = 1;
@@ -91,8 +94,7 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
 fn set_blobs(options: &mut Options, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(512);
-    // Below a half, which is what a node is left with when its region doubles.
-    options.set_blob_gc_force_threshold(0.35);
+    options.set_blob_gc_force_threshold(GARBAGE_WORTH_A_COMPACTION);
     options.set_blob_cache(cache);
     // A compaction that collects garbage takes each file's values in order. Without this, it waits
     // for the disk once for each value, and new files pile up meanwhile.

@@ -224,6 +224,31 @@ fn space_that_had_not_come_back_does_so_after_a_restart() {
 }
 
 #[test]
+fn small_blob_files_are_merged_though_they_hold_no_garbage() {
+    const FLUSHES: u32 = 200;
+    let dir = tempfile::tempdir().unwrap();
+    let settings = DiskSettings { spare_blob_files: 8, ..settings() };
+    let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
+    let cells = found(&disk, 0);
+    for number in 1..=FLUSHES {
+        let packs = vec![(cell(number).0.to_vec(), Some(vec![7; 600].into()))];
+        disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(number.into()) }, watch().0);
+        drop(freeze(&disk, cells));
+        disk.flush().unwrap();
+    }
+    let blob_files = || {
+        let paths = fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
+        paths.filter(|path| path.extension() == Some("blob".as_ref())).count()
+    };
+    let began = Instant::now();
+    while blob_files() > FLUSHES as usize / 2 {
+        assert!(began.elapsed().as_secs() < 120, "{} files are left", blob_files());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(count(&disk, cells), 1 + FLUSHES as usize);
+}
+
+#[test]
 fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
     assert!(count_misses(false) > 0, "the data is several times the cache, yet nothing missed");
     count_misses(true);
