@@ -16,6 +16,7 @@
 //! - [`garbage`]: getting back the space of values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
 //! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
+//! - [`timed_wait`]: RocksDB's waits, when the wall clock is set back.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
@@ -32,6 +33,8 @@ mod reclaim;
 mod resumable;
 mod sorting;
 mod staged;
+#[cfg(target_env = "gnu")]
+mod timed_wait;
 mod tuning;
 mod view;
 

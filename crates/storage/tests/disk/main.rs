@@ -1,5 +1,7 @@
 //! The data folder, through its public face.
 
+#[cfg(target_env = "gnu")]
+mod clock;
 mod damage;
 mod history;
 mod image;
