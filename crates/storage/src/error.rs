@@ -3,6 +3,9 @@
 use std::io;
 use std::panic::PanicHookInfo;
 
+/// We compress nothing, but no checksum covers the flag that tells raft-engine so.
+const NOT_COMPRESSED: &str = "Decompression failed";
+
 /// Why the disk cannot be used.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StorageError {
@@ -37,12 +40,15 @@ impl StorageError {
         }
     }
 
-    /// raft-engine panics at some damage that gets past our own checks. Only its index of entries
-    /// does so: that computes on what was read, and asks nothing of the system. Its other panics,
-    /// as when it can start no thread, say nothing about the folder.
-    pub fn of_panic_while_opening(panic: &PanicHookInfo) -> Option<StorageError> {
-        let file = panic.location()?.file();
-        (file.contains("raft-engine") && file.ends_with("/memtable.rs"))
+    /// The damage that a panic shows, if any. raft-engine's index of entries panics at some that
+    /// gets past our checks at a start, and its rewriting of copies at a wrong checksum. Its other
+    /// panics, as when it can start no thread, say nothing about the folder.
+    pub fn of_panic(panic: &PanicHookInfo, is_opening: bool) -> Option<StorageError> {
+        let file = panic.location()?.file().rsplit_once("raft-engine")?.1;
+        let says = |text| panic.payload_as_str().is_some_and(|message| message.contains(text));
+        let is_damage = is_opening && file.ends_with("/memtable.rs")
+            || file.ends_with("/purge.rs") && (says("Corruption(") || says(NOT_COMPRESSED));
+        is_damage
             .then(|| StorageError::Corrupt(format!("the write-ahead log cannot be read: {panic}")))
     }
 
@@ -59,8 +65,7 @@ impl From<raft_engine::Error> for StorageError {
                 StorageError::Corrupt(format!("write-ahead log: {error}"))
             }
             Io(error) => StorageError::io("write-ahead log", &error),
-            // We compress nothing, but no checksum covers the flag that says so.
-            Other(cause) if cause.to_string().contains("Decompression failed") => {
+            Other(cause) if cause.to_string().contains(NOT_COMPRESSED) => {
                 StorageError::Corrupt(format!("write-ahead log: {cause}"))
             }
             Full | InvalidArgument(_) | Other(_) | TryAgain(_) => {

@@ -224,9 +224,7 @@ fn open_disk(resources: &Resources, folder: &DataFolder, fail_stop: &Arc<FailSto
     let (usual_hook, is_armed, on_panic) =
         (std::panic::take_hook(), is_opening.clone(), fail_stop.clone());
     std::panic::set_hook(Box::new(move |panic| {
-        if is_armed.load(Ordering::Acquire)
-            && let Some(damage) = StorageError::of_panic_while_opening(panic)
-        {
+        if let Some(damage) = StorageError::of_panic(panic, is_armed.load(Ordering::Acquire)) {
             on_panic.storage_failed(damage);
         }
         usual_hook(panic)

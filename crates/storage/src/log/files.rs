@@ -329,6 +329,12 @@ impl Write for FileWriter {
                 appender.append(direct, bytes, *offset)?;
                 self.appender = Some(appender);
             }
+            // raft-engine may panic at this, so the operator is told the cause first.
+            None if handle.holds_copies => {
+                handle.file.write_all_at(bytes, *offset).inspect_err(|error| {
+                    handle.alarm.raise(StorageError::io("writing the write-ahead log", error));
+                })?
+            }
             None => handle.file.write_all_at(bytes, *offset)?,
         }
         // raft-engine would write several copies for one fsync, yet looks for a torn write only in

@@ -90,7 +90,7 @@ impl Log {
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(settings.log_bytes / 32),
+            target_file_size: ReadableSize(settings.log_bytes / purging::FILES),
             purge_threshold: ReadableSize(purging::engine_threshold(settings.log_bytes)),
             recovery_threads: 2,
             ..Config::default()

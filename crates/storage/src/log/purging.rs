@@ -11,11 +11,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use raft_engine::internals::LogQueue;
 
 use super::engine::Engine;
 use crate::DiskSettings;
 use crate::alarm::Alarm;
 use crate::background::Sleeper;
+
+/// The bound is this many files.
+pub const FILES: u64 = 32;
 
 /// Bytes of entries and witness batches since the log was opened. Older ones count as nothing,
 /// which only makes purges come sooner, unless they are held.
@@ -77,10 +83,39 @@ impl GroupSizes {
 }
 
 /// raft-engine ignores a purge until the files that are appended to exceed this. It does not count
-/// the copies, so they are left a quarter of the bound. It rewrites them once 60% are dead, and so
-/// they take at most two and a half times what is live in them.
+/// the copies, so they are left a quarter of the bound.
 pub fn engine_threshold(most_bytes: u64) -> u64 {
     most_bytes / 4 * 3
+}
+
+/// Keeps the copies within their quarter.
+///
+/// raft-engine rewrites them once 60% are dead, but it counts entries. A few thousand small live
+/// ones would keep gigabytes of large dead ones.
+#[derive(Default)]
+struct Copies {
+    /// How many files the last rewrite left, and until when they are taken to be live.
+    left: Option<(u64, Instant)>,
+}
+
+impl Copies {
+    /// If more than the quarter is live, we spend one part in this many of the time on finding out
+    /// whether it still is.
+    const PAUSE_FACTOR: u32 = 100;
+
+    fn rewrite_if_too_many(&mut self, engine: &Engine) {
+        let files = || {
+            let (first, last) = engine.file_span(LogQueue::Rewrite);
+            last - first + 1
+        };
+        let began = Instant::now();
+        let live = self.left.filter(|(_, until)| began < *until).map_or(0, |(files, _)| files);
+        if files() > (FILES / 4).max(2 * live) {
+            // It panics on an error: see `StorageError::of_panic`.
+            engine.purge_manager().must_rewrite_rewrite_queue();
+            self.left = Some((files(), Instant::now() + began.elapsed() * Self::PAUSE_FACTOR));
+        }
+    }
 }
 
 /// Purges while the log is over its bound. That can take long, so it has a thread of its own.
@@ -91,7 +126,7 @@ pub fn run(
     alarm: &Alarm,
     sleeper: &Sleeper,
 ) -> Option<()> {
-    let mut released_by_last_purge = 0;
+    let (mut released_by_last_purge, mut copies) = (0, Copies::default());
     loop {
         sleeper.sleep(settings.purge_every)?;
         let used_bytes = engine.get_used_size() as u64;
@@ -109,6 +144,7 @@ pub fn run(
         if is_mostly_dead || released.saturating_sub(released_by_last_purge) >= live / 3 {
             released_by_last_purge = released;
             engine.purge_expired_files().map_err(|error| alarm.raise(error)).ok()?;
+            copies.rewrite_if_too_many(engine);
         }
     }
 }

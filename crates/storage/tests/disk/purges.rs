@@ -110,3 +110,33 @@ fn a_start_deletes_the_files_that_waited_to_be_reused_behind_a_gap() {
     let _disk = open_with_bound(dir.path(), 1 << 30).unwrap();
     assert_eq!(log_files(dir.path(), "raftlog"), in_use);
 }
+
+#[test]
+fn many_small_copies_that_are_live_do_not_keep_large_dead_ones() {
+    const SLOW: ShardId = 2;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open_with_bound(dir.path(), 4 << 20).unwrap();
+    [BUSY, QUIET, SLOW].into_iter().for_each(|shard| _ = found(&disk, shard));
+    for first in (1..1000).step_by(30) {
+        let entries =
+            (first..first + 30).map(|index| Entry { index, ..Entry::default() }).collect();
+        save(&disk, QUIET, Save { entries, ..Save::default() });
+    }
+    turn_the_log_over(&disk, dir.path());
+    // Each round leaves four files of copies, which die in the next.
+    for first in (1..).step_by(4).take(8) {
+        for index in first..first + 4 {
+            let entries =
+                vec![Entry { index, data: vec![7; 140 << 10].into(), ..Entry::default() }];
+            save(&disk, SLOW, Save { entries, compact_log_below: Some(first), ..Save::default() });
+        }
+        turn_the_log_over(&disk, dir.path());
+    }
+    let is_small = || log_files(dir.path(), "rewrite").len() <= 16;
+    let mut rounds = 0;
+    while !is_small() {
+        rounds += 1;
+        assert!(rounds < 3, "{:?}", log_files(dir.path(), "rewrite"));
+        turn_the_log_over(&disk, dir.path());
+    }
+}
