@@ -39,11 +39,11 @@ mod tuning;
 mod view;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{fs, io};
 
 use onetrip_protocol::replica::ApplyBatch;
 use rust_rocksdb::{Cache, DB, ReadOptions};
@@ -92,10 +92,8 @@ impl Store {
         options.create_if_missing(!must_exist);
         if must_exist {
             manifest::prepare(dir)?;
-        } else if dir.exists() {
-            // A crash may have left half of it. The log is empty, so nothing in it counts.
-            fs::remove_dir_all(dir)
-                .map_err(|error| StorageError::io("making the store", &error))?;
+        } else {
+            clear(dir).map_err(|error| StorageError::io("making the store", &error))?;
         }
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         Ok(Arc::new(Store {
@@ -173,4 +171,17 @@ impl Store {
     fn allocate(&self) -> CellsId {
         CellsId(self.unused.fetch_add(1, Ordering::Relaxed))
     }
+}
+
+/// A crash may have left half of a new store. The log is empty, so nothing in it counts. The folder
+/// stays, since it may be another disk.
+fn clear(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
