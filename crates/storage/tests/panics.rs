@@ -29,7 +29,8 @@ fn a_damaged_copy_that_is_rewritten_is_called_damaged() {
     let dir = tempfile::tempdir().unwrap();
     let purge_every = Duration::from_millis(1);
     let settings = DiskSettings { log_bytes: 1 << 20, purge_every, ..DiskSettings::new(8 << 20) };
-    let disk = Disk::open(dir.path(), settings, Arc::new(move |it| _ = tell.send(Some(it)))).unwrap();
+    let disk =
+        Disk::open(dir.path(), settings, Arc::new(move |it| _ = tell.send(Some(it)))).unwrap();
     let new = |shard| NewReplica { shard, id: ReplicaId::new(1, 0, 0), state: None };
     disk.create(&[new(0), new(1), new(2)]).unwrap();
     append(&disk, 1, 1, b"the first copy".to_vec(), None);
@@ -43,7 +44,8 @@ fn a_damaged_copy_that_is_rewritten_is_called_damaged() {
         if is_damaged {
             let next = disk.load(2).unwrap().unwrap().saved.log.map_or(1, |(_, last)| last + 1);
             append(&disk, 2, next, vec![0; 4000], None);
-        } else if let Some(at) = fs::read(&copies).unwrap().windows(5).position(|it| it == b"first") {
+        } else if let Some(at) = fs::read(&copies).unwrap().windows(5).position(|it| it == b"first")
+        {
             let file = fs::File::options().write(true).open(&copies).unwrap();
             std::os::unix::fs::FileExt::write_all_at(&file, b"worst", at as u64).unwrap();
             is_damaged = true;
