@@ -34,3 +34,9 @@ that they checked before. `witnesses_remember_across_a_restart_of_every_node`,
 Nodes that restart together while a region is down now wait for it, or for `onetrip trust-disks`.
 [O5](O5-four-regions-wait-for-the-fifth.md) shows that this cannot be avoided. The node's record has
 a new form, so `FORMAT_VERSION` is 8. Requests cost nothing more.
+
+## The review
+
+A review found the five changed tests as strict as before, and the three scenarios among them still
+catch their breaks. It also found that a voter which had been replaced could speak for its region,
+which is [O95](O95-replaced-voter-vouches-for-an-old-disk.md).

@@ -26,3 +26,7 @@ An added node that ran and then died is still awaited, since it may have become 
 ## The cost
 
 None.
+
+## The review
+
+A review looked for a voter that is wrongly taken for a node that never ran, and found none.

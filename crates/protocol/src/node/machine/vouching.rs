@@ -101,8 +101,8 @@ impl Node {
     }
 
     /// Any answer vouches, since an objection stops this node at once. A voter that was replaced
-    /// while it was away still calls itself one, so the shard's owner must answer too. An owner
-    /// that has never run has replaced nobody, but any other node of its region may have.
+    /// while it was away still calls itself one, so only the shard's owner speaks for its region
+    /// alone. Until the owner is a voter, any node of the region may be the true one.
     fn vouches(
         &self,
         map: &ClusterMap,
@@ -110,18 +110,17 @@ impl Node {
         shard: ShardId,
         counts: &dyn Fn(&Peer) -> bool,
     ) -> bool {
-        let is_sound_voter = |id: NodeId, peer: &Peer| {
-            peer.voter_of.contains(&shard)
-                && self.record.marks.opinion(id, peer.boot) == Opinion::Vouch
+        let sound_voter = |id: NodeId| {
+            self.peers.get(&id).filter(|peer| {
+                peer.has_answered
+                    && peer.voter_of.contains(&shard)
+                    && self.record.marks.opinion(id, peer.boot) == Opinion::Vouch
+            })
         };
         let nodes = || map.present().filter(|node| node.region == region);
         let owner = map.owners(shard)[usize::from(region)];
-        (self.has_answered(owner) || !nodes().any(|node| self.is_missed(node.id)))
-            && nodes().any(|node| {
-                self.peers.get(&node.id).is_some_and(|peer| {
-                    peer.has_answered && is_sound_voter(node.id, peer) && counts(peer)
-                })
-            })
+        (sound_voter(owner).is_some() || !nodes().any(|node| self.is_missed(node.id)))
+            && nodes().any(|node| sound_voter(node.id).is_some_and(counts))
     }
 
     /// It is silent, and may be a voter. An added node becomes one only by the consent of a

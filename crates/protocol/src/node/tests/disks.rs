@@ -120,6 +120,38 @@ fn a_restart_of_all_but_one_node_holds_up_only_the_nodes_that_share_its_shards()
 }
 
 #[test]
+fn a_voter_that_was_replaced_does_not_vouch_beside_an_owner_that_has_yet_to_join() {
+    let mut world = World::running(3, 1, 1);
+    let replace = |world: &mut World, old: &str, name: &str| {
+        let change =
+            MapChange::Replace { old: old.into(), name: name.into(), address: name.into() };
+        let map = world.node(0).map().unwrap().changed(&change).unwrap();
+        world.hosts.push(Host { region: 1, ..Host::default() });
+        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
+    };
+    // n3 becomes the voter while n1 is away, and is then to hand over to n4.
+    world.kill(1);
+    replace(&mut world, "n1", "n3");
+    world.start(3);
+    world.run_ms(10_000);
+    assert_eq!(world.joining(3), usize::from(SHARDS));
+    world.hosts[3].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
+    replace(&mut world, "n3", "n4");
+    world.run_ms(1000);
+
+    world.kill(0);
+    let copy = world.copy_then_write(2);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.in_flight.clear();
+    [0, 1, 4].into_iter().for_each(|id| world.start(id));
+    world.run_ms(10_000);
+    assert!(!world.accepts(2, copy));
+    world.start(3);
+    world.run_ms(3000);
+    assert!(world.hosts[2].disk.has_lost_data);
+}
+
+#[test]
 fn an_added_node_is_awaited_only_once_it_has_run() {
     for (has_run, restarted) in [(false, 1..3), (false, 0..3), (true, 1..3), (true, 0..3)] {
         let mut world = World::running(3, 1, 1);
