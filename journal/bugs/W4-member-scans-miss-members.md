@@ -30,3 +30,13 @@ each page in turn and after every page.
 
 Members that are numbered by name take about seven more bytes each, and their leaves are less full.
 A scan may return a member twice, as in Redis. Stored collections keep their form.
+
+## The review
+
+Some 500 scans of sets, sorted sets and hashes ran with random atomic steps between their pages, on
+one shard and across shards. All ended, and none missed a member. One case was left: a script that
+made a collection, scanned it, and replaced it meanwhile. Its members are now numbered by name too,
+and `a_script_that_scans_a_set_of_its_own_making_meets_every_member_though_it_is_replaced` tests it.
+
+The largest collection that one request can put in the place of another is up to 2% smaller than it
+was.

@@ -193,6 +193,24 @@ fn a_scan_meets_every_member_that_is_removed_and_added_again_in_one_step() {
 }
 
 #[test]
+fn a_script_that_scans_a_set_of_its_own_making_meets_every_member_though_it_is_replaced() {
+    for step in ["'RENAME', 'h', 'k'", "'COPY', 'h', 'k', 'REPLACE'", "'SUNIONSTORE', 'k', 'h'"] {
+        let script = format!(
+            "for n = 1, 300 do redis.call('SADD', 'k', n) redis.call('SADD', 'h', 301 - n) end
+            local seen, page = {{}}, redis.call('SSCAN', 'k', 0)
+            redis.call({step})
+            while true do
+                for _, member in ipairs(page[2]) do seen[member + 0] = true end
+                if page[1] == '0' then break end
+                page = redis.call('SSCAN', 'k', page[1])
+            end
+            for n = 1, 300 do if not seen[n] then return n end end"
+        );
+        assert_eq!(Shard::default().call(&["EVAL", &script, "2", "k", "h"]), Reply::Nil, "{step}");
+    }
+}
+
+#[test]
 fn random_members_are_uniform_and_depend_only_on_the_seed() {
     let mut shard = Shard::default();
     shard.run(&format!("SADD set{}", String::from_iter((0..200).map(|n| format!(" {n}")))));

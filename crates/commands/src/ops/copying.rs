@@ -58,8 +58,12 @@ impl Contents {
         }
     }
 
-    /// The key must not exist.
+    /// Takes the place of whatever the key holds.
     fn write(self, slot: &mut Slot, now_ms: u64, meter: &Meter) -> Result<(), Reply> {
+        // A collection must see what it replaces, for the sake of the scans that are under way.
+        if !matches!(self, Contents::Collection(..)) {
+            slot.delete(meter)?;
+        }
         match self {
             Contents::String(value) => slot.set_string(value, meter),
             Contents::Collection(kind, members) => {
@@ -81,7 +85,6 @@ fn replace(scope: &mut Scope, from: &[u8], to: &[u8]) -> Result<(), Reply> {
     let source = scope.slot(from)?;
     let (contents, expire_at_ms) = (Contents::read(source, meter)?, source.expire_at_ms());
     let target = scope.slot(to)?;
-    target.delete(meter)?;
     contents.write(target, now_ms, meter)?;
     target.set_expiry(expire_at_ms, meter)
 }

@@ -170,11 +170,13 @@ impl Storage<'_, '_> {
     /// For a member that is being added.
     fn serial_for(&mut self, member: &[u8]) -> u64 {
         let (slot, field) = (self.slot, member_field(member));
+        // A script can scan a collection that it has made itself, and that is not stored yet.
+        let is_replacing = self.base != Base::Slot && slot.header.value.is_collection();
         let may_have_been_removed = self.base != Base::Slot
             || !slot.has_stored_collection()
             || slot.edits.contains_key(&field[..])
             || self.written.contains_key(&field[..]);
-        if slot.stored.value.is_collection() && may_have_been_removed {
+        if is_replacing || slot.stored.value.is_collection() && may_have_been_removed {
             FIRST_BY_NAME + SipHasher13::new().hash(member) % FIRST_BY_NAME
         } else {
             self.next_number()
