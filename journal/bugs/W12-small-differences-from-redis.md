@@ -29,3 +29,10 @@ differences.
 ## The cost
 
 None.
+
+## The review
+
+A NUL did not yet end the options of `BITOP`, `SCAN` and `FLUSHDB`, a script's status or error, or a
+JSON text. `SCAN` refused an empty cursor, `cjson.decode` took two more kinds of white space and a
+second argument, and a big number kept its line breaks. These now match Redis. The tests are those
+above, and `a_nul_ends_an_option_of_the_gateways_own_commands`.

@@ -27,3 +27,12 @@ also mends `string.sub`, `string.rep`, `select`, `unpack` and `struct.pack` with
 
 A conversion takes a few more instructions, so scripts count slightly more steps. As in Redis, the
 bounds of `math.random` are now cut to 32 bits.
+
+## The review
+
+A comparison of 9,000 expressions with Redis found that `0/0` was printed and packed with the other
+sign. The host makes every computed NaN positive, so that all machines agree, where x86-64 makes it
+negative. The guest now turns the sign wherever a NaN enters or leaves a script. The few that are
+positive in Redis, such as `math.asin(2)`, now differ instead, and are listed. `string.char`, the
+limit of `gsub` and the offsets of `cmsgpack` also took numbers beyond 32 bits otherwise than Redis.
+`scripts_agree` has all these cases.

@@ -134,7 +134,7 @@ LEAF static void expected(Decoder *json, const char *what) {
 
 /* The next byte that is not white space. */
 static char peek(Decoder *json) {
-  while (isspace(*json->at)) json->at++;
+  while (*json->at == ' ' || *json->at == '\t' || *json->at == '\n' || *json->at == '\r') json->at++;
   return *json->at;
 }
 
@@ -212,7 +212,7 @@ LEAF static void decode_number(Decoder *json) {
   /* As in Redis, all that strtod reads is a number, infinities and hexadecimals too, unless a point is first. */
   char *end;
   double number = strtod(json->at, &end);
-  if (end == json->at || *json->at == '.') expected(json, "value");
+  if (end == json->at || *json->at == '.' || isspace(*json->at)) expected(json, "value");
   json->at = end;
   lua_pushnumber(json->L, number);
 }
@@ -233,9 +233,12 @@ static void decode_value(Decoder *json, int depth) {
 }
 
 static int decode(lua_State *L) {
+  luaL_argcheck(L, lua_gettop(L) == 1, 1, "expected 1 argument");
   size_t size;
   const char *text = luaL_checklstring(L, 1, &size);
-  Decoder json = {L, text, text, text + size};
+  /* As in Redis, a zero ends the text, unless it is so early that the text looks like UTF-16. */
+  if (size >= 2 && (!text[0] || !text[1])) luaL_error(L, "JSON parser does not support UTF-16 or UTF-32");
+  Decoder json = {L, text, text, text + strlen(text)};
   decode_value(&json, 0);
   peek(&json);
   if (json.at != json.end) expected(&json, "the end");

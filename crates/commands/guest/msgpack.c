@@ -23,7 +23,7 @@ static void put(Buffer *out, int type, uint64_t bits, int size) {
 static void pack_number(Buffer *out, double number) {
   if (!(number >= -0x1p63 && number < 0x1p63 && number == trunc(number))) {
     union { float value; uint32_t bits; } narrow = {number};
-    union { double value; uint64_t bits; } wide = {number};
+    union { double value; uint64_t bits; } wide = {turn_nan(number)};
     return narrow.value == number ? put(out, FLOAT32, narrow.bits, 4) : put(out, FLOAT64, wide.bits, 8);
   }
   int64_t whole = number;
@@ -156,7 +156,7 @@ static void unpack_value(lua_State *L, Input *in, int depth) {
   } else if (type == FLOAT32) {
     lua_pushnumber(L, (union { uint32_t bits; float value; }){take_bits(L, in, 4)}.value);
   } else if (type == FLOAT64) {
-    lua_pushnumber(L, (union { uint64_t bits; double value; }){take_bits(L, in, 8)}.value);
+    lua_pushnumber(L, turn_nan((union { uint64_t bits; double value; }){take_bits(L, in, 8)}.value));
   } else if (type == FALSE || type == TRUE) {
     lua_pushboolean(L, type == TRUE);
   } else if (type == NIL) {
@@ -168,12 +168,12 @@ static void unpack_value(lua_State *L, Input *in, int depth) {
 
 /* Gives the offset to go on from, which is -1 at the end, and then up to `limit` values. With neither a
  * limit nor an offset, it gives all the values and nothing else. */
-static int unpack_some(lua_State *L, int limit, int offset) {
+static int unpack_some(lua_State *L, lua_Integer limit, lua_Integer offset) {
   size_t size;
   const char *text = luaL_checklstring(L, 1, &size);
   if (limit < 0 || offset < 0)
-    return luaL_error(L, "Invalid request to unpack with offset of %d and limit of %d.", offset, (int)size);
-  if ((size_t)offset > size) return luaL_error(L, "Start offset %d greater than input length %d.", offset, (int)size);
+    return luaL_error(L, "Invalid request to unpack with offset of %d and limit of %d.", (int)offset, (int)size);
+  if (offset > size) return luaL_error(L, "Start offset %d greater than input length %d.", (int)offset, (int)size);
   int takes_all = limit == 0 && offset == 0, count = 0;
   Input in = {text + offset, text + size};
   lua_settop(L, 2);
@@ -185,11 +185,11 @@ static int unpack_some(lua_State *L, int limit, int offset) {
 
 static int unpack(lua_State *L) { return unpack_some(L, 0, 0); }
 
-static int unpack_one(lua_State *L) { return unpack_some(L, 1, luaL_optint(L, 2, 0)); }
+static int unpack_one(lua_State *L) { return unpack_some(L, 1, luaL_optinteger(L, 2, 0)); }
 
 static int unpack_limit(lua_State *L) {
-  int limit = luaL_checkint(L, 2);
-  return unpack_some(L, limit, luaL_optint(L, 3, 0));
+  lua_Integer limit = luaL_checkinteger(L, 2);
+  return unpack_some(L, limit, luaL_optinteger(L, 3, 0));
 }
 
 void open_msgpack(lua_State *L) {

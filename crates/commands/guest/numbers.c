@@ -15,7 +15,11 @@ double quick_strtod(const char *text, char **end) {
   for (; isdigit(*at) && digits < 16; digits++) whole = 10 * whole + (*at++ - '0');
   if (*at == '.')
     for (at++; isdigit(*at) && digits < 16; digits++, scale *= 10) whole = 10 * whole + (*at++ - '0');
-  if (digits == 0 || digits > 15 || isalnum(*at)) return strtod(text, end);
+  if (digits == 0 || digits > 15 || isalnum(*at)) {
+    double number = strtod(text, end);
+    /* This C library drops a NaN's sign. */
+    return isnan(number) ? turn_nan(copysign(number, memchr(text, '-', *end - text) ? -1 : 1)) : number;
+  }
   *end = (char *)at;
   double number = (double)whole / (double)scale;
   return *text == '-' ? -number : number;
@@ -23,7 +27,7 @@ double quick_strtod(const char *text, char **end) {
 
 int format_number(char *out, double number, int digits) {
   if (!(fabs(number) < 1e14) || number != trunc(number) || (number == 0 && signbit(number)))
-    return snprintf(out, NUMBER_BYTES, "%.*g", digits, number);
+    return snprintf(out, NUMBER_BYTES, "%.*g", digits, turn_nan(number));
   char reversed[16];
   int count = 0, size = 0;
   uint64_t rest = fabs(number);

@@ -14,6 +14,10 @@ static inline unsigned long long to_unsigned(double number) {
   return number >= 0x1p63 ? (unsigned long long)number : (unsigned long long)(signed long long)number;
 }
 
+/* The NaN that arithmetic gives is negative on x86-64. Here the host makes it positive, so that it is the same
+ * on every machine. Its sign is therefore turned wherever it enters or leaves a script. */
+static inline double turn_nan(double number) { return number != number ? -number : number; }
+
 /* `long` has 32 bits here. These keep string.format('%d') and tonumber(text, 16) at 64, as in Redis. */
 #define LUA_USELONGLONG
 /* This is Lua's integer. A script's argument is cut down to an `int` only from 64 bits, as in Redis. */
@@ -35,8 +39,15 @@ int quick_sprintf(char *out, const char *format, ...);
 #undef ptrdiff_t
 #define luaL_checkinteger check_position
 #define luaL_optinteger optional_position
+/* What is no position is cut down from 64 bits, as elsewhere. */
+#include "lauxlib.h"
+#undef luaL_checkint
+#undef luaL_optint
+#define luaL_checkint(L, at) ((int)(int64_t)luaL_checknumber(L, at))
+#define luaL_optint(L, at, otherwise) luaL_opt(L, luaL_checkint, at, otherwise)
 /* string.format converts its argument `arg` itself, so it is converted again here. */
 #undef sprintf
 #define sprintf(out, format, value) \
-  quick_sprintf(out, format, _Generic(value, unsigned long long: to_unsigned(lua_tonumber(L, arg)), default: value))
+  sprintf(out, format, _Generic(value, unsigned long long: to_unsigned(lua_tonumber(L, arg)), \
+                                double: turn_nan(lua_tonumber(L, arg)), default: value))
 #endif

@@ -71,9 +71,9 @@ typedef union {
 static void pack_number(Buffer *out, const Format *format, double value) {
   Number number = {0};
   if (format->letter == 'd')
-    number.wide = value;
+    number.wide = turn_nan(value);
   else if (format->letter == 'f')
-    number.narrow = value;
+    number.narrow = value != value ? -(float)value : value;
   else
     number.bits = to_unsigned(value);
   char *at = buffer_extend(out, format->size);
@@ -83,7 +83,7 @@ static void pack_number(Buffer *out, const Format *format, double value) {
 static double unpack_number(const char *at, const Format *format) {
   Number number = {0};
   for (size_t rank = format->size; rank--;) number.bits = number.bits << 8 | (uint8_t)at[place(format, rank)];
-  if (format->letter == 'd') return number.wide;
+  if (format->letter == 'd') return turn_nan(number.wide);
   if (format->letter == 'f') return number.narrow;
   if (isupper(format->letter) || format->size == 0) return number.bits;
   int spare = format->size < 8 ? 64 - 8 * format->size : 0;

@@ -97,10 +97,9 @@ static void write_items(lua_State *L, Buffer *out, char kind, int depth) {
   memcpy(out->bytes + count_at, &count, 4);
 }
 
-/* The text of a big number or a verbatim string, if the table on top is one. */
-static const char *special_text(lua_State *L, size_t *size) {
-  const char *text = string_field(L, "big_number", size);
-  if (text) return text;
+/* The text of a verbatim string, if the table on top is one. */
+static const char *verbatim_text(lua_State *L, size_t *size) {
+  const char *text = NULL;
   if (push_field(L, "verbatim_string") == LUA_TTABLE && string_field(L, "format", NULL))
     text = string_field(L, "string", size);
   lua_pop(L, 1);
@@ -114,13 +113,17 @@ static void write_table(lua_State *L, Buffer *out, int depth) {
   int table = lua_gettop(L);
   const char *text;
   size_t size;
+  /* As in Redis, a zero ends an error or a status. */
   if ((text = string_field(L, "err", &size))) {
-    write_text(out, ERROR, text, size);
+    write_text(out, ERROR, text, strlen(text));
   } else if ((text = string_field(L, "ok", &size))) {
-    write_text(out, STATUS, text, size);
+    write_text(out, STATUS, text, strlen(text));
   } else if (push_field(L, "double") == LUA_TNUMBER) {
-    write_number(out, DOUBLE, lua_tonumber(L, -1));
-  } else if (lua_pop(L, 1), (text = special_text(L, &size))) {
+    write_number(out, DOUBLE, turn_nan(lua_tonumber(L, -1)));
+  } else if (lua_pop(L, 1), (text = string_field(L, "big_number", &size))) {
+    write_head(out, BULK, size);
+    for (size_t at = 0; at < size; at++) buffer_add_byte(out, text[at] == '\r' || text[at] == '\n' ? ' ' : text[at]);
+  } else if ((text = verbatim_text(L, &size))) {
     write_text(out, BULK, text, size);
   } else if (push_field(L, "map") == LUA_TTABLE) {
     write_items(L, out, MAP, depth);

@@ -7,7 +7,7 @@ use crate::flush::Flush;
 use crate::keyspace::{Header, Value, layout};
 use crate::pace::Stopwatch;
 use crate::program::kind;
-use crate::{Cell, Cells, Command, Key, Outcome, Reply, glob, limits};
+use crate::{Cell, Cells, Command, Key, Outcome, Reply, glob, limits, text};
 
 const MAX_STEP_KEYS: u32 = 2_000;
 /// A step ends once it has read or compared about this many bytes.
@@ -95,9 +95,9 @@ impl Scan {
     }
 
     fn consider(&self, name: &[u8], header: &Header, page: &mut ScanPage) {
-        let type_name = header.value.type_name().as_bytes();
+        let type_name = header.value.type_name();
         if header.value != Value::Absent
-            && self.of_type.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(type_name))
+            && self.of_type.as_ref().is_none_or(|wanted| text::is(wanted, type_name))
             && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
         {
             page.count += 1;

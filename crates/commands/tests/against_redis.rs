@@ -107,6 +107,8 @@ fn a_scripts_rare_replies_keep_their_text() {
     for (script, reply) in [
         ("return {big_number = '12345678901234567890'}", Reply::bulk("12345678901234567890")),
         ("return {verbatim_string = {format = 'txt', string = 'hi'}}", Reply::bulk("hi")),
+        ("return {big_number = '1\\r\\n2'}", Reply::bulk("1  2")),
+        ("return {double = 0/0}", Reply::Double("-nan".into())),
         ("return {ok = '\\255'}", Reply::Status(b"\xff"[..].into())),
     ] {
         assert_eq!(Shard::default().eval(script), reply);

@@ -146,3 +146,14 @@ return {tostring(cjson.decode('Infinity')), tostring(cjson.decode('-inf')), cjso
 redis.call('DEL', KEYS[1]) redis.call('SADD', KEYS[1], '') return {redis.call('SSCAN', KEYS[1], 0, 'MATCH', '**'), redis.call('SSCAN', KEYS[1], 0, 'MATCH', '*')}
 redis.call('DEL', KEYS[1]) redis.call('SADD', KEYS[1], 'b', 'A') return redis.call('SSCAN', KEYS[1], 0, 'MATCH', '[a-\255]')
 return {redis.call('SET', KEYS[1], 1, 'XX\0y'), redis.call('SET', KEYS[1], 1, 'NX\0')}
+redis.call('SET', KEYS[1], 'ab') return redis.call('BITOP', 'NOT\0x', KEYS[1], KEYS[1])
+-- A NaN's sign, counts beyond 32 bits, and bytes that end a text.
+return {tostring(0/0), tostring(-(0/0)), math.sqrt(-1) .. '', string.format('%.14g %.2f %E', 1 % 0, 0/0, -(0/0))}
+return {tostring(tonumber('nan')), tostring(tonumber('-nan')), tostring(cjson.decode('nan'))}
+redis.call('SET', KEYS[1], 0/0) return redis.call('GET', KEYS[1])
+return {struct.pack('>d', 0/0), struct.pack('>f', 0/0), cmsgpack.pack(0/0)}
+return {tostring((struct.unpack('>d', '\255\248\0\0\0\0\0\0'))), tostring(cmsgpack.unpack('\203\127\248\0\0\0\0\0\0'))}
+return {string.char(2^32 + 65), (('hello'):gsub('.', 'x', 2^32 + 2)), (('hello'):gsub('.', 'x', math.huge))}
+return {{cmsgpack.unpack_limit('abc', 2^31)}, {cmsgpack.unpack_limit('abc', 2^32 + 2)}, (pcall(cmsgpack.unpack_one, 'abc', 2^32))}
+return {(pcall(cjson.decode, '\f1')), (pcall(cjson.decode, '1\v')), (pcall(cjson.decode, '"a\0b"')), (pcall(cjson.decode, '1', 2)), cjson.decode('[1]\0x')}
+return {{ok = 'a\0b'}, redis.status_reply('a\0b'), {err = 'a\0b'}}

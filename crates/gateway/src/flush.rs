@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::Reply;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::{Reply, is_option};
 
 use crate::replies::reply_of;
 use crate::shared::Shared;
@@ -17,8 +17,8 @@ const POLL: Duration = Duration::from_millis(20);
 pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply> {
     let waits = match &args[..] {
         [] => true,
-        [mode] if mode.eq_ignore_ascii_case(b"SYNC") => true,
-        [mode] if mode.eq_ignore_ascii_case(b"ASYNC") => false,
+        [mode] if is_option(mode, "SYNC") => true,
+        [mode] if is_option(mode, "ASYNC") => false,
         _ => return Err(Reply::error("ERR syntax error")),
     };
     let shards = shared.client.map().shards();

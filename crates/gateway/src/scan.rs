@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_commands::{Reply, Scan, ScanPage, limits, parse_integer};
+use onetrip_commands::{Reply, Scan, ScanPage, is_option, limits, parse_cursor, parse_integer};
 
 use crate::replies::page;
 use crate::shared::Shared;
@@ -20,8 +20,7 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `args` is the cursor and then the options.
 pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply> {
-    let cursor = str::from_utf8(&args[0]).ok().and_then(|text| text.parse().ok());
-    let cursor = cursor.ok_or_else(|| Reply::error("ERR invalid cursor"))?;
+    let cursor = parse_cursor(&args[0])?;
     let mut step = parse_options(&args[1..])?;
     // Before it is copied for each shard.
     step.check_pattern()?;
@@ -52,10 +51,12 @@ pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply>
 fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
     let mut step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
     for option in options.chunks(2) {
-        match (&option[0].to_ascii_uppercase()[..], option.get(1)) {
-            (b"MATCH", Some(pattern)) => step.pattern = Some(pattern.clone()),
-            (b"TYPE", Some(name)) => step.of_type = Some(name.slice(..name.len().min(TYPE_BYTES))),
-            (b"COUNT", Some(count)) => match parse_integer(count) {
+        match option {
+            [word, pattern] if is_option(word, "MATCH") => step.pattern = Some(pattern.clone()),
+            [word, name] if is_option(word, "TYPE") => {
+                step.of_type = Some(name.slice(..name.len().min(TYPE_BYTES)))
+            }
+            [word, count] if is_option(word, "COUNT") => match parse_integer(count) {
                 Some(count @ 1..) => step.limit = u32::try_from(count).unwrap_or(u32::MAX),
                 Some(_) => return Err(Reply::error("ERR syntax error")),
                 None => return Err(Reply::error("ERR value is not an integer or out of range")),

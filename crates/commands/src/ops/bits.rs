@@ -120,13 +120,10 @@ pub fn bitpos(call: Call) -> Answer {
 pub fn bitop(scope: &mut Scope, args: &[&[u8]]) -> Answer {
     let ([operation, destination], sources) =
         args.split_first_chunk().expect("its arity allows no fewer");
-    let operation = &operation[..operation.len().min(4)].to_ascii_uppercase()[..];
-    match operation {
-        b"NOT" if sources.len() > 1 => {
-            return Err(Reply::error("ERR BITOP NOT must be called with a single source key."));
-        }
-        b"AND" | b"OR" | b"XOR" | b"NOT" => {}
-        _ => return Err(text::syntax_error()),
+    let known = ["AND", "OR", "XOR", "NOT"].into_iter().find(|name| text::is(operation, name));
+    let operation = known.ok_or_else(text::syntax_error)?.as_bytes();
+    if operation == b"NOT" && sources.len() > 1 {
+        return Err(Reply::error("ERR BITOP NOT must be called with a single source key."));
     }
     let meter = scope.meter;
     let mut length = 0;

@@ -11,7 +11,7 @@ mod keys;
 mod lcs;
 mod picking;
 mod ranges;
-mod scanning;
+pub mod scanning;
 mod strings;
 
 pub use self::collections::algebra::destinations;

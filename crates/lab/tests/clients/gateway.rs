@@ -152,6 +152,13 @@ fn walks_over_the_keys_see_a_write_across_shards_that_was_just_answered() {
 }
 
 #[test]
+fn a_nul_ends_an_option_of_the_gateways_own_commands() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.expect(&[("FLUSHDB SYNC\0x", "+OK"), ("SCAN -0 COUNT\0x 5 MATCH\0 a TYPE\0 set", "*2")]);
+}
+
+#[test]
 fn an_unknown_subcommand_or_a_malformed_exec_discards_the_block() {
     let cluster = Cluster::start("single-node", |options| options);
     let mut wire = Wire::open(&cluster.node(0).resp);
