@@ -334,3 +334,34 @@ fn a_key_that_a_blocks_script_is_given_many_times_is_saved_once() {
     let replies = vec![Reply::Int(1_000), Reply::Int(1)];
     assert_eq!(Shard::default().submit(&block.unwrap()), Reply::Array(replies));
 }
+
+fn hash_of(shard: &mut Shard, fields: std::ops::Range<usize>, value_bytes: usize) {
+    let value = "v".repeat(value_bytes);
+    let pairs = String::from_iter(fields.map(|field| format!(" item:{field} {value}")));
+    assert!(!shard.run(&format!("HSET far{pairs}")).is_error());
+}
+
+#[test]
+fn a_script_that_checks_fields_one_by_one_needs_few_attempts_across_shards() {
+    let script = "for id = 1, 20 do
+                    if not redis.call('HGET', KEYS[1], 'item:' .. id) then return 'sold' end
+                  end
+                  return 'traded'";
+    for (fields, attempts) in [(300, 2), (10_000, 4)] {
+        let mut shard = Shard::default();
+        hash_of(&mut shard, 0..fields, 40);
+        let request = Command::parse(&["EVAL", script, "1", "far"], shard.moment()).unwrap();
+        let (reply, needed, _) = shard.submit_across(&request, |_| true);
+        assert_eq!((reply, needed), (Reply::bulk("traded"), attempts));
+    }
+}
+
+#[test]
+fn of_a_hash_too_large_to_travel_only_the_fields_that_are_read_do() {
+    let mut shard = Shard::default();
+    (0..6).for_each(|part| hash_of(&mut shard, part * 5_000..(part + 1) * 5_000, 200));
+    let line = String::from_iter((0..200).map(|field| format!(" item:{field}")));
+    let (reply, _, bytes) = shard.submit_across(&command(&format!("HMGET far{line}")), |_| true);
+    assert_eq!(reply, Reply::Array(vec![Reply::bulk("v".repeat(200)); 200]));
+    assert!(bytes < 100_000);
+}

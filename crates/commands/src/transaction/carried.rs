@@ -2,9 +2,9 @@
 //!
 //! Nobody knows which fields a script will read, and an inventory can be too large to send whole.
 //! So a large hash travels with only the fields that the request's arguments name. If that turns
-//! out to be too few, the request does not run, and is tried again with what it lacked. For a
-//! request such as DEL, which looks at no value, nothing travels but the headers. Sets and sorted
-//! sets have a [way of their own](super::rehearsal).
+//! out to be too few, the request does not run, and is tried again with [what it
+//! lacked](super::missed). For a request such as DEL, which looks at no value, nothing travels but
+//! the headers. Sets and sorted sets have a [way of their own](super::rehearsal).
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::missed::Missed;
 use super::rehearsal::{Calls, Rehearsal, Rehearser};
 use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
@@ -44,6 +45,7 @@ pub struct Wanted {
     leaves_values: bool,
     #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) rehearsals: Vec<Rehearsal>,
+    missed: Missed,
 }
 
 impl Wanted {
@@ -91,12 +93,26 @@ impl Wanted {
     /// Says whether that added anything. Rehearsals do not count: one that was lacking comes with
     /// missed fields.
     pub fn add(&mut self, more: &Wanted) -> bool {
-        let before = (self.fields.len() + self.whole.len(), self.leaves_values);
+        let extent =
+            |it: &Wanted| (it.fields.len(), it.whole.len(), it.missed.count(), it.leaves_values);
+        let before = extent(self);
         self.leaves_values &= more.leaves_values;
         self.fields.extend(more.fields.iter().cloned());
         self.whole.extend(more.whole.iter().cloned());
         Rehearsal::merge(&mut self.rehearsals, &more.rehearsals);
-        (self.fields.len() + self.whole.len(), self.leaves_values) != before
+        self.missed.add(&more.missed);
+        self.trim();
+        extent(self) != before
+    }
+
+    /// Leaves out the hashes that travel whole only as a guess. Says whether there may be any.
+    pub fn narrow(&mut self) -> bool {
+        self.missed.narrow()
+    }
+
+    /// Keeps the names of missed fields within what a step may hold.
+    pub(super) fn trim(&mut self) {
+        self.missed.trim(&mut self.whole);
     }
 }
 
@@ -242,7 +258,7 @@ impl Carried {
             let mut room = if wanted.whole.contains(slot.key) {
                 limits::TRANSACTION_BYTES.saturating_sub(read_bytes)
             } else {
-                unasked_bytes
+                wanted.missed.room_bytes(slot.key).saturating_sub(read_bytes).max(unasked_bytes)
             };
             slot.visit_fields(layout::Reading::NamesAndValues, meter, |field, value| {
                 let left = room.checked_sub(field_size(field, value));
@@ -252,8 +268,8 @@ impl Carried {
             })?;
         }
         if !whole {
-            let named =
-                wanted.fields.iter().map(|field| Ok((field.clone(), slot.field(field, meter)?)));
+            let names = wanted.fields.iter().chain(wanted.missed.names(slot.key));
+            let named = names.map(|field| Ok((field.clone(), slot.field(field, meter)?)));
             fields = named.collect::<Result<_, Reply>>()?;
             // With a count, HLEN and HDEL need not see the other fields.
             header.value = slot.counted(meter)?;
@@ -323,16 +339,14 @@ impl<'a> StandIn<'a> {
     /// Adds what the last request missed to `missing`.
     pub fn report(&self, missing: &mut Option<Wanted>) {
         let mut fields = self.missed_fields.take();
-        // A collection's calls say what it needs. One name is enough to show that the next attempt
-        // asks for more.
-        if self.calls.is_some() {
-            fields = fields.pop_first().into_iter().collect();
-        }
-        // The names go to every shard, so many of them cost more than the hash would.
-        if self.missed_whole.take() || fields.len() > GUESSES {
+        if self.missed_whole.take() {
             missing.get_or_insert_default().whole.insert(self.carried.key.clone());
+        } else if !fields.is_empty() && self.calls.is_some() {
+            // A collection's calls say what it needs. One name is enough to show that the next
+            // attempt asks for more.
+            missing.get_or_insert_default().fields.extend(fields.pop_first());
         } else if !fields.is_empty() {
-            missing.get_or_insert_default().fields.append(&mut fields);
+            missing.get_or_insert_default().missed.note(&self.carried.key, fields);
         }
     }
 

@@ -234,6 +234,7 @@ impl<'a> Run<'a> {
             bytes += meter.written_bytes() + reply.len();
             replies.extend(missing.is_none().then_some(reply));
         }
+        missing.iter_mut().for_each(Wanted::trim);
         Ok((replies, missing))
     }
 

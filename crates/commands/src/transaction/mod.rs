@@ -26,6 +26,7 @@ mod heading;
 pub(crate) mod horizon;
 pub(crate) mod ledger;
 mod lock;
+mod missed;
 mod rehearsal;
 mod screening;
 mod snapshot;

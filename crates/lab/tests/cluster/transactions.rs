@@ -141,3 +141,23 @@ fn trades_conserve_gold_and_items_when_the_leaders_and_their_gateways_die() {
     .unwrap();
     assert!(outcome.unknown > 0 || outcome.try_again > 0, "the kill met no trade");
 }
+
+#[test]
+fn hashes_that_are_too_large_together_travel_with_only_the_fields_that_are_read() {
+    let cluster = TestCluster::on("single-node");
+    let (node, value) = (&cluster.names()[0], "v".repeat(10_000));
+    // Each is in a shard of its own, and has 3 MB.
+    let (keys, fields) = (["{a}", "{b}", "{c}"], Vec::from_iter((0..300).map(|n| n.to_string())));
+    for key in keys {
+        let pairs = fields.iter().flat_map(|field| [&field[..], &value]);
+        let hset = Vec::from_iter(["HSET", key].into_iter().chain(pairs));
+        assert!(!cluster.insist(node, &hset).is_error(""));
+    }
+    let script = "local found = 0
+                  for _, key in ipairs(KEYS) do
+                    for field = 1, 100 do found = found + redis.call('HEXISTS', key, field) end
+                  end
+                  return found";
+    let found = cluster.insist(node, &[&["EVAL", script, "3"], &keys[..]].concat());
+    assert_eq!(found.int(), Some(300), "{found}");
+}

@@ -129,7 +129,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
         let jobs = self.release(cx, serial);
-        if let [job] = jobs[..] {
+        if let [job] = jobs[..]
+            && !self.queue[job].wanted.narrow()
+        {
             return self.refuse(cx, job, &transaction::too_large());
         }
         jobs.iter().for_each(|&job| self.queue[job].misfits += 1);

@@ -189,7 +189,7 @@ fn a_decision_does_not_run_beneath_its_own_attempts_lock() {
 fn a_read_that_wants_too_much_is_not_copied_to_other_shards() {
     for (name_bytes, peeks) in [(1_000, 1), (1_000_000, 0)] {
         let mut shard = leading();
-        let wanted = (vec![vec![b'f'; name_bytes]], "", false, "");
+        let wanted = (vec![vec![b'f'; name_bytes]], "", false, "", ("", 0u8, false));
         let wanted = codec::decode(&codec::encode(&wanted)).unwrap();
         let requests = vec![command(&format!("MGET {} {}", name_in(0), name_in(1)))];
         let keys = vec![AttemptId::new(name_in(0).as_bytes(), 1, 1, 1).key().clone()];
