@@ -75,7 +75,9 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
                 answer
             }
             Call::Run(spec, args) if program.is_block => eval_or_undo(scope, lua, spec, args),
-            Call::Run(spec, args) => Ok(eval(scope, lua, spec, args)?),
+            Call::Run(spec, args) => {
+                Ok(eval(scope, lua, spec, args, &distinct_keys(spec, args, scope.meter)?)?)
+            }
         };
         scope.meter.running()?;
         let reply = answer.unwrap_or_else(|error| error);
@@ -92,13 +94,13 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
 
 /// The rest of a block goes on after a failed script, so that script alone is undone.
 fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
-    let mut saved = Vec::new();
-    for key in distinct_keys(spec, args, scope.meter)? {
+    let (mut saved, declared) = (Vec::new(), distinct_keys(spec, args, scope.meter)?);
+    for key in &declared {
         let index = scope.index_of(key)?;
         scope.meter.charge(cost::CELL_VISITED * (1 + scope.slots[index].edits.len()))?;
         saved.push((index, scope.slots[index].clone()));
     }
-    eval(scope, lua, spec, args).inspect_err(|_| {
+    eval(scope, lua, spec, args, &declared).inspect_err(|_| {
         for (index, slot) in saved {
             scope.slots[index] = slot;
         }
@@ -116,15 +118,20 @@ fn distinct_keys<'a>(spec: &Spec, args: &[&'a [u8]], meter: &Meter) -> Result<Ar
 }
 
 /// An error that a script returns is its answer, and its writes stand. One that it raises is a
-/// failure.
-fn eval(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
+/// failure. `declared` are its [`distinct_keys`].
+fn eval(
+    scope: &mut Scope,
+    lua: &mut Interpreter,
+    spec: &Spec,
+    args: &[&[u8]],
+    declared: &[&[u8]],
+) -> Answer {
     if matches!(spec.verb, Verb::EvalSha | Verb::EvalShaRo) {
         return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
     }
     check_script_size(args[0])?;
     let (keys, argv) = args[2..].split_at(spec.key_indexes(args)?.len());
     let meter = scope.meter;
-    let declared = distinct_keys(spec, args, meter)?;
     // Each script of a block draws other numbers.
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
