@@ -6,7 +6,7 @@ mod common;
 use common::Shard;
 use onetrip_commands::changes::Pending;
 use onetrip_commands::flush::Flush;
-use onetrip_commands::transaction::{AttemptId, Unfinished};
+use onetrip_commands::transaction::{AttemptId, Step, StepReply, Unfinished};
 use onetrip_commands::{Key, Reply};
 
 /// Runs each command, and expects these changes of it.
@@ -106,11 +106,16 @@ fn a_lock_behind_a_long_ledger_is_found() {
     // Two megabytes of attempts that have only a record, and the one with a lock in the last cell.
     for number in 0..=255u8 {
         let keys = Vec::from_iter((number == 255).then(|| locked.clone()));
-        let id = AttemptId::new(&[b't'; 8_000], 1, 1, number.into());
+        let id = AttemptId::new(&[b't'; 8_000], 1_000 - u64::from(number), 1, 1);
         let bucket = postcard::to_stdvec(&[Unfinished { id, keys }][..]).unwrap();
         shard.cells.insert(vec![0x21, number], bucket.into());
     }
-    assert_eq!(Flush::locked_key(&shard.cells), Some(locked));
+    assert_eq!(Flush::locked_key(&shard.cells).as_ref(), Some(&locked));
+
+    // It is the oldest, so a lock resolver hears of it too.
+    let scan = StepReply::decode(&shard.submit(&Step::scan_ledger(0, 1)).encode());
+    let Some(StepReply::Unfinished(listed)) = scan else { panic!("the scan failed") };
+    assert!(listed.len() < 200 && listed.iter().any(|attempt| attempt.keys.contains(&locked)));
 
     let (mut next, mut holders) = (Some(0), Vec::new());
     while let Some(page) = next {

@@ -14,8 +14,10 @@ use super::{AttemptId, Run, Stop, encode, require};
 use crate::keyspace::layout::LEDGER;
 use crate::{Cell, Cells, Key, bounded, limits};
 
-/// A scan ends after about this much. The next one gets further, once these are dealt with.
+/// A scan tells of about this much. The next one gets further, once these are dealt with.
 const SCAN_BYTES: usize = 1 << 20;
+/// How much a scan reads to find the oldest attempts.
+const SEARCH_BYTES: usize = 16 << 20;
 /// Each step writes its cell whole, and that must fit in a log entry. This is room for several of
 /// the largest transactions.
 const BUCKET_BYTES: usize = 4 * limits::REQUEST_BYTES;
@@ -37,13 +39,25 @@ fn decode(bucket: &[u8]) -> Vec<Unfinished> {
     postcard::from_bytes(bucket).expect("a stored ledger is well formed")
 }
 
+/// If not all fit, it lists the oldest. Otherwise a stream of large attempts that are alive would
+/// keep the lock resolver from ever seeing one that is abandoned.
 pub fn list(cells: &dyn Cells) -> Vec<Unfinished> {
     let (mut all, mut bytes) = (Vec::new(), 0);
     cells.scan(&[LEDGER], &[LEDGER + 1], &mut |_, bucket| {
         all.extend(decode(bucket));
         bytes += bucket.len();
-        bytes < SCAN_BYTES
+        bytes < SEARCH_BYTES
     });
+    if bytes > SCAN_BYTES {
+        all.sort_by(|left, right| left.id.name().cmp(right.id.name()));
+        let mut listed_bytes = 0;
+        all.retain(|Unfinished { id, keys }| {
+            let has_room = listed_bytes < SCAN_BYTES;
+            listed_bytes +=
+                keys.iter().chain([&id.0]).map(|key| key.as_bytes().len()).sum::<usize>();
+            has_room
+        });
+    }
     all
 }
 
