@@ -2,19 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::Region;
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::{ClientKey, ClientTls, Dialer, Frame, NODE_CHANNEL, Secret, Welcome};
+use onetrip_transport::{
+    ClientKey, ClientTls, Dialer, Error, Frame, NODE_CHANNEL, Refusal, Secret, Welcome,
+};
 
 use crate::shards::Network;
 use crate::{Client, ClientSettings, ConnectError};
 
-/// How long a seed may take to send the map. One that is still looking for its cluster has none.
+/// How long a seed may take to send the map, or to find its cluster if it is still looking.
 const MAP_TIMEOUT: Duration = Duration::from_secs(3);
+const STARTING_POLL: Duration = Duration::from_millis(100);
 
 /// How to reach a cluster.
 #[derive(Clone, Debug, Default)]
@@ -67,12 +70,17 @@ fn region_named(map: &ClusterMap, name: String) -> Result<Region, ConnectError> 
         .ok_or_else(|| ConnectError::UnknownRegion { name, known: map.regions.join(", ") })
 }
 
-async fn fetch_map(
-    dialer: &Dialer,
-    address: &str,
-) -> Result<(Arc<ClusterMap>, Welcome), onetrip_transport::Error> {
+async fn fetch_map(dialer: &Dialer, address: &str) -> Result<(Arc<ClusterMap>, Welcome), Error> {
     let dialer = dialer.clone().with_client_key(ClientKey::random());
-    let (mut stream, welcome) = dialer.open(address, None, Lane::Client as u8).await?;
+    let began = Instant::now();
+    let (mut stream, welcome) = loop {
+        match dialer.open(address, None, Lane::Client as u8).await {
+            Err(Error::Refused(Refusal::Starting)) if began.elapsed() < MAP_TIMEOUT => {
+                tokio::time::sleep(STARTING_POLL).await
+            }
+            opened => break opened?,
+        }
+    };
     let first_map = async {
         loop {
             let frame = Frame::parse(stream.recv().await?)?;

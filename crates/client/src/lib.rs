@@ -31,6 +31,9 @@
 //! | `Unknown` | Perhaps, or perhaps later | Repeat it with the same [`Pipeline::once`] token |
 //! | `Invalid` | No | Fix the command |
 //! | `Failed` | It ran, to an error such as `WRONGTYPE` | As with Redis |
+//!
+//! A client belongs to one cluster. If the nodes are wiped and a backup is restored, they are
+//! another, and every command is `Invalid` with a message that says so. Connect a new client then.
 
 #![warn(missing_docs)]
 

@@ -46,6 +46,8 @@ pub struct Dialer {
 pub trait LinkEvents: Send + Sync + 'static {
     /// The link is up, for the first time or again. What was sent before may have been lost.
     fn connected(&self, node: NodeId);
+    /// What the node said as it let the link in. A node's own client is not told.
+    fn welcomed(&self, _node: NodeId, _welcome: &Welcome) {}
     /// Only a node's own client is told of this.
     fn disconnected(&self, _node: NodeId) {}
     /// A frame has arrived from `node`.
@@ -203,7 +205,8 @@ impl Dialer {
         let (link, mut backoff) = (&writer.link, Backoff::new());
         while !link.is_closed() && (eager || poll_fn(|cx| writer.poll_queued(cx)).await) {
             let outcome = async {
-                let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
+                let (stream, welcome) = self.open(&address, Some(node), lane as u8).await?;
+                events.iter().for_each(|events| events.welcomed(node, &welcome));
                 backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));

@@ -175,6 +175,9 @@ async fn admit(
         (Some(Lane::Client), Some(_), Some(_)) if endpoint.0.own_client.get().is_none() => {
             Err(Refusal::Starting)
         }
+        // The client may be of an earlier cluster at this address. It would judge our answers by
+        // that cluster's terms and commit indexes.
+        (Some(Lane::Client), ..) if own.cluster.is_none() => Err(Refusal::Starting),
         (Some(Lane::Client), Some((node, _)), Some(key)) => {
             Ok(Purpose::Pair { node, client: key.id(), joins: hello.joins_pair })
         }

@@ -7,6 +7,7 @@
 
 mod dating;
 mod network;
+mod nodes;
 mod transactions;
 mod waiter;
 
@@ -22,12 +23,15 @@ use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
 use onetrip_protocol::transaction::{self, Coordinator, Host, Sessions, Token};
-use onetrip_transport::{Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
+use onetrip_transport::{
+    Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity, Refusal, Welcome,
+};
 use parking_lot::Mutex;
 
 use self::dating::{Dating, Submission};
 use self::network::Links;
 pub(crate) use self::network::Network;
+use self::nodes::Nodes;
 use self::transactions::Transactions;
 use self::waiter::{Done, Waiter};
 use crate::stats::LiveStats;
@@ -44,6 +48,7 @@ pub(crate) struct Shards {
     transactions: Transactions,
     routing: Mutex<Routing>,
     links: Links,
+    nodes: Nodes,
     clock: Arc<Clock>,
     dating: Dating,
     stats: LiveStats,
@@ -81,6 +86,7 @@ impl Shards {
             transactions: Transactions::new(id, map.shards(), settings),
             routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
             links: Links::new(network, Arc::new(Events(weak.clone()))),
+            nodes: Nodes::default(),
             clock,
             dating: Dating::new(settings),
             stats: LiveStats::default(),
@@ -170,6 +176,11 @@ impl Shards {
         if shard.is_none() && self.links.network.access() < Access::ReadWrite {
             let why = "NOPERM reading several shards at once takes locks, so a read-only \
                        user must go through a gateway";
+            return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
+        }
+        if self.nodes.is_replaced() {
+            let why = "ERR the nodes now belong to another cluster, as after a restore; nothing \
+                       was sent. Connect a new client";
             return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
         }
         let clocks = self.clock.read();
@@ -300,6 +311,19 @@ impl LinkEvents for Events {
         if let Some(shards) = self.0.upgrade() {
             shards.step_all(|machine, now, out| machine.handle_reconnect(now, node, out));
             shards.choose_owners(None);
+        }
+    }
+
+    fn welcomed(&self, node: NodeId, _: &Welcome) {
+        if let Some(shards) = self.0.upgrade() {
+            shards.nodes.note_stranger(&shards.map(), node, false);
+        }
+    }
+
+    fn refused(&self, node: NodeId, why: &Refusal) {
+        if let Some(shards) = self.0.upgrade().filter(|it| it.links.network.host().is_none()) {
+            let is_stranger = matches!(why, Refusal::OtherCluster { .. });
+            shards.nodes.note_stranger(&shards.map(), node, is_stranger);
         }
     }
 

@@ -6,6 +6,7 @@ mod buffers;
 mod common;
 mod differential;
 mod gateway;
+mod library;
 mod monitoring;
 mod native;
 mod security;

@@ -1,0 +1,67 @@
+//! The Rust client, while its cluster changes under it.
+
+use std::time::{Duration, Instant};
+
+use onetrip_client::{Client, Error, Options, Pipeline, Reply};
+use onetrip_lab::Fault;
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_protocol::message::Lane;
+use onetrip_transport::{ClientKey, Dialer, Refusal};
+
+use crate::Cluster;
+
+const NODES: [&str; 3] = ["us-east-1", "us-west-1", "eu-1"];
+
+async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "it never came true that {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn connect(cluster: &Cluster, seed: usize) -> Client {
+    let options = Options::new([cluster.node(seed).peer]);
+    eventually("the seed answers", async || Client::connect(options.clone()).await.ok()).await
+}
+
+/// Sends a command under ONCE until it is answered.
+async fn insist(store: &Pipeline, token: &str, words: &[&str]) -> Result<Reply, Error> {
+    eventually("the command is answered", async || match store.once(token, words).await {
+        Err(Error::TryAgain(_) | Error::Unknown(_)) => None,
+        answer => Some(answer),
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_outlives_its_cluster_stays_out_of_the_next_and_says_so() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let client = connect(&cluster, 0).await;
+    let old = client.pipeline();
+    assert_eq!(insist(&old, "first", &["SET", "gold", "100"]).await, Ok(Reply::OK));
+    cluster.fault(Fault::wipe(NODES)).unwrap();
+    cluster.fault(Fault::start(NODES)).unwrap();
+
+    let dialer = Dialer::user(None, None).with_client_key(ClientKey::random());
+    let (dialer, peer) = (dialer.for_cluster(client.map().cluster, 0), cluster.node(0).peer);
+    let refusal = eventually("the empty node answers", async || {
+        match dialer.open(&peer, Some(0), Lane::Client as u8).await {
+            Ok(_) => Some(None),
+            Err(onetrip_transport::Error::Refused(why)) => Some(Some(why)),
+            Err(_) => None,
+        }
+    });
+    assert_eq!(refusal.await, Some(Refusal::Starting));
+
+    let bootstrap = async || cluster.onetrip(NODES[0], &["bootstrap"]).unwrap().status.success();
+    eventually("the next cluster exists", async || bootstrap().await.then_some(())).await;
+    let answer = insist(&old, "second", &["SET", "gold", "70"]).await;
+    let says_so = matches!(&answer, Err(Error::Invalid(why)) if why.contains("another cluster"));
+    assert!(says_so, "{answer:?}");
+    let new = connect(&cluster, 0).await.pipeline();
+    assert_eq!(insist(&new, "third", &["GET", "gold"]).await, Ok(Reply::Nil));
+}
