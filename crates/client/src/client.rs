@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use onetrip_commands::{Command, Placement};
 use onetrip_protocol::ids::{NodeId, ShardId};
@@ -80,6 +80,12 @@ impl Client {
     /// The cluster's date in milliseconds since 1970, or the best guess at it.
     pub fn date_ms(&self) -> u64 {
         self.shards.now().wall_ms
+    }
+
+    /// The cluster's `once_ttl_s`: for how long after its first send a command may be repeated
+    /// under its ONCE token.
+    pub fn once_ttl(&self) -> Duration {
+        Duration::from_millis(self.shards.once_ttl_ms())
     }
 
     /// How its commands have ended so far.

@@ -31,7 +31,7 @@ pub struct Options {
     pub login: Option<(String, Secret)>,
     /// The PEM file of the cluster's certificate authority. Turns TLS on.
     pub tls_ca: Option<PathBuf>,
-    /// Timeouts, and bounds on the commands under way.
+    /// Timeouts, and bounds on the commands under way. The life of tokens is the cluster's.
     pub settings: ClientSettings,
 }
 
@@ -51,12 +51,13 @@ impl Client {
         let mut failure = ConnectError::NoSeeds;
         for address in options.seeds {
             match fetch_map(&dialer, &address).await {
-                Ok((map, Welcome { from: seed, access, .. })) => {
+                Ok((map, Welcome { from: seed, access, once_ttl_ms, .. })) => {
                     let region =
                         options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
                     let network =
                         Network::outside(dialer.for_cluster(map.cluster, region), region, access);
-                    return Ok(Client::start(network, Arc::default(), map, &options.settings));
+                    let settings = ClientSettings { once_ttl_ms, ..options.settings };
+                    return Ok(Client::start(network, Arc::default(), map, &settings));
                 }
                 Err(source) => failure = ConnectError::Unreachable { address, source },
             }

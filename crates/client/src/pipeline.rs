@@ -23,24 +23,21 @@ pub fn moment() -> Moment {
 pub struct Pipeline {
     client: Client,
     stream: StreamId,
-    once_ttl: Duration,
+    /// Unless it is the cluster's.
+    once_ttl: Option<Duration>,
 }
 
 impl Client {
     /// A new pipeline, whose commands have no order relative to those of any other.
     pub fn pipeline(&self) -> Pipeline {
-        Pipeline {
-            client: self.clone(),
-            stream: StreamId::fresh(),
-            once_ttl: Duration::from_secs(600),
-        }
+        Pipeline { client: self.clone(), stream: StreamId::fresh(), once_ttl: None }
     }
 }
 
 impl Pipeline {
-    /// Sets how long its ONCE tokens are kept. The default is ten minutes.
+    /// Sets how long its ONCE tokens are kept. The default is [`Client::once_ttl`].
     pub fn keeping_tokens_for(self, once_ttl: Duration) -> Pipeline {
-        Pipeline { once_ttl, ..self }
+        Pipeline { once_ttl: Some(once_ttl), ..self }
     }
 
     /// Runs one command, such as `["INCRBY", "{ada}:gold", "5"]`. Scripts go by `EVAL`: a request
@@ -51,7 +48,7 @@ impl Pipeline {
 
     /// Runs a command at most once for `token`, from any client, and answers a repeat with the
     /// first reply. This makes it safe to repeat after [`Error::Unknown`], or after the caller's
-    /// own crash.
+    /// own crash, for as long as [`Client::once_ttl`] from the first send.
     pub fn once(&self, token: impl AsRef<[u8]>, words: &[impl AsRef<[u8]>]) -> Answer {
         let once = self.token(token.as_ref());
         self.send(parse(words).and_then(|op| Command::single(&op, Some(&once), moment())))
@@ -66,7 +63,8 @@ impl Pipeline {
     }
 
     fn token(&self, token: &[u8]) -> Once {
-        Once::with_life(Bytes::copy_from_slice(token), self.once_ttl.as_millis() as u64)
+        let life = self.once_ttl.unwrap_or_else(|| self.client.once_ttl());
+        Once::with_life(Bytes::copy_from_slice(token), life.as_millis() as u64)
     }
 
     fn send(&self, command: Result<Command, Reply>) -> Answer {

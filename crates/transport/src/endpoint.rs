@@ -6,7 +6,7 @@
 //! [`Handler`].
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -91,6 +91,7 @@ pub(crate) struct Shared {
     map: RwLock<Batch>,
     pub shards: AtomicU16,
     pub regions: AtomicUsize,
+    pub once_ttl_ms: AtomicU64,
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
     pub dialer: Dialer,
@@ -134,6 +135,7 @@ impl Endpoint {
             map: RwLock::default(),
             shards: AtomicU16::new(0),
             regions: AtomicUsize::new(0),
+            once_ttl_ms: AtomicU64::new(0),
             refused: RwLock::default(),
             dialer,
             client_buffers: BufferBudget::new((4 * queue_bytes).max(MIN_CLIENT_BUFFER_BYTES)),
@@ -150,6 +152,11 @@ impl Endpoint {
     /// Who this node is. Its cluster is known from the first map on.
     pub fn identity(&self) -> NodeIdentity {
         NodeIdentity { cluster: self.0.cluster.get().copied(), ..self.0.identity }
+    }
+
+    /// Sets the life of ONCE tokens that clients are told. Call it before serving.
+    pub fn set_once_ttl_ms(&self, once_ttl_ms: u64) {
+        self.0.once_ttl_ms.store(once_ttl_ms, Ordering::Relaxed);
     }
 
     /// The threads that run its connections.

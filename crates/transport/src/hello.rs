@@ -117,6 +117,8 @@ pub struct Welcome {
     pub access: Access,
     /// The id of the node's own client.
     pub client: ClientId,
+    /// For how long the node's config lets an application repeat a send under ONCE.
+    pub once_ttl_ms: u64,
 }
 
 /// Who a node is.

@@ -67,7 +67,12 @@ async fn receive_control_link(
     drop(permit);
     let from = NodeIdentity { cluster: None, node, region, boot: 0 };
     stream
-        .send(&codec::encode(&Answer::Ok(Welcome { from, access: Access::Member, client: 0 })))
+        .send(&codec::encode(&Answer::Ok(Welcome {
+            from,
+            access: Access::Member,
+            client: 0,
+            once_ttl_ms: 0,
+        })))
         .await?;
     stream.limit = MAX_FRAME_BYTES;
     let nothing_to_say = Link::new(0).add_writer(IoPool::current().pick().clone());

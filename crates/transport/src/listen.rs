@@ -136,6 +136,7 @@ async fn handshake(
             from: endpoint.identity(),
             access: purpose.access(),
             client: endpoint.client_id(),
+            once_ttl_ms: endpoint.0.once_ttl_ms.load(Ordering::Relaxed),
         }),
         Err(refusal) => Err(refusal.clone()),
     };

@@ -86,7 +86,7 @@ impl Shards {
             transactions: Transactions::new(id, map.shards(), settings),
             routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
             links: Links::new(network, Arc::new(Events(weak.clone()))),
-            nodes: Nodes::default(),
+            nodes: Nodes::new(settings.once_ttl_ms),
             clock,
             dating: Dating::new(settings),
             stats: LiveStats::default(),
@@ -98,6 +98,10 @@ impl Shards {
 
     pub fn count(&self) -> u16 {
         self.shards.len() as u16
+    }
+
+    pub fn once_ttl_ms(&self) -> u64 {
+        self.nodes.once_ttl_ms()
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -314,9 +318,11 @@ impl LinkEvents for Events {
         }
     }
 
-    fn welcomed(&self, node: NodeId, _: &Welcome) {
+    fn welcomed(&self, node: NodeId, welcome: &Welcome) {
         if let Some(shards) = self.0.upgrade() {
-            shards.nodes.note_stranger(&shards.map(), node, false);
+            let map = shards.map();
+            shards.nodes.note_stranger(&map, node, false);
+            shards.nodes.note_once_ttl(&map, node, welcome.once_ttl_ms);
         }
     }
 

@@ -65,3 +65,20 @@ async fn a_client_that_outlives_its_cluster_stays_out_of_the_next_and_says_so() 
     let new = connect(&cluster, 0).await.pipeline();
     assert_eq!(insist(&new, "third", &["GET", "gold"]).await, Ok(Reply::Nil));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clients_tokens_live_as_long_as_the_cluster_says() {
+    let cluster = Cluster::start("single-node", |options| options.set("once_ttl_s", 1));
+    let (client, node) = (connect(&cluster, 0).await, cluster.node(0).name);
+    let store = client.pipeline();
+    let has_gone = async || insist(&store, "t", &["INCR", "n"]).await != Ok(Reply::Int(1));
+    eventually("the token has gone", async || has_gone().await.then_some(())).await;
+
+    let file = cluster.dir().join(format!("{node}.toml"));
+    let config = std::fs::read_to_string(&file).unwrap();
+    cluster.fault(Fault::term([&node])).unwrap();
+    std::fs::write(&file, config.replace("once_ttl_s = 1", "once_ttl_s = 1200")).unwrap();
+    cluster.fault(Fault::start([&node])).unwrap();
+    assert_eq!(insist(&store, "u", &["SET", "k", "v"]).await, Ok(Reply::OK));
+    assert_eq!(client.once_ttl(), Duration::from_secs(1200));
+}
