@@ -1,10 +1,11 @@
 //! One Redis command, checked as far as Redis checks it before queueing it in a MULTI.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::table::{Spec, Verb};
 use crate::unsupported::unknown_command;
-use crate::{Reply, limits};
+use crate::{Reply, limits, sha1_hex};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,11 +14,9 @@ pub struct Op(pub(crate) Form);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Form {
     /// `argv` starts with the name.
-    Call {
-        spec: &'static Spec,
-        argv: Vec<Bytes>,
-    },
-    Constant(Reply),
+    Call { spec: &'static Spec, argv: Vec<Bytes> },
+    /// With a hash of the words that it answers.
+    Constant(Reply, u64),
 }
 
 impl Op {
@@ -31,14 +30,32 @@ impl Op {
         }
         Ok(match spec.key_indexes(&argv[1..]) {
             Ok(_) => Op(Form::Call { spec, argv }),
-            Err(error) => Op::constant(error),
+            Err(error) => Op::constant(&argv, error),
         })
     }
 
     /// Answers `reply` and does nothing. It holds the place, in a block, of what the caller ran
-    /// itself.
-    pub fn constant(reply: Reply) -> Op {
-        Op(Form::Constant(reply))
+    /// itself, which was `argv`.
+    pub fn constant(argv: &[Bytes], reply: Reply) -> Op {
+        let name = argv.first().map(|name| name.to_ascii_lowercase()).unwrap_or_default();
+        Op(Form::Constant(reply, hash_words(xxh3_64(&name), argv.iter().skip(1))))
+    }
+
+    /// Adds it to `hash` as the application sent it. What a gateway made of it can differ between
+    /// two sends: its own answer, and whether it knew a script.
+    pub(crate) fn hash_as_sent(&self, hash: u64) -> u64 {
+        let (spec, args) = match &self.0 {
+            Form::Call { spec, argv } => (spec, &argv[1..]),
+            Form::Constant(_, words) => return xxh3_64_with_seed(&words.to_le_bytes(), hash),
+        };
+        let source = self.script_source().map(|source| sha1_hex(source).into_bytes());
+        let (verb, sha) = match source.or(self.script_sha().map(|sha| sha.to_ascii_lowercase())) {
+            Some(sha) if spec.writes => (Verb::EvalSha, Some(sha)),
+            Some(sha) => (Verb::EvalShaRo, Some(sha)),
+            None => (spec.verb, None),
+        };
+        let args = args.iter().skip(sha.iter().len()).map(|arg| &arg[..]);
+        hash_words(xxh3_64_with_seed(&[verb as u8], hash), sha.as_deref().into_iter().chain(args))
     }
 
     pub fn writes(&self) -> bool {
@@ -51,7 +68,7 @@ impl Op {
                 .key_indexes(&argv[1..])
                 .ok()
                 .map(|indexes| indexes.map(|index| &argv[index + 1])),
-            Form::Constant(_) => None,
+            Form::Constant(..) => None,
         };
         keys.into_iter().flatten()
     }
@@ -80,7 +97,7 @@ impl Op {
     pub fn size(&self) -> usize {
         match &self.0 {
             Form::Call { argv, .. } => argv.iter().map(|word| word.len() + 4).sum(),
-            Form::Constant(reply) => reply.size() + 4,
+            Form::Constant(reply, _) => reply.size() + 4,
         }
     }
 
@@ -88,7 +105,7 @@ impl Op {
     pub fn memory_bytes(&self) -> usize {
         match &self.0 {
             Form::Call { argv, .. } => words_memory_bytes(argv),
-            Form::Constant(reply) => reply.memory_bytes(),
+            Form::Constant(reply, _) => reply.memory_bytes(),
         }
     }
 
@@ -98,6 +115,12 @@ impl Op {
             _ => None,
         }
     }
+}
+
+fn hash_words(seed: u64, words: impl Iterator<Item = impl AsRef<[u8]>>) -> u64 {
+    let hash = words.fold(seed, |hash, word| xxh3_64_with_seed(word.as_ref(), hash));
+    // This marks the end, so that a last word is not taken for the next command's verb.
+    !hash
 }
 
 /// About how much memory a command's words take. Their list may have twice the room that it needs.

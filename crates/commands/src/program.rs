@@ -61,9 +61,12 @@ pub struct Program<'a> {
     pub moment: Moment,
     /// How long to keep the ONCE token, if there is one. It is the last of the command's keys.
     pub token_life_ms: Option<u64>,
+    /// For a block with a token: a hash of its commands as the application sent them.
+    pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
     pub watches: Vec<(&'a [u8], &'a [u8])>,
-    /// The bytes of `calls`. They hold no clock or seed, so ONCE compares these.
+    /// The bytes of `calls`. They hold no clock or seed, so ONCE compares these if it has no
+    /// `sent_hash`.
     pub text: &'a [u8],
     pub calls: SmallVec<[Call<'a>; 1]>,
 }
@@ -92,6 +95,9 @@ pub fn encode(
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
         out.extend_from_slice(&late::UNSTAMPED);
+        if kind == kind::BLOCK {
+            out.put_number(ops.iter().fold(0, |hash, op| op.hash_as_sent(hash)));
+        }
     }
     out.put_number(watches.len() as u64);
     for watch in watches {
@@ -106,7 +112,7 @@ pub fn encode(
                 out.put_number(argv.len() as u64 - 1);
                 argv[1..].iter().for_each(|arg| out.put_bytes(arg));
             }
-            Form::Constant(reply) => {
+            Form::Constant(reply, _) => {
                 out.push(CONSTANT);
                 out.put_bytes(&reply.encode());
             }
@@ -125,6 +131,8 @@ impl<'a> Program<'a> {
             0 => None,
             _ => Some((reader.number()?, reader.take(late::STAMP_BYTES)?).0),
         };
+        let sent_hash =
+            if is_block && token_life_ms.is_some() { Some(reader.number()?) } else { None };
         // A word of one byte takes many in memory, so their number is checked before each list is
         // built.
         let words = Cell::new(0);
@@ -146,7 +154,15 @@ impl<'a> Program<'a> {
             }
         })?;
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
-        whole.then_some(Program { is_block, moment, token_life_ms, watches, text, calls })
+        whole.then_some(Program {
+            is_block,
+            moment,
+            token_life_ms,
+            sent_hash,
+            watches,
+            text,
+            calls,
+        })
     }
 }
 

@@ -30,7 +30,7 @@ pub fn run<'a>(
         let Some(slot) = scope.slots.last().filter(|slot| slot.key.is_token()) else {
             return malformed().encode();
         };
-        let fingerprint = token::fingerprint(program);
+        let fingerprint = token::fingerprint_for(slot, program);
         if let Some(reply) =
             token::earlier_reply(slot, &fingerprint, || token::old_fingerprint(program))
         {

@@ -158,7 +158,22 @@ pub fn records(pack: &[u8]) -> impl Iterator<Item = Option<(TokenId, &[u8])>> {
 
 /// Tells a repeat from another command that was sent under the same token by mistake.
 pub(crate) fn fingerprint(program: &Program) -> [u8; 8] {
+    program.sent_hash.map_or_else(|| text_fingerprint(program), u64::to_le_bytes)
+}
+
+fn text_fingerprint(program: &Program) -> [u8; 8] {
     xxh3_64_with_seed(program.text, program.is_block.into()).to_le_bytes()
+}
+
+/// The fingerprint to look for in `token`. A block's token from a backup of commit b542b10 has that
+/// of the block's text.
+pub(crate) fn fingerprint_for(token: &Slot, program: &Program) -> [u8; 8] {
+    match &token.header.value {
+        Value::String(kept) if kept.starts_with(&text_fingerprint(program)) => {
+            text_fingerprint(program)
+        }
+        _ => fingerprint(program),
+    }
 }
 
 /// The same for a token from a backup of format 1.

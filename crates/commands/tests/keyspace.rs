@@ -6,7 +6,7 @@ use bytes::Bytes;
 use common::{Shard, assert_error, op, ops};
 use onetrip_commands::transaction::{AttemptId, Commit, Step, StepReply};
 use onetrip_commands::{
-    Command, Once, Outcome, Reply, Scan, ScanPage, Version, Watch, limits, sha1_hex,
+    Command, Once, Op, Outcome, Reply, Scan, ScanPage, Version, Watch, limits, sha1_hex,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -103,6 +103,32 @@ fn once_repeats_the_first_reply_until_the_token_expires() {
     shard.now_ms = 200;
     assert_eq!(shard.sweep(), 2);
     assert!(shard.cells.is_empty());
+}
+
+#[test]
+fn a_block_under_once_is_known_by_what_the_application_sent() {
+    let mut shard = Shard::default();
+    let mut send = |token: &'static str, other: Op| {
+        let once = Once { token: token.into(), ttl_ms: 100 };
+        let block = [ops(&["INCR k"]).remove(0), other];
+        shard.submit(&Command::block(&block, &[], Some(&once), shard.moment()).unwrap())
+    };
+    let answered =
+        |word: &'static str, id| Op::constant(&["CLIENT".into(), word.into()], Reply::Int(id));
+    let first = send("t", answered("ID", 1));
+    assert_eq!(send("t", answered("ID", 2)), first);
+    assert_error(send("t", answered("GETNAME", 1)), "different command");
+
+    let sha = onetrip_commands::sha1_hex(b"return 1").to_uppercase();
+    let unknown = ops(&[&format!("EVALSHA {sha} 0")]).remove(0);
+    let [known, other] = ["return 1", "return 2"].map(|source| {
+        let mut op = unknown.clone();
+        op.supply_script(source.into());
+        op
+    });
+    let first = send("u", unknown);
+    assert_eq!(send("u", known), first);
+    assert_error(send("u", other), "different command");
 }
 
 #[test]

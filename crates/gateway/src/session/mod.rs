@@ -133,6 +133,8 @@ impl Session {
                 about.name
             )));
         }
+        let is_queued = self.block.is_some() && about.in_block == InBlock::Queued;
+        let queued_words = is_queued.then(|| words.clone());
         words.remove(0);
         let args = words;
         let reply = match verb {
@@ -177,10 +179,10 @@ impl Session {
                 Reply::error("ERR this is a Redis port, not an HTTP one")
             }
         };
-        if self.block.is_some() && about.in_block == InBlock::Queued {
-            return self.queue(Op::constant(reply));
+        match queued_words {
+            Some(words) => self.queue(Op::constant(&words, reply)),
+            None => self.answer(reply),
         }
-        self.answer(reply)
     }
 
     fn once(&mut self, mut args: Vec<Bytes>) -> Handled {
