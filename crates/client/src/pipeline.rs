@@ -51,7 +51,11 @@ impl Pipeline {
     /// own crash, for as long as [`Client::once_ttl`] from the first send.
     pub fn once(&self, token: impl AsRef<[u8]>, words: &[impl AsRef<[u8]>]) -> Answer {
         let once = self.token(token.as_ref());
-        self.send(parse(words).and_then(|op| Command::single(&op, Some(&once), moment())))
+        self.send(parse(words).and_then(|op| match op.script_sha() {
+            // Not sent, or the token would be spent on this error, and the caller's EVAL refused.
+            Some(_) => Err(Reply::error("NOSCRIPT No matching script. Please use EVAL.")),
+            None => Command::single(&op, Some(&once), moment()),
+        }))
     }
 
     /// Runs several commands as one atomic step, as MULTI and EXEC do, and answers an array of

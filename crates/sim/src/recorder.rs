@@ -155,11 +155,7 @@ impl Recorder {
         self.calls[ticket].is_answered = true;
         let Some(send) = self.calls[ticket].send else { return Ok(()) };
         let operation = self.history.sends[send].operation;
-        let only_reads =
-            !self.history.operations[operation].steps.iter().any(|step| step.action.writes());
         let outcome = match result {
-            // A leader whose log is half full refuses long pipelined reads in the reply itself.
-            Ok(completion) if only_reads && says_try_again(completion) => Outcome::TryAgain,
             Ok(completion) if completion.reply == Gate::refusal() => Outcome::TryAgain,
             Ok(completion) if self.is_refused_by_token(operation, completion) => {
                 world.env.coverage.count(Stat::TokensFoundInUse);
@@ -239,8 +235,4 @@ impl Recorder {
 
 fn moment(world: &World, caller: Caller, ticket: usize) -> Moment {
     Moment { now_ms: world.gateway_clock_ms(caller.gateway), seed: Dice::new(ticket as u64).bits() }
-}
-
-fn says_try_again(completion: &Completion) -> bool {
-    matches!(Reply::decode(&completion.reply), Reply::Error(text) if text.starts_with("TRYAGAIN"))
 }

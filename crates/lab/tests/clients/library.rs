@@ -82,3 +82,14 @@ async fn a_clients_tokens_live_as_long_as_the_cluster_says() {
     assert_eq!(insist(&store, "u", &["SET", "k", "v"]).await, Ok(Reply::OK));
     assert_eq!(client.once_ttl(), Duration::from_secs(1200));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn noscript_does_not_spend_a_clients_token() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let store = connect(&cluster, 0).await.pipeline();
+    let script = "return redis.call('INCR', KEYS[1])";
+    let sha = onetrip_commands::sha1_hex(script.as_bytes());
+    let refusal = insist(&store, "t", &["EVALSHA", &sha, "1", "n"]).await.unwrap_err();
+    assert!(refusal.to_string().starts_with("NOSCRIPT"), "{refusal}");
+    assert_eq!(insist(&store, "t", &["EVAL", script, "1", "n"]).await, Ok(Reply::Int(1)));
+}

@@ -47,6 +47,7 @@ use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
 use self::hints::Hints;
+pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
 use self::pending::{Id, Kind, Pending, Waiter};
 pub(crate) use self::requests::Numbered;

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::sabotage::{Break, broken};
 
+/// Why a leader has logged a refusal in place of a read's reply.
+pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one key are pipelined";
+
 /// A reply that is final.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Completion {
@@ -22,9 +25,9 @@ impl Completion {
             self.reply.ends_with(why.as_bytes())
                 && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
         };
-        match is_refusal(late::REFUSAL) {
-            true => Err(Failure::TryAgain(late::REFUSAL)),
-            false => Ok(self),
+        match [late::REFUSAL, TOO_MANY_LONG_READS].into_iter().find(|why| is_refusal(why)) {
+            Some(why) => Err(Failure::TryAgain(why)),
+            None => Ok(self),
         }
     }
 }

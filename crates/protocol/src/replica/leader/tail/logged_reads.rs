@@ -8,6 +8,7 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 
 use super::Tail;
+use crate::client::TOO_MANY_LONG_READS;
 use crate::replica::Core;
 
 /// A logged read with a longer reply never takes the fast path, so a replay may cut it short. It is
@@ -33,5 +34,5 @@ pub fn lacks_room(core: &Core, tail: &Tail, reply: &[u8]) -> bool {
 
 /// What is logged in place of such a reply.
 pub fn cut_short() -> Bytes {
-    Reply::error("TRYAGAIN too many long reads of one key are pipelined").encode()
+    Reply::error(format!("TRYAGAIN {TOO_MANY_LONG_READS}")).encode()
 }
