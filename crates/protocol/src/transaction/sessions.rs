@@ -111,6 +111,10 @@ impl<T> Sessions<T> {
             Token::Step(Ticket { purpose: Purpose::Attempt(_), .. }) => {
                 self.steps.submit(now, stream, command, token, out);
             }
+            // It waits if its token is locked, like a plain write, so no release may follow it.
+            Token::Step(Ticket { purpose: Purpose::Refusal(_), .. }) => {
+                self.plain.submit_unrefused(now, stream, command, token, out);
+            }
             // A leader may be full of writes that wait for a lock, so nothing that leads to
             // unlocking is refused. The coordinator bounds these.
             Token::Step(_) => self.steps.submit_unrefused(now, stream, command, token, out),

@@ -1,11 +1,12 @@
-use onetrip_commands::{Command, Op, Reply, limits};
+use onetrip_commands::{Command, Moment, Once, Op, Reply, limits};
 
 use super::World;
 use crate::client::Outbox;
-use crate::ids::Now;
+use crate::ids::{Now, ReplicaId};
+use crate::message::{ClientBody, Request, ToClient, ToReplica, View, ViewVersion};
 use crate::settings::ClientSettings;
 use crate::transaction::{Purpose, Sessions, Ticket, Token};
-use onetrip_commands::transaction::Step;
+use onetrip_commands::transaction::{AttemptId, Step};
 
 /// Takes one coin from each key but the last, and gives them to that.
 const PAY: &str = "for i = 1, #KEYS - 1 do redis.call('DECR', KEYS[i]) end
@@ -320,4 +321,32 @@ fn a_full_leader_does_not_stop_the_lock_resolver() {
         sessions.submit(Now::default(), 0, Step::scan_ledger(0, 2), token, &mut out);
         assert_eq!(out.done.len(), refusals);
     }
+}
+
+#[test]
+fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
+    let (now, mut out) = (Now { mono_us: 0, wall_ms: 1 }, Outbox::default());
+    let mut sessions = Sessions::<()>::new(1, 0, 0, vec![0], ClientSettings::default());
+    let leader = ReplicaId(0);
+    let view = View {
+        version: ViewVersion { term: 1, index: Some(1) },
+        leader,
+        voters: vec![leader],
+        incoming: None,
+        witnesses: Vec::new(),
+    };
+    sessions.handle(now, ToClient { from: leader, body: ClientBody::View(view.into()) }, &mut out);
+
+    let op = Op::parse(vec!["INCR".into(), "n".into()]).unwrap();
+    let once = Once::with_life("t".into(), 1_000);
+    let request = Command::single(&op, Some(&once), Moment::default()).unwrap();
+    let refusal = request.refused_with(&Reply::error("ERR too large")).unwrap();
+    let id = AttemptId::new(b"home", 1, 1, 1);
+    let release = Step::Release { id, changes: Vec::new() }.on(refusal.keys.clone(), 1);
+    for (purpose, command) in [(Purpose::Refusal(0), refusal), (Purpose::Release(0), release)] {
+        sessions.submit(now, 0, command, Token::Step(Ticket { purpose, shard: 0 }), &mut out);
+    }
+    let Some((_, ToReplica::Write { request, .. })) = out.to_nodes.last() else { panic!() };
+    let release: Request = crate::codec::decode(request).unwrap();
+    assert!(Step::is_release(&release.command) && release.follows.is_empty());
 }
