@@ -39,6 +39,8 @@ use crate::{Clock, Completion, Error, Recipient, Stats};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
+/// A native client gives an address this long, if it knows another for the same node.
+const TICKS_PER_ADDRESS: u64 = 40;
 /// A node patrols the shards that it leads. This often it also looks at the others that it holds,
 /// in case it has missed the news that it leads one.
 const TICKS_PER_FULL_SCAN: u64 = 100;
@@ -284,7 +286,10 @@ impl Shards {
             let handled = match (to, shard) {
                 (Addressee::Node, _) => Ok(()),
                 (_, NODE_CHANNEL) if self.links.network.host().is_some() => Ok(()),
-                (_, NODE_CHANNEL) => codec::decode(message).map(|map| self.set_map(map)),
+                (_, NODE_CHANNEL) => codec::decode(message).map(|map: Arc<ClusterMap>| {
+                    self.links.note_map(node, map.clone());
+                    self.set_map(map);
+                }),
                 (Addressee::Client, _) => codec::decode(message).map(|message| match message {
                     ToClient { body: ClientBody::Date { asked, date_ms }, .. } => {
                         self.hear_date(asked, date_ms)
@@ -353,6 +358,9 @@ async fn keep_ticking(shards: Weak<Shards>) {
         shards.step_all(|machine, now, out| machine.tick(now, out));
         shards.tick_transactions(ticks);
         shards.tick_dating(ticks);
+        if ticks.is_multiple_of(TICKS_PER_ADDRESS) && shards.links.network.host().is_none() {
+            shards.links.try_other_addresses();
+        }
         if ticks.is_multiple_of(TICKS_PER_PING) {
             shards.links.network.host().inspect(|host| host.ping_pairs());
         }

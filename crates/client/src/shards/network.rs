@@ -1,15 +1,16 @@
 //! How a client reaches the nodes: over links of its own, or over those of the node that it lives
 //! in.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onetrip_protocol::client::Outbox;
 use onetrip_protocol::forwarding::Forwarding;
-use onetrip_protocol::ids::{ClientId, Region, ShardId};
+use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::message::ToReplica;
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_transport::{Access, Addressee, ClientKey, Dialer, Endpoint, IoPool, Link, LinkEvents};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::task::AbortHandle;
 
 pub(crate) enum Network {
@@ -78,11 +79,13 @@ pub(super) struct Links {
     events: Arc<dyn LinkEvents>,
     /// By node id, each with the address that it dials.
     dialed: RwLock<Vec<Option<(String, Connection)>>>,
+    /// The last map that each node has sent to a native client.
+    maps: Mutex<BTreeMap<NodeId, Arc<ClusterMap>>>,
 }
 
 impl Links {
     pub fn new(network: Network, events: Arc<dyn LinkEvents>) -> Links {
-        Links { network, events, dialed: RwLock::default() }
+        Links { network, events, dialed: RwLock::default(), maps: Mutex::default() }
     }
 
     /// Call once, when the events can be handled.
@@ -102,6 +105,33 @@ impl Links {
                 *slot = None;
                 *slot =
                     member.and_then(|member| Some((member.address.clone(), self.dial(member)?)));
+            }
+        }
+    }
+
+    pub fn note_map(&self, from: NodeId, map: Arc<ClusterMap>) {
+        self.maps.lock().insert(from, map);
+    }
+
+    /// Dials each node that cannot be reached at the next address that the others give for it.
+    ///
+    /// An address is changed in the nodes' configs, so the map's version does not say which is
+    /// newer, and the nodes disagree until all have restarted.
+    pub fn try_other_addresses(&self) {
+        let (maps, mut dialed) = (self.maps.lock().clone(), self.dialed.write());
+        let is_up = |slot: &Option<_>| match slot {
+            Some((_, Connection::Own(link))) => link.is_connected(),
+            _ => false,
+        };
+        let is_current =
+            |(from, _): &(NodeId, _)| dialed.get(usize::from(*from)).is_some_and(is_up);
+        let maps: Vec<_> = maps.into_iter().filter(is_current).map(|(_, map)| map).collect();
+        for (node, slot) in (0..).zip(dialed.iter_mut()).filter(|(_, slot)| !is_up(slot)) {
+            let Some((tried, _)) = slot else { continue };
+            let members = maps.iter().filter_map(|map| map.node(node));
+            let others = members.filter(|member| member.address != *tried);
+            if let Some(next) = others.min_by_key(|it| (it.address < *tried, &it.address)) {
+                *slot = self.dial(next).map(|connection| (next.address.clone(), connection));
             }
         }
     }

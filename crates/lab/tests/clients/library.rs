@@ -93,3 +93,29 @@ async fn noscript_does_not_spend_a_clients_token() {
     assert!(refusal.to_string().starts_with("NOSCRIPT"), "{refusal}");
     assert_eq!(insist(&store, "t", &["EVAL", script, "1", "n"]).await, Ok(Reply::Int(1)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_follows_a_node_to_its_new_address() {
+    let cluster =
+        Cluster::start("three-regions", |options| options.set("leader_regions", "us-east"));
+    let store = connect(&cluster, 1).await.pipeline();
+    assert_eq!(insist(&store, "first", &["SET", "gold", "100"]).await, Ok(Reply::OK));
+
+    // The lab holds the node's port, so the same one on another loopback address is free.
+    let (old, file) = (cluster.node(0).peer, |name| cluster.dir().join(format!("{name}.toml")));
+    let port = |address: &str| address.trim_end_matches('"').rsplit_once(':').unwrap().1.to_owned();
+    let config = std::fs::read_to_string(file(NODES[0])).unwrap();
+    let listen = config.lines().find(|line| line.starts_with("peer_listen")).unwrap();
+    let new = format!("127.0.0.2:{}", port(listen));
+    for name in NODES {
+        let config = std::fs::read_to_string(file(name)).unwrap();
+        let config =
+            config.replace(listen, &format!("peer_listen = \"{new}\"")).replace(&old, &new);
+        cluster.fault(Fault::term([name])).unwrap();
+        std::fs::write(file(name), config).unwrap();
+        cluster.fault(Fault::start([name])).unwrap();
+    }
+    let leads_all = || cluster.status(NODES[0]).is_ok_and(|it| it["nodes"][0]["leads"] == 4);
+    eventually("the node that moved leads again", async || leads_all().then_some(())).await;
+    assert_eq!(insist(&store, "second", &["DECRBY", "gold", "30"]).await, Ok(Reply::Int(70)));
+}
