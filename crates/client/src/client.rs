@@ -105,7 +105,7 @@ impl Client {
 
     /// Sends a command now, without waiting for the stream's earlier ones.
     pub fn submit_on(&self, stream: StreamId, command: Command) -> Pending {
-        let (pending, recipient) = Pending::new();
+        let (pending, recipient) = Pending::new(&self.shards);
         self.submit_to(stream, command, Instant::now(), recipient, 0);
         pending
     }
@@ -132,7 +132,7 @@ impl Client {
     /// choice.
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
-        let (pending, recipient) = Pending::new();
+        let (pending, recipient) = Pending::new(&self.shards);
         self.shards.submit(Some(shard), StreamId::fresh().0, command, Instant::now(), recipient, 0);
         pending
     }

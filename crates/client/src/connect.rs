@@ -44,7 +44,7 @@ impl Options {
 
 impl Client {
     /// Learns the cluster's map from a seed, and from then on follows it. The client runs on the
-    /// caller's tokio runtime until its last clone is dropped.
+    /// caller's tokio runtime until its last clone, and the last answer that it owes, are dropped.
     pub async fn connect(options: Options) -> Result<Client, ConnectError> {
         let tls = options.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let dialer = Dialer::user(options.login, tls);

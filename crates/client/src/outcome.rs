@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
 
+use crate::shards::Shards;
 use crate::{Completion, Error};
 
 /// How a command ended: with its encoded reply, or with the reason why there is none.
@@ -20,15 +21,19 @@ pub trait Recipient: Send + Sync {
 
 /// A command that is already on its way. Dropping this does not call it back.
 #[must_use = "the command runs anyway, but its outcome is lost"]
-pub struct Pending(Arc<Slot>);
+pub struct Pending {
+    slot: Arc<Slot>,
+    /// Keeps the client running until the command has ended, if nothing else does.
+    _shards: Arc<Shards>,
+}
 
 #[derive(Default)]
 struct Slot(Mutex<(Option<Outcome>, Option<Waker>)>);
 
 impl Pending {
-    pub(crate) fn new() -> (Pending, Arc<dyn Recipient>) {
+    pub(crate) fn new(shards: &Arc<Shards>) -> (Pending, Arc<dyn Recipient>) {
         let slot = Arc::new(Slot::default());
-        (Pending(slot.clone()), slot)
+        (Pending { slot: slot.clone(), _shards: shards.clone() }, slot)
     }
 }
 
@@ -43,7 +48,7 @@ impl Future for Pending {
     type Output = Outcome;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Outcome> {
-        let (outcome, waker) = &mut *self.0.0.lock();
+        let (outcome, waker) = &mut *self.slot.0.lock();
         *waker = Some(cx.waker().clone());
         outcome.take().map_or(Poll::Pending, Poll::Ready)
     }

@@ -119,3 +119,16 @@ async fn a_client_follows_a_node_to_its_new_address() {
     eventually("the node that moved leads again", async || leads_all().then_some(())).await;
     assert_eq!(insist(&store, "second", &["DECRBY", "gold", "30"]).await, Ok(Reply::Int(70)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_comes_though_its_client_was_dropped() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let store = connect(&cluster, 0).await.pipeline();
+    let node = cluster.node(0).name;
+    cluster.fault(Fault::pause([&node])).unwrap();
+    let answer = store.call(&["INCR", "n"]);
+    drop(store);
+    cluster.fault(Fault::resume([&node])).unwrap();
+    let answer = tokio::time::timeout(PATIENCE, answer).await.expect("it never came");
+    assert!(matches!(answer, Ok(Reply::Int(1)) | Err(Error::TryAgain(_) | Error::Unknown(_))));
+}
