@@ -39,3 +39,10 @@ its story.
 A restore's writes take the ordered path, and it begins with about six more round trips. Every other
 request pays one comparison. The restore's requests and the store have a new form, but the backup
 file has not changed.
+
+## The review
+
+A backup made by b542b10 was restored while clients read and wrote, and while the tool, one node or
+all nodes were killed. No client saw a part of it, and a second run finished it, also after a node
+had been replaced and another emptied in between. Two runs at once left a cluster half shut (D100),
+and a file that was replaced meanwhile could be mixed in (D101).

@@ -35,3 +35,18 @@ too. `the_operator_starts_no_second_cluster_on_a_machine_that_was_built_anew` te
 
 The service may write to its config's folder, though not to the config. To use a grown cluster's
 machines again, the operator must delete the notes.
+
+## The review
+
+With the first machines built anew and no note on the operator's side, a second cluster was still
+created while the members ran undisturbed, since nobody dials a removed node. Once all the first
+nodes have been removed, the members now keep sending heartbeats to the first of them, which then
+refuses a bootstrap. The test is
+`rebuilt_bootstrap_nodes_start_no_second_cluster_after_all_were_removed`.
+
+That costs each member a dial every few seconds. A new cluster with the same secret cannot be
+created at that address while the old one runs.
+
+If the members are silent as well, the empty nodes and the tool see exactly what they see at a first
+start, so no rule can refuse the one and allow the other. First nodes that were moved by editing
+`nodes` leave no note either, and nobody dials their old addresses.

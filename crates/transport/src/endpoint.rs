@@ -173,7 +173,7 @@ impl Endpoint {
     }
 
     /// Takes the cluster's id and its nodes from `map`, and tells every client of it.
-    pub fn set_map(&self, map: &ClusterMap) {
+    pub fn set_map(&self, map: &ClusterMap, bootstrap_nodes: usize) {
         if self.0.cluster.set(map.cluster).is_ok() {
             // Links made without a cluster id may lead to another cluster. Dial again, and find
             // out.
@@ -190,7 +190,7 @@ impl Endpoint {
             address: member.address.clone(),
             shares_shards: partners.contains(&member.id),
         };
-        self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+        self.set_peers(&map.dialled(bootstrap_nodes).map(peer).collect::<Vec<_>>());
         self.0.regions.store(map.regions.len(), Ordering::Relaxed);
         self.0.shards.store(map.shards(), Ordering::Relaxed);
         let mut announcement = Batch::default();

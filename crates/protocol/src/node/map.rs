@@ -163,9 +163,17 @@ impl ClusterMap {
         self.nodes.iter().find(|node| node.name == name)
     }
 
-    /// The nodes that are worth dialling.
+    /// The nodes that have not been removed.
     pub fn present(&self) -> impl Iterator<Item = &Member> {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
+    }
+
+    /// Those, and the first bootstrap node once all `bootstrap_nodes` have been removed. Their
+    /// machines may come back empty, and nothing else would tell them that the cluster lives on.
+    pub fn dialled(&self, bootstrap_nodes: usize) -> impl Iterator<Item = &Member> {
+        let is_outlived = self.present().all(|node| usize::from(node.id) >= bootstrap_nodes);
+        let first = self.nodes.first().filter(|node| node.state == MemberState::Removed);
+        first.filter(|_| is_outlived).into_iter().chain(self.present())
     }
 
     /// The region with this name.

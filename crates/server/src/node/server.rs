@@ -152,7 +152,7 @@ impl Server {
     }
 
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
-        self.endpoint.set_map(map);
+        self.endpoint.set_map(map, self.config.nodes.len());
         let embed = || {
             Client::embedded(
                 &self.endpoint,

@@ -160,7 +160,7 @@ async fn start_node(
     endpoint.set_once_ttl_ms(config.once_ttl_s * 1000);
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
-        endpoint.set_map(&map);
+        endpoint.set_map(&map, config.nodes.len());
         node.handle_map(0, map, &mut actions);
     }
     let shards = start_shards(&config, &resources, &disk, &endpoint, fail_stop.clone());

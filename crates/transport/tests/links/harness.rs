@@ -71,7 +71,7 @@ impl TestNode {
         );
         let (sender, heard) = unbounded_channel();
         endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
-        endpoint.set_map(&map(&address));
+        endpoint.set_map(&map(&address), 1);
         TestNode { endpoint, address, heard }
     }
 

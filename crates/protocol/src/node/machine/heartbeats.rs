@@ -112,7 +112,7 @@ impl Node {
         self.judge_health(now_us);
         self.has_news = false;
         self.distances.hear_own(now_us, self.settings.region);
-        for node in self.targets() {
+        for node in self.hearers() {
             self.send(now_us, node, out);
         }
     }
@@ -122,7 +122,9 @@ impl Node {
             return;
         }
         let peer = self.peers.get(&to);
-        let is_needed = |formed: &&Formed| self.may_need(now_us, to, &formed.map);
+        // A removed node is only to hear that there is a cluster, and not to join it again.
+        let is_needed =
+            |formed: &&Formed| !self.is_removed(to) && self.may_need(now_us, to, &formed.map);
         let wants_voters =
             self.is_neighbour(to) || peer.is_some_and(|peer| peer.phase == Phase::Checking);
         let heartbeat = Heartbeat {

@@ -104,7 +104,9 @@ impl Node {
 
     /// A node of another cluster was found at `peer`'s address.
     pub fn handle_stranger(&mut self, peer: NodeId, out: &mut Vec<Action>) {
-        let Some(peer) = self.map().and_then(|map| map.node(peer)) else { return };
+        // A removed node's address may well have been given to another cluster.
+        let member = self.map().and_then(|map| map.present().find(|node| node.id == peer));
+        let Some(peer) = member else { return };
         self.foreign = self.foreign.with(peer.region);
         // One stranger proves nothing: it may be the one with the wrong folder.
         if self.phase == Phase::Checking && self.foreign.len() > self.regions() / 2 {

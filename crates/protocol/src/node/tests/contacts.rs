@@ -155,3 +155,26 @@ fn a_removed_node_does_not_believe_an_old_map_that_lists_it() {
     world.run_ms(5000);
     assert_eq!((world.node(1).map(), world.joining(1)), (None, 0));
 }
+
+#[test]
+fn rebuilt_bootstrap_nodes_start_no_second_cluster_after_all_were_removed() {
+    let mut world = World::running(3, 1, 1);
+    world.replace(&[0, 1, 2]);
+    world.run_ms(1000);
+    world.bootstrap_listen = true;
+    (0..3).for_each(|id| world.rebuild(id));
+    world.run_ms(20_000);
+    assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
+}
+
+#[test]
+fn a_stranger_at_a_removed_nodes_address_proves_nothing() {
+    let mut world = World::running(1, 1, 1);
+    world.add(0);
+    world.replace(&[0]);
+    world.kill(1);
+    world.start(2);
+    assert_eq!(world.node(2).phase(), Phase::Checking);
+    world.step(2, |node, _, out| node.handle_stranger(0, out));
+    assert!(!world.hosts[2].refused);
+}
