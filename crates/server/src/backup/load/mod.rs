@@ -140,9 +140,18 @@ impl<R: Runner> Gates<'_, R> {
             return Ok(false);
         }
         let reserved = GateState::Reserved { attempt };
-        let reserve = |shard| self.gate(shard).change(states[usize::from(shard)], reserved);
-        for shards in [0..1, 1..self.shards] {
-            self.run_all_ok(shards.map(reserve).collect()).await?;
+        let (first, mut states) = (self.gate(0).change(states[0], reserved), states.to_vec());
+        loop {
+            // If we have it after the others were read, none of those states is a later attempt's.
+            self.run_all_ok(vec![first.clone()]).await?;
+            let reserve = |shard| self.gate(shard).change(states[usize::from(shard)], reserved);
+            let replies = self.runner.run_all((1..self.shards).map(reserve).collect()).await?;
+            if replies.iter().all(|reply| *reply == Reply::OK) {
+                break;
+            }
+            // The attempt that we overtook has taken some. If both gave up, users would get in.
+            let earlier = std::mem::replace(&mut states, self.states().await?);
+            ensure!(states != earlier, "a shard cannot be reserved; see `onetrip status`");
         }
         if !self.are_empty().await? {
             return Ok(false);

@@ -23,6 +23,17 @@ struct Cluster {
 }
 
 impl Cluster {
+    fn new(seed: u64, chance_of_failure: f64) -> RefCell<Cluster> {
+        RefCell::new(Cluster {
+            executor: Executor::default(),
+            shards: vec![BTreeMap::new(); SHARDS.into()],
+            dice: StdRng::seed_from_u64(seed),
+            chance_of_failure,
+            delayed: Vec::new(),
+            has_keys: false,
+        })
+    }
+
     fn states(&self) -> Vec<GateState> {
         self.shards.iter().map(|cells| GateState::of(cells)).collect()
     }
@@ -78,14 +89,7 @@ impl Runner for RefCell<Cluster> {
 async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
     for seed in 0..2_000 {
         let user = Command::parse(&["SET", &format!("key{seed}"), "1"], Moment::default()).unwrap();
-        let cluster = RefCell::new(Cluster {
-            executor: Executor::default(),
-            shards: vec![BTreeMap::new(); SHARDS.into()],
-            dice: StdRng::seed_from_u64(seed),
-            chance_of_failure: [0.0, 0.02, 0.1][seed as usize % 3],
-            delayed: Vec::new(),
-            has_keys: false,
-        });
+        let cluster = Cluster::new(seed, [0.0, 0.02, 0.1][seed as usize % 3]);
         let gates = Gates { runner: &cluster, shards: SHARDS };
         let twice = async |attempt| {
             _ = gates.begin(7, attempt).await;
@@ -111,5 +115,20 @@ async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
             }
             _ => assert!(has_keys && !states.iter().any(|it| it.is_shut()), "{seed}: {states:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn one_of_two_restores_at_once_goes_ahead() {
+    for seed in 0..1_000 {
+        let gates = Gates { runner: &Cluster::new(seed, 0.0), shards: SHARDS };
+        let second = async {
+            for _ in 0..seed % 100 {
+                tokio::task::yield_now().await;
+            }
+            gates.begin(7, 2).await
+        };
+        let both: [_; 2] = tokio::join!(gates.begin(7, 1), second).into();
+        assert!(both.iter().any(|begun| matches!(begun, Ok(Begun::Write { .. }))), "{seed}");
     }
 }
