@@ -44,7 +44,7 @@ nodes have been removed, the members now keep sending heartbeats to the first of
 refuses a bootstrap. The test is
 `rebuilt_bootstrap_nodes_start_no_second_cluster_after_all_were_removed`.
 
-That costs each member a dial every few seconds. A new cluster with the same secret cannot be
+That costs each member up to four dials a second. A new cluster with the same secret cannot be
 created at that address while the old one runs.
 
 If the members are silent as well, the empty nodes and the tool see exactly what they see at a first
