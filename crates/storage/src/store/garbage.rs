@@ -61,10 +61,20 @@ impl Collector {
 
     /// Call now and then. Garbage comes to light only in compactions.
     pub fn reconsider(&self, db: &Database) -> Result<(), StorageError> {
+        let should = db.property("rocksdb.live-blob-file-garbage-size") > self.tolerated_bytes;
+        self.switch(db, Some(should))
+    }
+
+    /// Call about once a second, since merging does not end by itself. Collecting does, and goes on
+    /// until then.
+    pub fn reconsider_merging(&self, db: &Database) -> Result<(), StorageError> {
+        self.switch(db, None)
+    }
+
+    fn switch(&self, db: &Database, should_collect: Option<bool>) -> Result<(), StorageError> {
         let mut state = self.state.lock();
         let was_on = state.is_collecting || state.is_merging;
-        state.is_collecting =
-            db.property("rocksdb.live-blob-file-garbage-size") > self.tolerated_bytes;
+        state.is_collecting = should_collect.unwrap_or(state.is_collecting);
         let most_files = self.most_files(db) * if state.is_merging { 3 } else { 4 } / 4;
         let should_merge = db.property("rocksdb.num-blob-files") > most_files;
         if std::mem::replace(&mut state.is_merging, should_merge) != should_merge {

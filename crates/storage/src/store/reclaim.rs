@@ -123,7 +123,7 @@ impl Reclaimer {
                     state.paused_until = Some(Instant::now() + began.elapsed() * PAUSE_FACTOR);
                 }
                 Due::Recheck => {
-                    collector.reconsider(db)?;
+                    collector.reconsider_merging(db)?;
                     collector.raise_cutoff_if_stuck(db)?;
                 }
             }
