@@ -12,9 +12,9 @@ order. Starts meet calls that fail, and copies of the folder are damaged. A soun
 with all that it confirmed. A damaged one must do so too, or say that it is damaged.
 
 **Test.** `a_sound_disk_is_never_condemned_and_a_damaged_one_is_noticed_or_harmless` runs about 750
-cases, and `FAULT_SEEDS=200` about 12,000. It found D30 and D31. A seed fixes the work and the
-faults, but not how threads interleave. After a power cut it only flips bits, and allows a damaged
-last batch to be lost, since the disk alone cannot notice more. It does not make threads or memory
-run out.
+cases, and `FAULT_SEEDS=200` about 12,000. It found D30 and D31. With those fixed, seeds 0 to 379
+gave 24,564 cases and no failure. A seed fixes the work and the faults, but not how threads
+interleave. After a power cut it only flips bits, and allows a damaged last batch to be lost, since
+the disk alone cannot notice more. It does not make threads or memory run out.
 
 **Cost.** About half a minute of `./test`.
