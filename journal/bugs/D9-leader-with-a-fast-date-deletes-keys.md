@@ -22,6 +22,8 @@ and `leader_waits_until_it_knows_the_date` with the breaks `OwnDateIsTrusted` an
 `ServeWithoutDate`, and `a_leader_with_a_wrong_date_deletes_nothing_and_is_named` with real
 processes. Of the random schedules, 15% now set a minority's wall clocks wrong by up to 50 years,
 and the judge allows those 2 s. The older clock faults remain, as errors that nothing corrects.
+Three of 20,000 schedules then never settled: after a power cut, a dead node that had been replaced
+still counted towards the majority. See the scenario `drained_node_does_not_keep_the_date_unknown`.
 
 **Cost.** Heartbeats are about 14 bytes longer (`WIRE_VERSION` 11). A step of a leader's clock holds
 its requests for up to a heartbeat and a round trip. A cluster that starts with a bare majority of

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::map::ClusterMap;
+use super::map::{ClusterMap, MemberState};
 use crate::calendar::{Calendar, OffsetMs, Span, is_near, offset_ms};
 use crate::ids::{NodeId, Now, Regions, majority};
 
@@ -96,13 +96,17 @@ impl Dates {
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes) = (Vec::new(), Regions::NONE, 0);
+        let (mut staying_walls, mut staying) = (Vec::new(), 0);
         for node in map.present() {
+            let stays = node.state == MemberState::Active;
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls.push(wall);
+                staying_walls.extend(stays.then_some(wall));
                 regions = regions.with(node.region);
             }
             nodes += 1;
+            staying += usize::from(stays);
         }
         let bounds = shared_by(majority(nodes), &walls);
         if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
@@ -117,8 +121,12 @@ impl Dates {
         }
         let mut of_peers = self.heard.values().filter_map(|heard| heard.date);
         let span = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms));
+        // A dead node that has been replaced stays in the map until the shards have let it go, and
+        // they need the date for that.
+        let of_staying = shared_by(majority(staying), &staying_walls).filter(|it| it.is_narrow());
         let last_resort = || match bounds {
             _ if !self.is_lost(clocks.mono_us) => None,
+            _ if of_staying.is_some() => of_staying,
             // All are heard, and no majority agrees. A majority has at least reached this.
             Some(bounds) if walls.len() == nodes => Some(Span::exact(bounds.low_ms)),
             // Regions of unequal size can serve without most of the nodes.
