@@ -13,10 +13,10 @@ was no cell to expire.
 ## The fix
 
 A change must be one that a decision could have made (`Change::are_possible`). A token's header must
-be as a request leaves it, and a user's key gets no timer, mark, or size beyond the limits. The door
-checks a client's releases, and a decision checks what it records, since its carried values may be
-forged too. A token that was forged before, and comes in a backup, gets an error instead of the
-assertion.
+be as a request leaves it, and a user's key gets no timer, mark, or time or size beyond the limits.
+The door checks a client's releases, and a decision checks what it records, since its carried values
+may be forged too. A token that was forged before, and comes in a backup, gets an error instead of
+the assertion.
 
 A writer can still give its keys fields that contradict their headers. Commands on those keys may
 then give errors or odd answers until the keys are deleted.

@@ -144,6 +144,7 @@ impl Forger<'_> {
         const HEADERS: &[&[u8]] = &[
             b"\x01text",
             b"\x05\x01long past its time",
+            b"\x05\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01beyond any time",
             b"\x81\x32\x01a token's fingerprint and reply",
             b"\x85\x01\x32\x01a token that is past its time",
             b"\x89\x01m\x32\x01a token that is watched",

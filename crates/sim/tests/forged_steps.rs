@@ -30,7 +30,15 @@ impl Store<'_> {
         assert!(reply.is_none() || !command.read_only || effects.is_empty());
         start_timers(&mut effects, 0);
         let logged = effects.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
-        changes::read(logged, &mut |_, _| {}).unwrap();
+        let check = &mut |_: &[u8], change: changes::Change| {
+            if let changes::Change::Set { expires_ms: Some(at_ms), .. } = change {
+                assert!(
+                    i64::try_from(at_ms).is_ok(),
+                    "no reader of the feed could parse this time"
+                );
+            }
+        };
+        changes::read(logged, check).unwrap();
         for (cell, value) in effects {
             match value {
                 Some(value) => self.cells.insert(cell, value),

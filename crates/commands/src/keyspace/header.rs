@@ -114,6 +114,11 @@ impl Header {
         self.holder.is_none() && self.expire_at_ms.is_some_and(|at_ms| at_ms < now_ms)
     }
 
+    /// Whether a command could have set it. Replies and the feed give times as signed numbers.
+    pub fn has_possible_expiry(&self) -> bool {
+        self.expire_at_ms.is_none_or(|at_ms| i64::try_from(at_ms).is_ok())
+    }
+
     /// `None` if the key needs no cell.
     pub fn encode(&self) -> Option<Bytes> {
         if *self == Header::default() {

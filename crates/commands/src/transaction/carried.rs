@@ -209,6 +209,7 @@ impl Change {
             // Any change takes a watch mark off, with its timer.
             Some(Space::User) => {
                 (header.mark.is_none() && header.timer.is_none())
+                    && header.has_possible_expiry()
                     && header.value.is_within_limits()
                     && edits.iter().all(is_possible_edit)
             }
@@ -312,8 +313,11 @@ pub struct StandIn<'a> {
 impl<'a> StandIn<'a> {
     pub fn new(carried: &'a Carried) -> Option<StandIn<'a>> {
         let header = carried.header.as_ref().map_or(Some(Header::default()), Header::decode)?;
-        // A command may make room for a long string by the length that its header claims.
-        if header.value.is_long_string() && !header.value.is_within_limits() {
+        // A command may make room for a long string by the length that its header claims, or give
+        // its time to live to a key of this shard.
+        if header.value.is_long_string() && !header.value.is_within_limits()
+            || !header.has_possible_expiry()
+        {
             return None;
         }
         Some(StandIn {

@@ -136,6 +136,11 @@ fn assert_restarts_and_restores(cluster: &TestCluster) -> Vec<Value> {
     kept
 }
 
+/// What the feed has had since the last call.
+fn changes(cluster: &TestCluster) -> String {
+    tool(cluster, &["feed", "--cursor", cluster.dir().join("cursor").to_str().unwrap()])
+}
+
 fn stocked_cluster() -> TestCluster {
     let cluster = cluster();
     let stock: [&[&str]; 5] = [
@@ -146,17 +151,16 @@ fn stocked_cluster() -> TestCluster {
         &["ZADD", NAMES[4], "5", "x"],
     ];
     stock.iter().for_each(|command| assert!(!cluster.insist("eu-1", command).is_error("")));
+    changes(&cluster);
     cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_only_user_changes_nothing_and_stops_no_node() {
     let cluster = stocked_cluster();
-    let cursor = cluster.dir().join("cursor");
-    let changes = || tool(&cluster, &["feed", "--cursor", cursor.to_str().unwrap()]);
-    let (before, _) = (contents(&cluster), changes());
+    let before = contents(&cluster);
     fuzz(&cluster, "reader", Access::ReadOnly, READS).await;
-    assert_eq!((contents(&cluster), changes()), (before.clone(), String::new()));
+    assert_eq!((contents(&cluster), changes(&cluster)), (before.clone(), String::new()));
     assert_eq!(assert_restarts_and_restores(&cluster), before);
 }
 
@@ -165,5 +169,6 @@ async fn a_writer_stops_no_node_and_spoils_no_backup() {
     let cluster = stocked_cluster();
     fuzz(&cluster, "writer", Access::ReadWrite, &[READS, WRITES].concat()).await;
     assert_restarts_and_restores(&cluster);
+    assert!(changes(&cluster).contains(NAMES[0]));
     assert_eq!(cluster.insist("eu-1", &["GET", "honest"]).int(), Some(1));
 }
