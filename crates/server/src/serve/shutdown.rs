@@ -16,6 +16,9 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
+/// The thread needs little. And with a size of its own it starts whatever `RUST_MIN_STACK` says, by
+/// which a test makes the disk's first thread fail.
+const SIGNALS_STACK_BYTES: usize = 1 << 20;
 
 /// It has a thread of its own, since the main one waits for the disk as it opens and closes it.
 pub fn end_at_second_signal() -> std::io::Result<()> {
@@ -30,7 +33,8 @@ pub fn end_at_second_signal() -> std::io::Result<()> {
         }
         exit_now(0)
     };
-    std::thread::Builder::new().name("signals".into()).spawn(move || runtime.block_on(wait))?;
+    let thread = std::thread::Builder::new().name("signals".into());
+    thread.stack_size(SIGNALS_STACK_BYTES).spawn(move || runtime.block_on(wait))?;
     Ok(())
 }
 
