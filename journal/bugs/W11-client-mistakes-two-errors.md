@@ -25,3 +25,7 @@ the second half.
 ## The cost
 
 None.
+
+## The review
+
+A review found a third such error, which is [W122](W122-client-takes-a-restore-for-a-failure.md).

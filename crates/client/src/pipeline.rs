@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::{Command, Moment, Once, Op, Reply};
 
 use crate::{Client, Error, Pending, StreamId};
@@ -91,10 +92,27 @@ impl Future for Answer {
         Poll::Ready(match &mut self.0 {
             Err(Reply::Error(why)) => Err(Error::Invalid(why.clone())),
             Err(other) => Ok(other.clone()),
-            Ok(pending) => match Reply::decode(&ready!(Pin::new(pending).poll(cx))?.reply) {
-                Reply::Error(why) => Err(Error::Failed(why)),
-                reply => Ok(reply),
-            },
+            Ok(pending) => read_reply(&ready!(Pin::new(pending).poll(cx))?.reply),
         })
+    }
+}
+
+fn read_reply(encoded: &Bytes) -> Result<Reply, Error> {
+    match Reply::decode(encoded) {
+        Reply::Error(_) if *encoded == Gate::refusal() => Err(Error::TryAgain(RESTORING)),
+        Reply::Error(why) => Err(Error::Failed(why)),
+        reply => Ok(reply),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_that_a_restore_turns_away_may_be_tried_again() {
+        assert_eq!(read_reply(&Gate::refusal()), Err(Error::TryAgain(RESTORING)));
+        let own = "TRYAGAIN says a script that has written";
+        assert_eq!(read_reply(&Reply::error(own).encode()), Err(Error::Failed(own.into())));
     }
 }
