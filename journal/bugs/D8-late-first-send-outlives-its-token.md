@@ -14,7 +14,7 @@ gateway that resumes reads whatever is in its sockets.
 ## The fix
 
 Every send under `ONCE` is stamped with its shard's age, and is refused through the log once the
-shard has dropped a token that was due at that stamp or later. [The
+shard has dropped a token whose life ended at that stamp or later. [The
 protocol](../../docs/protocol.md#7-sessions-forwarding-and-once) has the rules. These were the
 choices.
 
@@ -57,3 +57,10 @@ sends back for 8 to 16 s, which is the second half of T3. The test
 - A client's first send under `ONCE` to a shard may wait for that answer. A gateway that has not
   reached the leader for half a grace refuses such sends, even if it could forward them.
 - The wire version is 11, and the data folder's format is 8.
+
+## The review
+
+A review followed a send through sockets, forwarding, witnesses, locks, early and staged decisions,
+replays, flushes and restores. It found that the fix failed when two sends of one token asked for
+different lives, which is [D120](D120-late-send-with-a-longer-grace-runs-again.md), and that some
+healthy sends were refused, which is [H121](H121-new-sends-are-refused-as-late.md).

@@ -2,13 +2,14 @@
 //!
 //! A send can be held up for any length of time, in a paused node, a witness or a socket, while the
 //! application repeats it elsewhere. Once the repeat's token has gone, the first send would run as
-//! if it were new. So a token is kept for its life and a *grace* beyond that, and every send has a
-//! *stamp*: the age that the token's shard had reached when the send was made, plus the grace. A
-//! send is *late*, and is refused, once that shard has dropped a token that was due at its stamp or
-//! after it.
+//! if it were new. So every send has a *stamp*: an age that the token's shard had reached when the
+//! send was made. A send is *late*, and is refused, once that shard has dropped a token whose life
+//! ended at its stamp or after it. A token is kept for a *grace* beyond its life, so that this does
+//! not happen to sends that are merely under way.
 //!
 //! The age never gains on the true time. So if the application makes all its sends within the
-//! token's life of the first, the token is due no earlier than any of their stamps.
+//! token's life of the first, that life ends no earlier than any of their stamps. This holds even
+//! if the sends ask for different lives, and so have different graces.
 //!
 //! Lateness goes by the drops and not by the present age, because nothing is dropped before a new
 //! leader's barrier. A write that has completed is therefore not late when it is replayed.
@@ -23,7 +24,8 @@ use crate::{Cells, Command, Key};
 /// Why a late send was refused.
 pub const REFUSAL: &str = "this send was held up for so long that its ONCE token may be gone";
 
-/// No store has this cell. A leader shows in it the latest age at which a dropped token was due.
+/// No store has this cell. A leader shows in it the latest age at which a dropped token's life
+/// ended.
 pub const DROPPED_CELL: &[u8] = b"\0dropped";
 
 /// A stamp has a fixed size, so that it can be set without copying the program.
@@ -44,15 +46,20 @@ pub fn grace_ms(kept_ms: u64) -> u64 {
     (kept_ms / 3).clamp(MIN_GRACE_MS, MAX_GRACE_MS)
 }
 
+/// The age at which a token's life ends, if it is kept for `kept_ms`, until the age `due_ms`.
+pub fn life_end_ms(due_ms: u64, kept_ms: u64) -> u64 {
+    due_ms.saturating_sub(grace_ms(kept_ms))
+}
+
 /// The value of the [`DROPPED_CELL`].
-pub fn dropped_value(due_ms: u64) -> Option<Bytes> {
-    (due_ms > 0).then(|| Bytes::copy_from_slice(&due_ms.to_be_bytes()))
+pub fn dropped_value(life_end_ms: u64) -> Option<Bytes> {
+    (life_end_ms > 0).then(|| Bytes::copy_from_slice(&life_end_ms.to_be_bytes()))
 }
 
 /// Whether a send with this stamp must be refused. The caller must then do so.
 pub(crate) fn refuses(stamp_ms: Option<u64>, cells: &dyn Cells, allowance: &mut Allowance) -> bool {
     let is_late = stamp_ms.is_some_and(|stamp_ms| {
-        cells.get(DROPPED_CELL).is_some_and(|due_ms| number(&due_ms) >= stamp_ms)
+        cells.get(DROPPED_CELL).is_some_and(|life_end_ms| number(&life_end_ms) >= stamp_ms)
     });
     // A successor may lack the drop, and would then run the send.
     if is_late {

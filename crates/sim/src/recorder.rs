@@ -44,6 +44,8 @@ pub struct Recorder {
     manners: Vec<Manner>,
     /// The acknowledged operations that took a shared token.
     takers: Vec<OpId>,
+    /// How long the next sends ask for their own tokens to be kept, unless it is as the setup says.
+    pub own_token_ms: Option<u64>,
 }
 
 impl Recorder {
@@ -90,7 +92,7 @@ impl Recorder {
             operation,
             form,
             *token,
-            world.env.setup.own_token_ms,
+            self.own_token_ms.unwrap_or(world.env.setup.own_token_ms),
             moment(world, caller, self.calls.len()),
         );
         *shared_token = command.keys.last().filter(|_| *token == Some(Token::Shared)).cloned();

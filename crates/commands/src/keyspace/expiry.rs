@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::{Header, Slot, garbage, layout, timer};
 use crate::meter::Meter;
-use crate::{Cells, Deadlines, Effects, Key, Sweep, limits, panics, transaction};
+use crate::{Cells, Deadlines, Effects, Key, Sweep, late, limits, panics, transaction};
 
 /// A lock holds off expiry, so a locked key is looked at again after this.
 const LOCKED_RETRY_MS: u64 = 1_000;
@@ -121,6 +121,13 @@ pub fn sweep(
                         .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
                 }
                 Some(_) if !sweep.expired.contains(&key) => {
+                    if let Some(timer) =
+                        header.timer.filter(|_| key.is_token() && deadlines == Deadlines::Timers)
+                    {
+                        let due_ms = layout::time_of_index_cell(&cell);
+                        sweep.life_end_ms =
+                            sweep.life_end_ms.max(late::life_end_ms(due_ms, timer.life_ms));
+                    }
                     remove(slot, &meter, &mut sweep.effects);
                     sweep.expired.push(key);
                 }

@@ -101,6 +101,10 @@ pub fn index_cell(index: u8, at_ms: u64, key: &[u8]) -> Cell {
     [&[index][..], &at_ms.to_be_bytes(), key].concat()
 }
 
+pub fn time_of_index_cell(cell: &[u8]) -> u64 {
+    cell.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |time| u64::from_be_bytes(*time))
+}
+
 pub fn key_of_expiry_cell(cell: &[u8]) -> Key {
     Key::from_bytes(cell.get(9..).unwrap_or_default())
 }

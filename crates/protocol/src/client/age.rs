@@ -39,7 +39,7 @@ impl HeardAge {
             true => 0,
             false => (heard_after_us.max(0) as u64).div_ceil(1000),
         };
-        Some(self.age_ms.saturating_add(grace_ms).saturating_sub(waited_ms))
+        Some(self.age_ms.saturating_sub(waited_ms))
     }
 
     /// Whether the last question is unanswered, or none has been asked.

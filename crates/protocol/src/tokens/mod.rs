@@ -23,6 +23,7 @@ mod packs;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use onetrip_commands::late;
 use onetrip_commands::token::TokenId;
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +62,8 @@ pub enum TokenOp {
     RemoveLoose(TokenId),
     /// The entry's effects drop loose tokens whose time is up.
     DropLoose {
-        /// They were all due by this age of the shard.
-        due_ms: u64,
+        /// Their lives had all ended by this age of the shard.
+        life_end_ms: u64,
     },
 }
 
@@ -75,6 +76,17 @@ pub struct OpenPeriod {
     pub life_ms: u64,
 }
 
+/// A period that takes no more tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EndedPeriod {
+    /// The number of the pack after its last.
+    pub end_pack: u64,
+    /// The age by which the lives of all its tokens have ended.
+    pub life_end_ms: u64,
+    /// The age until which it is kept, which is a grace later.
+    pub until_ms: u64,
+}
+
 /// The tokens' part of the replicated [`crate::state::State`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Periods {
@@ -82,15 +94,14 @@ pub struct Periods {
     pub first_pack: u64,
     /// The number of the pack that takes new records. It has a cell only once it has a record.
     pub open_pack: u64,
-    /// Oldest first: the number of the pack after each period's last, and the age until which it is
-    /// kept.
-    ended: VecDeque<(u64, u64)>,
+    /// Oldest first.
+    ended: VecDeque<EndedPeriod>,
     /// Invariant: present exactly if some record is in no ended period.
     pub open: Option<OpenPeriod>,
     /// How many loose tokens each group has, if any.
     loose: BTreeMap<u16, u64>,
-    /// No token that has been dropped was due after this age. Sends that are stamped with it, or
-    /// with less, are [late](onetrip_commands::late).
+    /// The life of every token that has been dropped had ended by this age. Sends that are stamped
+    /// with it, or with less, are [late].
     pub dropped_ms: u64,
 }
 
@@ -102,14 +113,22 @@ impl Periods {
             TokenOp::Keep { .. } => assert!(self.open.is_some(), "a token is kept in a period"),
             TokenOp::SealPack => self.open_pack += 1,
             TokenOp::EndPeriod { until_ms } => {
-                self.open.take().expect("a period is open");
-                self.ended.push_back((self.open_pack, until_ms));
+                let kept_ms = self.open.take().expect("a period is open").life_ms;
+                let life_end_ms = late::life_end_ms(until_ms, kept_ms);
+                self.ended.push_back(EndedPeriod {
+                    end_pack: self.open_pack,
+                    life_end_ms,
+                    until_ms,
+                });
             }
             TokenOp::DropPeriod => {
-                let (end, until_ms) = self.ended.pop_front().expect("a period has ended");
-                (self.first_pack, self.dropped_ms) = (end, self.dropped_ms.max(until_ms));
+                let period = self.ended.pop_front().expect("a period has ended");
+                self.first_pack = period.end_pack;
+                self.dropped_ms = self.dropped_ms.max(period.life_end_ms);
             }
-            TokenOp::DropLoose { due_ms } => self.dropped_ms = self.dropped_ms.max(due_ms),
+            TokenOp::DropLoose { life_end_ms } => {
+                self.dropped_ms = self.dropped_ms.max(life_end_ms)
+            }
             TokenOp::AddLoose(id) => *self.loose.entry(group(id)).or_default() += 1,
             TokenOp::RemoveLoose(id) => {
                 match self.loose.get_mut(&group(id)).expect("it was counted") {
@@ -120,9 +139,9 @@ impl Periods {
         }
     }
 
-    /// The oldest period that has ended: its packs, and the age until which it must be kept.
-    pub fn oldest(&self) -> Option<(Range<u64>, u64)> {
-        self.ended.front().map(|&(end, until_ms)| (self.first_pack..end, until_ms))
+    /// The oldest period that has ended, with its packs.
+    pub fn oldest(&self) -> Option<(Range<u64>, EndedPeriod)> {
+        self.ended.front().map(|&period| (self.first_pack..period.end_pack, period))
     }
 
     /// False only if the token has no cell of its own.

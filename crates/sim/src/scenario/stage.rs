@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use onetrip_commands::late;
 use onetrip_protocol::ids::{NodeId, Regions};
 use onetrip_protocol::node::{MapChange, MemberState};
 use onetrip_protocol::settings::WritePath;
@@ -151,6 +152,11 @@ impl<'a> Stage<'a> {
                 }
             }
             "heal" => self.world.heal(),
+            "once-ttl" => {
+                let life = words.word();
+                self.calls.recorder.own_token_ms =
+                    Some(late::kept_ms(words.duration_us(life) / 1000));
+            }
             kind @ ("clock" | "wall") => {
                 let (host, error) = (words.word(), words.word());
                 let error_ms = words.duration_us(&error[1..]) as i64 / 1000;

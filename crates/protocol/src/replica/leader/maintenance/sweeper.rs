@@ -91,7 +91,7 @@ impl Sweeper {
                 (Some(id), now.mono_us + core.settings.hold_timeout_us);
             return;
         }
-        if !tokens::try_drop_loose(core, now, &mut shard.tail, &sweep.expired) {
+        if !tokens::try_drop_loose(core, now, &mut shard.tail, sweep.life_end_ms) {
             return;
         }
         if broken(Break::NoAbortHorizon) {

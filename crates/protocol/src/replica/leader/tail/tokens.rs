@@ -44,7 +44,9 @@ impl<C: Cells> Cells for Unpacked<'_, C> {
         if cell == late::DROPPED_CELL {
             return late::dropped_value(match () {
                 _ if broken(Break::LateSendRuns) => 0,
-                _ if broken(Break::LateByPresentAge) => self.tail.state.age_ms,
+                _ if broken(Break::LateByPresentAge) => {
+                    late::life_end_ms(self.tail.state.age_ms, self.core.settings.token_life_ms)
+                }
                 _ => self.tail.state.tokens.dropped_ms,
             });
         }
@@ -201,9 +203,9 @@ pub fn expire(core: &mut Core, now: Now, tail: &mut Tail) {
     }
     // One call ends at most one period and drops up to two, so dropping outruns ending.
     for _ in 0..2 {
-        if let Some((_, until_ms)) = tail.state.tokens.oldest()
-            && until_ms < age_ms
-            && may_drop(core, now, tail, until_ms)
+        if let Some((_, period)) = tail.state.tokens.oldest()
+            && period.until_ms < age_ms
+            && may_drop(core, now, tail, period.life_end_ms)
         {
             tail.log(core, Op::Token(TokenOp::DropPeriod));
         }
@@ -214,27 +216,26 @@ pub fn expire(core: &mut Core, now: Now, tail: &mut Tail) {
     }
 }
 
-/// Says whether a sweep may drop these keys, whose timers have run out, and logs that it does.
-pub fn try_drop_loose(core: &mut Core, now: Now, tail: &mut Tail, keys: &[Key]) -> bool {
-    if !keys.iter().any(Key::is_token) || broken(Break::LooseDropUnnoted) {
+/// Says whether a sweep may drop tokens whose lives ended by this age, and logs that it does.
+pub fn try_drop_loose(core: &mut Core, now: Now, tail: &mut Tail, life_end_ms: u64) -> bool {
+    if life_end_ms == 0 || broken(Break::LooseDropUnnoted) {
         return true;
     }
-    let due_ms = tail.age_ms(now);
-    let may_drop = may_drop(core, now, tail, due_ms);
+    let may_drop = may_drop(core, now, tail, life_end_ms);
     if may_drop {
-        tail.log(core, Op::Token(TokenOp::DropLoose { due_ms }));
+        tail.log(core, Op::Token(TokenOp::DropLoose { life_end_ms }));
     }
     may_drop
 }
 
-/// Whether tokens that were due at this age can go, and leave new sends half of their grace. If
-/// not, the log has been idle or stalled, and a newer age is logged for the clients to hear.
-fn may_drop(core: &mut Core, now: Now, tail: &mut Tail, due_ms: u64) -> bool {
-    let kept_ms = core.settings.token_life_ms;
-    let grace_ms = late::grace_ms(kept_ms);
-    let time_to_hear_us = grace_ms.min(kept_ms / 3) * 1000 / 4;
+/// Whether tokens whose lives ended at this age can go, and leave new sends half of the usual
+/// grace. If not, the log may have been idle or stalled, so a newer age is logged for the clients
+/// to hear.
+fn may_drop(core: &mut Core, now: Now, tail: &mut Tail, life_end_ms: u64) -> bool {
+    let grace_ms = late::grace_ms(core.settings.token_life_ms);
+    let time_to_hear_us = grace_ms * 1000 / 4;
     let heard_ms = tail.age.committed_by(now.mono_us.saturating_sub(time_to_hear_us));
-    let may_drop = due_ms <= heard_ms + grace_ms / 2;
+    let may_drop = life_end_ms <= heard_ms.saturating_sub(grace_ms / 2);
     if !may_drop {
         tail.log_age(core, now);
         tail.close_by(core, now, core.settings.batch_delay_us);
