@@ -87,7 +87,7 @@ impl Arrival {
         Some(self.after)
     }
 
-    /// Ends a turn. The counts are totals, and `unread_bytes` asks the kernel what it still holds.
+    /// Ends a turn. The counts are totals, and `unread_bytes` bounds what the socket still holds.
     pub fn end_turn(
         &mut self,
         now: Instant,

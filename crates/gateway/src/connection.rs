@@ -147,7 +147,7 @@ impl Connection {
             starved = self.watch_backlog(cx, allowed, starved)?;
         }
         let (bytes, unread_bytes) =
-            ((self.parsed_bytes(), self.received_bytes), || self.socket.unread_bytes() as u64);
+            ((self.parsed_bytes(), self.received_bytes), || self.socket.most_unread_bytes() as u64);
         self.arrival.end_turn(Instant::now(), bytes, starved, unread_bytes);
         self.input.shrink();
         if self.session.is_logged_in() && !Arc::ptr_eq(&self.limiter, &self.users_limiter) {

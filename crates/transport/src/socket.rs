@@ -14,6 +14,9 @@ use tokio_rustls::TlsStream;
 
 /// About a gigabit a second over the longest round trip that we plan for.
 const WANTED_BUFFER_BYTES: u64 = 32 << 20;
+/// TLS reads no further while it has something to give, and one read fills at most its buffer of
+/// 64 KiB.
+const TLS_HELD_BYTES: usize = 64 << 10;
 
 /// A connected socket.
 pub enum Socket {
@@ -28,6 +31,11 @@ impl Socket {
     /// would give.
     pub fn unread_bytes(&self) -> usize {
         self.ask_kernel(libc::FIONREAD)
+    }
+
+    /// No less than reads would give of what has arrived, even if TLS has taken it from the kernel.
+    pub fn most_unread_bytes(&self) -> usize {
+        self.unread_bytes() + if matches!(self, Socket::Tls(_)) { TLS_HELD_BYTES } else { 0 }
     }
 
     /// How much has been written, and waits in the kernel for TCP's windows to let it go.

@@ -133,3 +133,37 @@ fn sends_that_lay_in_a_paused_nodes_sockets_do_not_outlast_their_tokens() {
     );
     assert_eq!(wallets(), before);
 }
+
+#[test]
+fn a_send_that_tls_has_taken_from_the_kernel_does_not_outlast_its_token() {
+    let topology = Some("three-regions".into());
+    let cluster = TestCluster::with(|options| {
+        UpOptions { topology, tls: true, ..options }
+            .set("leader_regions", "us-east")
+            .set("once_ttl_s", 2)
+    });
+    let (paused, other) = ("eu-1", "us-east-1");
+    let mut client = cluster.client(paused);
+    client.call(&["PING"]).unwrap();
+    cluster.apply(Fault::pause([paused]));
+
+    // It is all one record, which takes more than one read. Each DBSIZE ends a turn.
+    let (padding, turns, send) = ("x".repeat(500), 12, ["ONCE", "order", "INCR", "{a}wallet"]);
+    for _ in 0..turns {
+        client.send(&["ECHO", &padding]);
+        client.send(&["DBSIZE"]);
+    }
+    client.send(&send);
+    client.flush().unwrap();
+    cluster.insist(other, &send);
+    eventually("a later token has gone", || {
+        let runs = cluster.insist(other, &["ONCE", "control", "INCR", "{a}control"]).int();
+        (runs != Some(1)).then_some(())
+    });
+
+    cluster.apply(Fault::resume([paused]));
+    client.set_timeout(PATIENCE).unwrap();
+    (0..2 * turns).for_each(|_| _ = client.receive().unwrap());
+    let reply = client.receive().unwrap();
+    assert!(is_unsettled(&reply), "it was answered {reply}");
+}
