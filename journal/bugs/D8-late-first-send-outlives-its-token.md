@@ -64,4 +64,6 @@ A review followed a send through sockets, forwarding, witnesses, locks, early an
 replays, flushes and restores. It found that the fix failed when two sends of one token asked for
 different lives, which is [D120](D120-late-send-with-a-longer-grace-runs-again.md), and that some
 healthy sends were refused, which is [H121](H121-new-sends-are-refused-as-late.md). Under TLS, a
-gateway took some old sends for new, which is [D123](D123-tls-makes-a-held-send-look-new.md).
+gateway took some old sends for new, which is [D123](D123-tls-makes-a-held-send-look-new.md). It did
+the same on a connection that it accepted late, which is
+[D124](D124-late-accept-makes-a-held-send-look-new.md).

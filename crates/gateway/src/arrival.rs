@@ -37,7 +37,7 @@ impl Pulse {
         pulse
     }
 
-    /// Input that arrived before this time has woken its connection.
+    /// Input that arrived before this time has woken its connection, if that had been accepted.
     pub fn seen_until(&self) -> Instant {
         self.0.lock()[0]
     }
@@ -47,6 +47,9 @@ impl Pulse {
 pub struct Arrival {
     /// The next command arrived after this.
     after: Instant,
+    /// Its thread has watched the socket since then. Until the thread has looked at it once, a read
+    /// finds nothing, whatever the socket holds.
+    accepted: Instant,
     /// What lies beyond so many bytes arrived after that time.
     mark: Option<(u64, Instant)>,
     /// The last turn ended for lack of input.
@@ -59,9 +62,10 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(connected: Instant, long_wait: Duration) -> Arrival {
+    pub fn new(connected: Instant, accepted: Instant, long_wait: Duration) -> Arrival {
         Arrival {
             after: connected,
+            accepted,
             mark: None,
             is_starved: false,
             parsed_bytes: 0,
@@ -81,8 +85,8 @@ impl Arrival {
         if let Some((_, at)) = self.mark.take_if(|(end, _)| self.parsed_bytes >= *end) {
             self.after = self.after.max(at);
         }
-        if self.is_starved {
-            (self.after, self.mark) = (self.after.max(seen_until()), None);
+        if let Some(seen) = self.is_starved.then(seen_until).filter(|&seen| seen >= self.accepted) {
+            (self.after, self.mark) = (self.after.max(seen), None);
         }
         Some(self.after)
     }
@@ -114,7 +118,9 @@ mod tests {
 
     fn start() -> (Arrival, impl Fn(u64) -> Instant) {
         let start = Instant::now();
-        (Arrival::new(start, Duration::from_secs(30)), move |s| start + Duration::from_secs(s))
+        (Arrival::new(start, start, Duration::from_secs(30)), move |s| {
+            start + Duration::from_secs(s)
+        })
     }
 
     #[test]
@@ -130,6 +136,17 @@ mod tests {
         assert_eq!(arrival.begin_turn(|| at(111)), Some(at(100)));
         arrival.end_turn(at(111), (1_500, 1_500), false, || 9_000);
         assert_eq!(arrival.begin_turn(|| at(112)), Some(at(102)));
+    }
+
+    #[test]
+    fn input_that_waited_to_be_accepted_is_old_though_the_first_read_misses_it() {
+        let (_, at) = start();
+        let mut arrival = Arrival::new(at(0), at(700), Duration::from_secs(30));
+        assert_eq!(arrival.begin_turn(|| at(699)), Some(at(0)));
+        arrival.end_turn(at(700), (0, 0), true, || 100);
+        assert_eq!(arrival.begin_turn(|| at(699)), Some(at(0)));
+        arrival.end_turn(at(700), (100, 100), true, || 0);
+        assert_eq!(arrival.begin_turn(|| at(701)), Some(at(701)));
     }
 
     #[test]

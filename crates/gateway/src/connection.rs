@@ -81,7 +81,7 @@ impl Connection {
         let session = Session::new(shared.clone(), limiters.users.thread.clone());
         let long_wait = Duration::from_millis(shared.client.settings().grace_ms() / 2);
         Connection {
-            arrival: Arrival::new(connected, long_wait),
+            arrival: Arrival::new(connected, Instant::now(), long_wait),
             arrived_after: None,
             limiter: if session.is_logged_in() {
                 limiters.users.clone()
