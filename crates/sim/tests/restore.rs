@@ -108,7 +108,10 @@ fn a_finished_restore_is_seen_by_a_leader_that_serves_while_it_replays() {
     let (gate, (leader, _)) = (Gate::new(0, 1), world.leader(0).unwrap());
     let loading = GateState::Loading { restore: 1, file: 2 };
     for step in [gate.change(GateState::Unused, loading), write_of(&["SET", "x", "restored"])] {
+        world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
         world.submit(1, 0, step, 0);
+        assert_eq!(answer(&mut world, 300_000), None, "it waits for the log");
+        world.heal();
         assert_eq!(answer(&mut world, 1_000_000), Some(Reply::OK));
     }
     world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));

@@ -195,6 +195,23 @@ mod tests {
     }
 
     #[test]
+    fn gathered_leaders_stay_unless_an_earlier_region_surely_ties() {
+        // All round trips are equal, but for those of one region.
+        let next = |here, slow: Region, extra_us| {
+            let mut geography = Geography::default();
+            for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+                let is_slow = a == slow || b == slow;
+                geography.set_rtt_us(a, b, 10_000 + if is_slow { extra_us } else { 0 });
+            }
+            next_leader(&mut Host::new(), here, &geography)
+        };
+        assert_eq!(next(0, 0, 600), 0, "it may tie, and none is earlier");
+        assert_eq!(next(1, 0, 600), 1, "the earlier region only may tie");
+        assert_eq!(next(2, 0, 600), 1, "an earlier region surely ties");
+        assert_eq!(next(0, 0, 50_000), 1, "it surely does not tie");
+    }
+
+    #[test]
     fn gathered_leaders_come_to_rest_though_nodes_figures_differ_by_noise() {
         let (mut host, mut draws, mut moves) = (Host::new(), 0u64.., 0);
         let mut draw = |below| FixedState::default().hash_one(draws.next()) % below;
