@@ -24,3 +24,8 @@ command at once, with `Error::Invalid` and a message that says to connect again.
 
 A program must make a new client after a restore. `Client::connect` polls a seed that is starting,
 where it used to wait on one connection.
+
+## The review
+
+A review read how clients are admitted, and what becomes of commands that are under way when the
+cluster is replaced. It found nothing.

@@ -21,3 +21,8 @@ overrides it.
 ## The cost
 
 The handshake's answer has one more field, in wire version 11.
+
+## The review
+
+A review found that sends of one token with different lives, as while the setting changes, could run
+twice. That is [D120](D120-late-send-with-a-longer-grace-runs-again.md).

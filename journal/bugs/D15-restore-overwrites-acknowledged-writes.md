@@ -46,3 +46,6 @@ A backup made by b542b10 was restored while clients read and wrote, and while th
 all nodes were killed. No client saw a part of it, and a second run finished it, also after a node
 had been replaced and another emptied in between. Two runs at once left a cluster half shut (D100),
 and a file that was replaced meanwhile could be mixed in (D101).
+
+As it was changed, `a_finished_restore_is_seen_by_a_leader_that_serves_while_it_replays` passed even
+if restored cells took the fast path. It now checks that they wait for the log.

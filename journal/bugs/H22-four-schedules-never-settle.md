@@ -33,3 +33,9 @@ the old rule.
 ## The cost
 
 None.
+
+## The review
+
+The new test passed even if leaders never gathered in the first of several equal regions, which the
+replaced one had checked. `gathered_leaders_stay_unless_an_earlier_region_surely_ties` checks that
+again.
