@@ -107,7 +107,9 @@ fn a_start_deletes_the_files_that_waited_to_be_reused_behind_a_gap() {
     drop(disk);
     let in_use = log_files(dir.path(), "raftlog");
     fs::write(first, bytes).unwrap();
-    let _disk = open_with_bound(dir.path(), 1 << 30).unwrap();
+    // A purge would delete files too.
+    let settings = DiskSettings { purge_every: Duration::from_secs(3600), ..settings() };
+    let _disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     assert_eq!(log_files(dir.path(), "raftlog"), in_use);
 }
 
