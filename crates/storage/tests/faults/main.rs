@@ -8,10 +8,12 @@
 //! - [`calls`] and [`machine`] watch the system calls, and strike at one of them.
 //! - [`image`] says what a power cut or damage leaves.
 //! - [`life`] is one start, which checks the [`model`] and then runs the [`workload`].
+//! - [`copies`] aims at a moment that the workload seldom meets.
 
 #![cfg(target_env = "gnu")]
 
 mod calls;
+mod copies;
 mod image;
 mod life;
 mod machine;
@@ -293,5 +295,15 @@ fn a_call_that_fails_at_a_start_condemns_nothing() {
     run(0..6, |run| {
         run.work(None, STEPS)?;
         (0..30).try_for_each(|_| run.fail_at_start())
+    });
+}
+
+/// The node acts on what it finds, also if it writes nothing more.
+#[test]
+fn what_a_start_found_after_a_kill_survives_a_power_cut() {
+    run(0..12, |run| {
+        let plan = run.plan(Fault::Death, &[(Call::Sync, ".raftlog", 30)]);
+        run.work(Some(plan), STEPS)?;
+        run.work(None, 0).map(|()| run.cut_power())
     });
 }
