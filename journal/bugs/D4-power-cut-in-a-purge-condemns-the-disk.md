@@ -12,3 +12,8 @@ only in the last. A torn one before it replaced the intact entries that it was c
 
 **Cost.** A purge syncs after about every 128 KB that it copies, where it synced after 512 KB or
 more. No write waits for those, but they share the disk. We did not time it.
+
+**The review.** With the fix undone, that test passed in both of two runs. Only a torn copy of a copy
+does harm, and the workload seldom dies in one.
+`a_power_cut_while_copies_are_copied_again_is_no_damage` aims at that moment, and fails without the
+fix.

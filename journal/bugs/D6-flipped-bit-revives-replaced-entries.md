@@ -17,3 +17,7 @@ length, which a power cut can take back, and checking each entry's term, which w
 **Cost.** A replica's record, which each of its saves writes, is a few bytes longer, and about 20
 more for each replacement that its log still holds. Replaced entries stay on the disk until the log
 is compacted past them. The data format is now 8.
+
+**The review.** Several saves and replacements in one batch lost nothing in 3,876 cases of the fault
+test. The entries that stay were a leak: see
+[H110](H110-replaced-entries-keep-the-log-over-its-bound.md).

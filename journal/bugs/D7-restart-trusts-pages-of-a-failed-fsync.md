@@ -13,3 +13,6 @@ succeeds without writing them.
 real disk was made to fail.
 
 **Cost.** A start reads two files from the disk that might have been cached.
+
+**The review.** No test failed if the start's sync was left out.
+`what_a_start_found_after_a_kill_survives_a_power_cut` now does.

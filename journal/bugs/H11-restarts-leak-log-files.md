@@ -11,3 +11,6 @@ raft-engine sees a gap at the next start, and forgets the files before it.
 **Test.** `a_start_deletes_the_files_that_waited_to_be_reused_behind_a_gap`.
 
 **Cost.** None.
+
+**The review.** On a fast disk the test failed in most runs, since the log that it reopened was over
+its bound, and a purge deleted other files. It now reopens the log with no purges.

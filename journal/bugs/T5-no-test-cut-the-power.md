@@ -18,3 +18,8 @@ interleave. After a power cut it only flips bits, and allows a damaged last batc
 the disk alone cannot notice more. It does not make threads or memory run out.
 
 **Cost.** About half a minute of `./test`.
+
+**The review.** Each fix was undone in turn. The default seeds caught D2, D3, D6 and D7. They missed
+D1, D4, D5, D30 and D31, whose own tests catch them. A variant in which calls fail in the middle of
+the work found nothing in 360 lives. The workload sets no holds for the change feed, and a write
+never fails halfway.

@@ -48,6 +48,10 @@ pub struct Log {
     /// Stretches of the log up to `stored`, oldest first, which are compacted whole.
     retained: VecDeque<Stretch>,
     retained_bytes: u64,
+    /// The size of replaced entries. The disk keeps them until the log is compacted to the entry
+    /// at `replaced_at`, so they count as part of it once that is retained.
+    replaced_bytes: usize,
+    replaced_at: Index,
     /// The entry with the last change of members since the log was opened. A snapshot from before
     /// it might not name its receiver, who would refuse it.
     members_changed_at: Option<Index>,
@@ -101,6 +105,8 @@ impl Log {
             recent_bytes: 0,
             retained: VecDeque::new(),
             retained_bytes: 0,
+            replaced_bytes: 0,
+            replaced_at: 0,
             members_changed_at: None,
             least_stretch_bytes: (settings.batch_bytes as u64 / 4).max(512),
             appended_bytes: 0,
@@ -182,7 +188,11 @@ impl Log {
         assert!(self.stored.index < first.index, "a committed entry is being replaced");
         assert!(first.index <= self.last() + 1, "the log would have a gap");
         let kept = (first.index - self.stored.index - 1) as usize;
-        self.tail_bytes -= self.tail.drain(kept..).map(|entry| size(&entry)).sum::<usize>();
+        let replaced: usize = self.tail.drain(kept..).map(|entry| size(&entry)).sum();
+        self.tail_bytes -= replaced;
+        if replaced > 0 {
+            (self.replaced_bytes, self.replaced_at) = (self.replaced_bytes + replaced, first.index);
+        }
         let bytes: usize = entries.iter().map(size).sum();
         self.tail_bytes += bytes;
         self.appended_bytes += bytes as u64;
@@ -197,7 +207,11 @@ impl Log {
             self.terms.note(self.stored);
             self.tail_bytes -= size(&entry);
             self.recent_bytes += size(&entry);
-            self.retain(size(&entry) as u64);
+            let replaced = match entry.index == self.replaced_at {
+                true => std::mem::take(&mut self.replaced_bytes),
+                false => 0,
+            };
+            self.retain((size(&entry) + replaced) as u64);
             self.recent.push_back(entry);
         }
     }
@@ -255,6 +269,7 @@ impl Log {
         (self.tail, self.tail_bytes) = (VecDeque::new(), 0);
         (self.recent, self.recent_bytes) = (VecDeque::new(), 0);
         (self.retained, self.retained_bytes) = (VecDeque::new(), 0);
+        self.replaced_bytes = 0;
     }
 
     pub(super) fn note_members_changed(&mut self, index: Index) {
@@ -340,5 +355,42 @@ impl Storage for Log {
         let metadata = snapshot.mut_metadata();
         (metadata.index, metadata.term) = (self.stored.index, self.stored.term);
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Unread;
+
+    impl LogReader for Unread {
+        fn entries(&self, _: Index, _: Index, _: u64) -> Vec<Entry> {
+            unreachable!("the log begins empty")
+        }
+
+        fn entries_if_ready(&self, _: Index, _: Index, _: u64) -> Vec<Entry> {
+            unreachable!("the log begins empty")
+        }
+    }
+
+    #[test]
+    fn replaced_entries_count_as_retained_until_the_log_is_compacted_past_them() {
+        const KEEP_BYTES: u64 = 10_000;
+        let entry = |index, term, bytes| Entry {
+            index,
+            term,
+            data: vec![0; bytes].into(),
+            ..Entry::default()
+        };
+        let (state, settings) = (State::default(), ReplicaSettings::new(3));
+        let mut log =
+            Log::open(&state, HardState::default(), None, Box::new(Unread), &settings).unwrap();
+        log.append(&[entry(1, 1, 0), entry(2, 1, 0), entry(3, 1, 1 << 20)]);
+        log.append(&[entry(2, 2, 0), entry(3, 2, 0)]);
+        log.release_through(1);
+        assert_eq!(log.compact(1, KEEP_BYTES), None);
+        log.release_through(3);
+        assert_eq!(log.compact(3, KEEP_BYTES), Some(2));
     }
 }
