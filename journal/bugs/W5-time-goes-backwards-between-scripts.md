@@ -17,3 +17,7 @@ date does not stick. A request that changes nothing, or deletes the key, leaves 
 
 **Cost.** Only such keys' headers grow, by 7 bytes (`FORMAT_VERSION` 8), and such a script writes a
 hash's header along with its fields.
+
+**The review.** A script that deleted its key before it asked the time, and then wrote it again,
+still saw `TIME` go back. The keys' times are now read before the request runs. See
+`time_does_not_go_back_when_the_key_is_replaced`.

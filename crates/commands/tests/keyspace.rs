@@ -367,3 +367,17 @@ fn time_does_not_go_back_from_one_script_on_a_key_to_the_next() {
     assert_eq!(tell_at(&mut shard, 1 << 40), Reply::Int(1 << 40));
     assert_eq!(tell_at(&mut shard, 6_000), Reply::Int(6_000), "a wrong date does not stick");
 }
+
+#[test]
+fn time_does_not_go_back_when_the_key_is_replaced() {
+    const TELL: &str = "local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000";
+    for first in ["", "redis.call('DEL', KEYS[1])"] {
+        let script = format!("{first} redis.call('SET', KEYS[1], 1) {TELL}");
+        let mut shard = Shard { now_ms: 5_000, ..Shard::default() };
+        assert_eq!(shard.eval(&script), Reply::Int(5_000));
+        shard.now_ms = 4_900;
+        assert_eq!(shard.eval(&script), Reply::Int(5_000));
+        shard.run("SET k 2");
+        assert_eq!(shard.eval(&script), Reply::Int(5_000));
+    }
+}

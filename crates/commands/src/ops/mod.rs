@@ -30,8 +30,11 @@ pub struct Scope<'s, 'a> {
     pub slots: &'s mut [Slot<'a>],
     pub meter: &'s Meter,
     pub moment: Moment,
-    /// What TIME answers, once it has been asked.
-    time_ms: Option<u64>,
+    /// What TIME answers: the request's own time, unless one that overtook it on one of its keys
+    /// was told a later one. That is kept with the key, so a replay and another shard's decision
+    /// agree.
+    time_ms: u64,
+    has_told_time: bool,
 }
 
 /// A command and its first key.
@@ -48,27 +51,23 @@ struct Call<'s, 'a> {
 
 impl<'s, 'a> Scope<'s, 'a> {
     pub fn new(slots: &'s mut [Slot<'a>], meter: &'s Meter, moment: Moment) -> Scope<'s, 'a> {
-        Scope { slots, meter, moment, time_ms: None }
-    }
-
-    /// The request's own time, unless one that overtook it on one of its keys was told a later one.
-    /// That is kept with the key, so a replay and another shard's decision agree.
-    fn time_ms(&mut self) -> u64 {
         /// No request is overtaken by more. A time further ahead came from a wrong date.
         const MAX_OVERTAKEN_MS: u64 = 600_000;
-        let now_ms = self.moment.now_ms;
-        *self.time_ms.get_or_insert_with(|| {
-            let told_ms = self.slots.iter().map(|slot| slot.header.told_time_ms);
-            told_ms.filter(|&ms| ms <= now_ms + MAX_OVERTAKEN_MS).fold(now_ms, u64::max)
-        })
+        let latest_ms = moment.now_ms.saturating_add(MAX_OVERTAKEN_MS);
+        // Read now, since the request may delete a key before it asks.
+        let told_ms = slots.iter().map(|slot| slot.header.told_time_ms);
+        let time_ms = told_ms.filter(|&ms| ms <= latest_ms).fold(moment.now_ms, u64::max);
+        Scope { slots, meter, moment, time_ms, has_told_time: false }
     }
 
     /// Call this when the request has run. If it asked the time, the keys that it changed keep it.
     pub fn keep_told_time(&mut self) {
-        let Some(time_ms) = self.time_ms else { return };
+        if !self.has_told_time {
+            return;
+        }
         for slot in self.slots.iter_mut() {
             if slot.changed && slot.exists() && slot.key.user_name().is_some() {
-                slot.header.told_time_ms = time_ms;
+                slot.header.told_time_ms = self.time_ms;
             }
         }
     }
@@ -100,8 +99,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),
             Ping | Echo => return Err(spec.wrong_arity()),
             Time => {
-                let time_ms = self.time_ms();
-                let parts = [time_ms / 1000, time_ms % 1000 * 1000];
+                self.has_told_time = true;
+                let parts = [self.time_ms / 1000, self.time_ms % 1000 * 1000];
                 return Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()));
             }
             Eval | EvalSha | EvalRo | EvalShaRo => {
