@@ -21,3 +21,6 @@ The gateway's memory of which scripts are stored goes by the cluster's date too.
 
 **Cost.** Each command costs one more reading of the monotonic clock and a few comparisons. A new
 Rust client's first commands wait for one round trip to the nearest node and for a tick or two.
+
+**The review.** It traced every reading of a wall clock in the gateway and the client, and found
+H152.

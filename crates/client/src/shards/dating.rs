@@ -93,10 +93,10 @@ impl Shards {
         }
     }
 
-    /// Asks the replicas of one shard, which is another for each client.
+    /// Asks the replicas of one shard. It is picked anew each time, since it may be down.
     fn ask_for_date(&self) {
-        let shard = (self.links.network.client_id() % u64::from(self.count())) as ShardId;
         let (map, asked, mut out) = (self.map(), self.clock.read(), Outbox::<()>::default());
+        let shard = (asked.mono_us % u64::from(self.count())) as ShardId;
         out.to_nodes.extend(map.owners(shard).iter().map(|&it| (it, ToReplica::AskDate { asked })));
         self.links.send(shard, &mut out);
     }

@@ -1,8 +1,8 @@
 //! The Rust client. The tests of `cluster/hostile` have programs that abuse its protocol.
 
 use onetrip_client::{Client, Error, Options, Reply, moment};
-use onetrip_commands::{Command, Moment};
-use onetrip_lab::Fault;
+use onetrip_commands::{Command, Key, Moment};
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::Cluster;
 use crate::wire::Wire;
@@ -41,5 +41,23 @@ async fn the_library_dates_a_command_by_the_clusters_clocks() {
         client.submit(set.unwrap()).await.unwrap();
         let left = client.pipeline().call(&["TTL", "pass"]).await;
         assert!(matches!(left, Ok(Reply::Int(80_000..=86_400))), "{left:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_client_learns_the_date_although_some_shards_are_down() {
+    let cluster =
+        Cluster::start("single-node", |options| UpOptions { nodes_per_region: Some(2), ..options });
+    let connect = || Client::connect(Options::new([&cluster.node(0).peer]));
+    let map = connect().await.unwrap().map();
+    let is_on_first =
+        |key: &String| map.owners(Key::user(key.as_bytes()).shard(map.shards())) == [0];
+    let key = (0..).map(|number| format!("k{number}")).find(is_on_first).unwrap();
+    Wire::open(&cluster.node(0).resp).expect(&[(&format!("SET {key} 1"), "+OK")]);
+    cluster.fault(Fault::kill([cluster.node(1).name])).unwrap();
+    // Each asks the replicas of a random shard first.
+    for _ in 0..16 {
+        let client = connect().await.unwrap();
+        assert_eq!(client.pipeline().call(&["GET", &key]).await, Ok(Reply::bulk("1")));
     }
 }
