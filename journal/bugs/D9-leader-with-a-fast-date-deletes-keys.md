@@ -28,3 +28,6 @@ still counted towards the majority. See the scenario `drained_node_does_not_keep
 **Cost.** Heartbeats are about 14 bytes longer (`WIRE_VERSION` 11). A step of a leader's clock holds
 its requests for up to a heartbeat and a round trip. A cluster that starts with a bare majority of
 its nodes, whose clocks are over a second apart, serves nothing until they agree or another is up.
+
+**The review.** It tried staggered starts, steps while nodes were down, even numbers of nodes, and
+nodes that were being removed, and found D150 and H151.

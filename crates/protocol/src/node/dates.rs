@@ -73,7 +73,13 @@ impl Dates {
     }
 
     /// Takes a reading of the own clocks. True if the wall clock has stepped.
-    pub fn note_clocks(&mut self, clocks: Now, own: NodeId, map: Option<&ClusterMap>) -> bool {
+    pub fn note_clocks(
+        &mut self,
+        clocks: Now,
+        own: NodeId,
+        map: Option<&ClusterMap>,
+        is_running: bool,
+    ) -> bool {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let has_stepped = self.own_ms.replace(own_ms).is_some_and(|it| !is_near(it, own_ms));
         if has_stepped {
@@ -82,31 +88,32 @@ impl Dates {
         self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
         if let Some(map) = map {
             self.judge(clocks, own, map);
-            let since_us = self.unknown_since_us.unwrap_or(clocks.mono_us);
-            self.unknown_since_us = self.calendar.date_ms(clocks).is_none().then_some(since_us);
+            // Until it runs it needs no date, and the right clocks may merely be starting later.
+            let waits = is_running && self.calendar.date_ms(clocks).is_none();
+            self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
         }
         has_stepped
     }
 
-    /// Whether it has known no date for so long that others should lead in its place.
+    /// Whether it has run without a date for so long that others should lead in its place.
     pub fn is_lost(&self, now_us: u64) -> bool {
         self.unknown_since_us.is_some_and(|since_us| now_us >= since_us + PATIENCE_US)
     }
 
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
-        let (mut walls, mut regions, mut nodes) = (Vec::new(), Regions::NONE, 0);
-        let (mut staying_walls, mut staying) = (Vec::new(), 0);
+        let (mut walls, mut regions, mut nodes, mut missed) = (Vec::new(), Regions::NONE, 0, 0);
         for node in map.present() {
-            let stays = node.state == MemberState::Active;
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls.push(wall);
-                staying_walls.extend(stays.then_some(wall));
                 regions = regions.with(node.region);
+            } else {
+                // A dead node that has been replaced stays in the map until the shards have let it
+                // go, and they need the date for that.
+                missed += usize::from(node.state == MemberState::Active);
             }
             nodes += 1;
-            staying += usize::from(stays);
         }
         let bounds = shared_by(majority(nodes), &walls);
         if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
@@ -120,23 +127,27 @@ impl Dates {
             self.calendar = Calendar::UNSET;
         }
         let mut of_peers = self.heard.values().filter_map(|heard| heard.date);
-        let span = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms));
-        // A dead node that has been replaced stays in the map until the shards have let it go, and
-        // they need the date for that.
-        let of_staying = shared_by(majority(staying), &staying_walls).filter(|it| it.is_narrow());
-        let last_resort = || match bounds {
-            _ if !self.is_lost(clocks.mono_us) => None,
-            _ if of_staying.is_some() => of_staying,
-            // All are heard, and no majority agrees. A majority has at least reached this.
-            Some(bounds) if walls.len() == nodes => Some(Span::exact(bounds.low_ms)),
-            // Regions of unequal size can serve without most of the nodes.
-            None if regions.len() >= majority(map.regions.len()) => {
-                shared_by(walls.len(), &walls).filter(|all| all.is_narrow())
-            }
-            _ => None,
-        };
-        if let Some(span) = span.or_else(last_resort) {
+        let mut span = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms));
+        if self.is_lost(clocks.mono_us) && regions.len() >= majority(map.regions.len()) {
+            span = span.or_else(|| self.last_resort(&walls, missed));
+        }
+        if let Some(span) = span {
             self.calendar.confirm(own_ms, span);
+        }
+    }
+
+    /// The date by fewer clocks than a majority's. `missed` more should have been heard.
+    fn last_resort(&self, walls: &[Span], missed: usize) -> Option<Span> {
+        // Fewer than half are wrong, so half include a right one too.
+        let count = (walls.len() + missed).div_ceil(2).max(majority(walls.len()));
+        match shared_by(count, walls) {
+            Some(bounds) if bounds.is_narrow() => Some(bounds),
+            // No majority agrees. One has at least reached this.
+            Some(bounds) => (missed == 0).then_some(Span::exact(bounds.low_ms)),
+            // Regions of unequal size can serve without most of the nodes. All that are left may
+            // have stepped wrongly, so the date from before the step is the safer one.
+            None if self.calendar != Calendar::UNSET => Some(Span::exact(self.calendar.date_ms)),
+            None => shared_by(walls.len(), walls).filter(|all| all.is_narrow()),
         }
     }
 }

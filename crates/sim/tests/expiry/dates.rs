@@ -2,6 +2,8 @@
 
 use onetrip_commands::{Command, Moment, Reply, Scan, ScanPage};
 use onetrip_protocol::client::Failure;
+use onetrip_protocol::ids::{NodeId, Region};
+use onetrip_protocol::node::MapChange;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Host, World};
 
@@ -112,5 +114,91 @@ fn the_date_follows_when_all_clocks_are_set() {
         (0..3).for_each(|node| world.set_wall_error(Host::Node(node), DAY_MS));
         wait(world, 2_000);
         assert_eq!(call(world, 2, "GET pass"), Reply::Nil);
+    });
+}
+
+/// Three regions. The first three nodes are one in each, and the others are in `more`.
+fn with_more_nodes(more: &[Region]) -> Setup {
+    let mut setup = Setup::calm(3);
+    setup.bootstrap_nodes.extend(more);
+    setup
+}
+
+/// Every node crashes. Only these come back, and the operator has them run without the others.
+fn restart_only(world: &mut World, nodes: &[NodeId]) {
+    (0..world.machines.len()).for_each(|node| world.crash(node as NodeId));
+    nodes.iter().for_each(|&node| world.start(node));
+    wait(world, 100);
+    nodes.iter().for_each(|&node| world.trust_disk(node));
+    wait(world, 20_000);
+}
+
+#[test]
+fn wrong_clocks_that_start_first_do_not_set_the_date() {
+    in_cluster(with_more_nodes(&[0, 1, 2]), |world| {
+        call(world, 2, "SET pass 1 EX 2592000");
+        let owners = world.map.owners(0).to_vec();
+        (0..6).for_each(|node| world.crash(node));
+        for &node in &owners[..2] {
+            world.set_wall_error(Host::Node(node), 40 * DAY_MS);
+            world.start(node);
+        }
+        wait(world, 10_000);
+        world.start(owners[2]);
+        wait(world, 10_000);
+        (0..6).filter(|node| !owners.contains(node)).for_each(|node| world.start(node));
+        wait(world, 10_000);
+        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+    });
+}
+
+#[test]
+fn wrong_clocks_that_step_while_most_nodes_are_down_do_not_set_the_date() {
+    in_cluster(with_more_nodes(&[0, 0]), |world| {
+        call(world, 2, "SET pass 1 EX 2592000");
+        [0, 3, 4].into_iter().for_each(|node| world.crash(node));
+        wait(world, 10_000);
+        (1..3).for_each(|node| world.set_wall_error(Host::Node(node), 40 * DAY_MS));
+        wait(world, 10_000);
+        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+        assert_keys_keep_their_times(world, 2);
+    });
+}
+
+#[test]
+fn small_regions_serve_after_a_restart_without_the_large_one() {
+    in_cluster(with_more_nodes(&[0, 0]), |world| {
+        restart_only(world, &[1, 2]);
+        assert_keys_keep_their_times(world, 2);
+    });
+}
+
+#[test]
+fn half_of_the_nodes_give_the_date_beside_a_wrong_clock() {
+    for error_ms in ERRORS_MS {
+        in_cluster(with_more_nodes(&[0, 1, 2]), |world| {
+            call(world, 2, "SET pass 1 EX 2592000");
+            world.set_wall_error(Host::Node(world.map.owners(0)[0]), error_ms);
+            restart_only(world, &[0, 1, 3, 4]);
+            assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+            assert_keys_keep_their_times(world, 2);
+        });
+    }
+}
+
+#[test]
+fn clocks_that_all_disagree_give_a_date_without_a_node_that_is_being_removed() {
+    in_cluster(with_more_nodes(&[1]), |world| {
+        call(world, 2, "SET pass 1 EX 600");
+        world.destroy(0);
+        let (old, name) = ("n0".to_owned(), "n4".to_owned());
+        assert!(world.change_map(&MapChange::Replace { old, address: name.clone(), name }));
+        (1..5).for_each(|node| world.show_map(node));
+        wait(world, 10_000);
+        for (node, error_ms) in [(1, -3_000), (2, 3_000), (3, DAY_MS)] {
+            world.set_wall_error(Host::Node(node), error_ms);
+        }
+        restart_only(world, &[1, 2, 3, 4]);
+        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
     });
 }

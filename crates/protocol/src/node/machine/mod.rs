@@ -156,7 +156,7 @@ impl Node {
     fn judge_health(&mut self, now_us: u64) {
         let mut health = self.monitor.judge(now_us, self.targets());
         // Its leaders run no request without the date, so they must make way.
-        if self.phase == Phase::Running && self.dates.is_lost(now_us) {
+        if self.dates.is_lost(now_us) {
             health.condition = health.condition.max(Condition::Stalled);
         }
         self.has_news |= health != self.own_health;
@@ -165,7 +165,8 @@ impl Node {
 
     /// Takes a reading of the machine's own clocks. Call this before each tick.
     pub fn handle_clocks(&mut self, clocks: Now) {
-        self.has_news |= self.dates.note_clocks(clocks, self.settings.id, self.record.map());
+        let (map, is_running) = (self.record.map(), self.phase == Phase::Running);
+        self.has_news |= self.dates.note_clocks(clocks, self.settings.id, map, is_running);
     }
 
     /// What gives the cluster's date. The host must date its replicas and its gateway by this.
