@@ -23,3 +23,8 @@ cell of the ledger beyond 16 MiB gives way, and its client tries again.
 ## The cost
 
 An honest attempt waits if others have 16 MiB of keys in the same one of the 256 cells.
+
+## The review
+
+A release could still be too large, by the headers that it writes again
+([S140](S140-release-too-large-to-send.md)).

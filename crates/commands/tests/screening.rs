@@ -2,10 +2,13 @@
 
 mod common;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use common::{Shard, assert_error};
-use onetrip_commands::transaction::{AttemptId, Step, StepReply, Wanted};
-use onetrip_commands::{Command, Key, Moment};
+use onetrip_commands::restore::Survey;
+use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
+use onetrip_commands::{Cell, Command, Key, Moment, Outcome, limits};
 
 fn lock(id: AttemptId, keys: Vec<Key>) -> Command {
     let wanted = Wanted::default();
@@ -68,4 +71,62 @@ fn locks_cannot_grow_a_cell_of_the_ledger_beyond_what_the_log_carries() {
         [.., StepReply::Granted(_), StepReply::GaveWay, StepReply::GaveWay]
     ));
     assert!(shard.cells.values().map(Bytes::len).all(|bytes| bytes <= 16 << 20));
+}
+
+/// Each key has as long a string in its header as a release can forge, and a lock step of its own.
+fn shard_with_long_headers(id: &AttemptId, keys: &[Key]) -> Shard {
+    let (mut shard, header) = (Shard::default(), vec![1u8; limits::VALUE_BYTES]);
+    for key in keys {
+        let changes = vec![change(key, &header)];
+        let forge = Step::Release { id: id.clone(), changes }.on(vec![key.clone()], 0);
+        let lock = lock(id.clone(), vec![key.clone()]);
+        for step in [&lock, &forge, &lock] {
+            assert!(step.screen().is_ok() && !shard.submit(step).is_error());
+        }
+        shard.changes.clear();
+    }
+    shard
+}
+
+fn change(key: &Key, header: &[u8]) -> Change {
+    let bytes = postcard::to_stdvec(&(key, Some((Some(Bytes::copy_from_slice(header)), ""))));
+    postcard::from_bytes(&bytes.unwrap()).unwrap()
+}
+
+#[test]
+fn a_release_of_many_long_headers_leaves_some_to_the_next() {
+    let id = AttemptId::new(b"a", 1, 1, 1);
+    let keys = Vec::from_iter((0..40).map(|name| Key::user(&[name])));
+    // This header says that the string stayed behind.
+    for changes in [Vec::new(), keys.iter().map(|key| change(key, b"\x02\xff\x09")).collect()] {
+        let mut shard = shard_with_long_headers(&id, &keys);
+        let release = Step::Release { id: id.clone(), changes }.on(keys.clone(), 0);
+        let outcome = shard.executor.execute(&release, Default::default(), 0, &shard.cells);
+        let Outcome::Done { effects, .. } = outcome else { panic!("{outcome:?}") };
+        let bytes: usize = effects.iter().flat_map(|(_, value)| value).map(Bytes::len).sum();
+        assert!(bytes < 32 << 20, "it writes {bytes} bytes");
+        shard.apply(effects);
+
+        let scan = shard.submit(&Step::scan_ledger(0, 1)).encode();
+        let Some(StepReply::Unfinished(left)) = StepReply::decode(&scan) else { panic!() };
+        let rest = Step::Release { id: id.clone(), changes: Vec::new() };
+        shard.submit(&rest.on(left[0].keys.clone(), 0));
+        (0..40).for_each(|name| {
+            assert!(!shard.call(&["TYPE", &char::from(name).to_string()]).is_error())
+        });
+    }
+}
+
+#[test]
+fn a_restore_unlocks_more_long_headers_than_one_release_does() {
+    let keys = Vec::from_iter((0..40).map(|name| Key::user(&[name])));
+    let shard = shard_with_long_headers(&AttemptId::new(b"a", 1, 1, 1), &keys);
+    let settle = |cells: &BTreeMap<Cell, Bytes>| {
+        let mut survey = Survey::default();
+        cells.iter().for_each(|(cell, value)| survey.note(cell, value).unwrap());
+        survey.settle().unwrap()
+    };
+    let plan = settle(&shard.cells);
+    assert_eq!((plan.keys, plan.transactions), (40, 1));
+    assert_eq!(settle(&plan.settled_cells).transactions, 0);
 }

@@ -33,6 +33,14 @@ pub fn wrong_type() -> Reply {
     Reply::error("WRONGTYPE Operation against a key holding the wrong kind of value")
 }
 
+impl Value {
+    /// Whether a transaction has left the stored string as it was. Any string that stayed behind
+    /// travelled as a long one.
+    pub fn stayed_behind(&self, edits: &Fields) -> bool {
+        self.is_long_string() && !edits.contains_key(STRING_FIELD)
+    }
+}
+
 impl<'a> Slot<'a> {
     pub fn load(key: &'a Key, cells: &'a dyn Cells) -> Slot<'a> {
         let cell = layout::header_cell(key);
@@ -101,10 +109,7 @@ impl<'a> Slot<'a> {
     /// Takes on the header and the edits that a transaction made of this key on another shard.
     pub fn adopt(&mut self, header: Header, edits: Fields) {
         let value = match header.value {
-            // Any string that stayed behind travelled as a long one.
-            Value::LongString { .. } if !edits.contains_key(STRING_FIELD) => {
-                self.stored.value.clone()
-            }
+            value if value.stayed_behind(&edits) => self.stored.value.clone(),
             value => value.uncounted_if_small(),
         };
         self.header = Header {

@@ -101,7 +101,15 @@ impl Survey {
                     }
                     _ => Vec::new(),
                 };
-            self.cells.run(&mut executor, Step::Release { id, changes }, keys)?;
+            let release = |changes| Step::Release { id: id.clone(), changes };
+            self.cells.run(&mut executor, release(changes), keys.clone())?;
+            // One release may leave some keys to the next.
+            for key in keys {
+                let Header { holder, claimant, .. } = Slot::load(&key, &self.cells).header;
+                if holder.iter().chain(&claimant).any(|attempt| *attempt == id) {
+                    self.cells.run(&mut executor, release(Vec::new()), vec![key])?;
+                }
+            }
             transactions += 1;
         }
         let visible = |key: &&Key| is_visible(key, &Slot::load(key, &self.cells).header);

@@ -15,6 +15,11 @@ use crate::lua::Interpreter;
 use crate::meter::Meter;
 use crate::{Key, limits};
 
+/// A release writes each header again, with any string that stays in it. Once those come to this
+/// much, it leaves further such keys locked and in the ledger, for a lock resolver. An honest
+/// lock's strings come to less, even if each has grown beneath it, so none of its changes is lost.
+const REWRITTEN_BYTES: usize = 3 * limits::EFFECT_BYTES;
+
 /// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
 /// way.
 pub fn wait_for(
@@ -97,9 +102,17 @@ impl Run<'_> {
         // bounded in steps, to less.
         let edits: usize = updates.values().map(|(_, edits)| edits.len()).sum();
         require(edits <= 2 * limits::REQUEST_FIELDS + self.keys.len())?;
-        self.strike_keys(id, self.keys);
         let (mut others_bytes, mut listed) = (0, None);
+        let (mut rewritten_bytes, mut given_up) = (0, Vec::with_capacity(self.keys.len()));
         for key in self.keys {
+            let update = updates.remove(key).map(|(header, edits)| {
+                let header = header.map_or(Some(Header::default()), |it| Header::decode(&it));
+                header.map(|header| (header, edits)).ok_or(Stop::Malformed)
+            });
+            let update = update.transpose()?;
+            if update.is_none() && rewritten_bytes > REWRITTEN_BYTES {
+                continue;
+            }
             // An attempt that was too large names keys that it never took, and reading them all has
             // no bound.
             if others_bytes > limits::TRANSACTION_BYTES
@@ -116,17 +129,24 @@ impl Run<'_> {
                 .any(|attempt| attempt.as_ref() == Some(id))
             {
                 others_bytes += slot.header.value.string_bytes();
+            } else if let bytes @ 1.. = slot.header.value.string_bytes()
+                && update.as_ref().is_none_or(|(header, edits)| header.value.stayed_behind(edits))
+            {
+                if rewritten_bytes > REWRITTEN_BYTES {
+                    continue;
+                }
+                rewritten_bytes += bytes;
             }
+            given_up.push(key.clone());
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some()
-                && let Some((header, edits)) = updates.remove(key)
+                && let Some((header, edits)) = update
             {
-                let header =
-                    header.map_or(Some(Header::default()), |header| Header::decode(&header));
-                slot.adopt(header.ok_or(Stop::Malformed)?, edits);
+                slot.adopt(header, edits);
             }
             slot.flush(&mut self.effects);
         }
+        self.strike_keys(id, &given_up);
         Ok(StepReply::Done)
     }
 }
