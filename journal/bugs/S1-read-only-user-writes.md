@@ -40,3 +40,10 @@ command to be let in. The simulator's hostile client sends those that pass the d
 Each node that gets a Rust client's request now decodes its program once more, on a network thread,
 and so does the client. This was not measured. Requests through the Redis port are not screened, and
 cost what they did.
+
+## The review
+
+The reproducers were ported to wire version 11 again, with the longer lock step, and none did harm.
+Forged stamps, dates, sessions and steps at a shut gate were traced through the leader and its
+replay. The fuzz test sent no `AskDate`, and unlike the test that it replaced it forged no read's
+session, view or writes to follow. It now does both.

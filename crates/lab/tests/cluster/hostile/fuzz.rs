@@ -37,7 +37,17 @@ const FOR_NODES: &[&str] = &[
 /// A message with the command, whose other parts are mostly those that an honest client would send.
 fn envelop(sender: &mut Sender, command: onetrip_commands::Command, dice: &mut Dice) -> ToReplica {
     if command.keys.is_empty() || command.read_only && dice.chance(0.5) {
-        return sender.read(command);
+        let mut message = sender.read(command);
+        if let ToReplica::Read { read, view } = &mut message
+            && dice.chance(0.2)
+        {
+            read.session.born_ms = dice.pick(&[0, sender.session.born_ms + 1, (1 << 56) - 1]);
+            read.began_at = dice.pick(&[1, 2, 3, (1 << 56) - 1]);
+            let may_follow = !read.command.keys.is_empty() && dice.chance(0.3);
+            read.follows.extend(may_follow.then(|| read.began_at - 1));
+            *view = ViewVersion { term: dice.bits(), index: Some(dice.bits() | 1) };
+        }
+        return message;
     }
     let mut request = sender.request(command);
     if dice.chance(0.1) {
@@ -78,6 +88,7 @@ async fn fuzz(cluster: &TestCluster, user: &str, access: Access, allowed: &[&str
         }
         client.send(0, &ToReplica::AskView);
         client.send(2, &ToReplica::AskAge);
+        client.send(3, &ToReplica::AskDate { asked: forger::forge(&(dice.bits(), dice.bits())) });
         client.send(1, &ToReplica::Probe { ticket: dice.bits() });
         // The other sessions' writes have these numbers too.
         let is_telling = |seq: Seq| seq > 3;
