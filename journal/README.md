@@ -91,6 +91,8 @@ repository.
 - [simulator](simulator.md): what a random schedule holds, and how it is judged.
 - [model-check](model-check.md): checking the rules exhaustively.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
+- [promises-list](promises-list.md): all that was promised at b542b10, as a frozen list.
+- [promise-checks](promise-checks.md): every run of an outside checker against that list.
 - [bugs](bugs.md): each bug that a check found, and its regression test.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.

@@ -1,0 +1,66 @@
+# Checking the promises from outside
+
+An outside checker, which shares no code with the project, starts a lab in which each node is a
+process. It records what nearly 300 clients send and get while nodes fail, and judges the record
+against [the list of promises](promises-list.md). Somebody who wrote none of the fixes made these
+runs. The failed ones are here too.
+
+All ran on 2 January 2027, on 32 cores that were shared with other work, at load averages of 50 to
+235. They say much about answers, and little about time limits.
+
+## Faults under load
+
+| Commit | Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|---|
+| 357925b | 48210 | 5 x 1 | All 35 but `stop-in-turn` | 113 | 685,349 | 27,000 | **Failed:** findings 1 and 2 |
+| 357925b | 48218 | 3 x 3 | 17, in 180 s | 40 | 323,135 | 6,817 | Passed |
+| 357925b | 48225 | 5 x 1 | `stop-in-turn` | 6 | 22,079 | 1,680 | **Failed:** P14 and nothing else (finding 3) |
+| cd4b892 | 48226 | 7 x 1 | 14, in 200 s | 39 | 180,945 | 11,576 | Passed |
+| cd4b892 | 48229 | 5 x 2 | 28, in 420 s | 69 | 359,117 | 21,745 | Passed, but **it excused a breach of P14** (finding 3) |
+
+The three runs that were bounded in time left out `stop-in-turn` and the four episodes that get a
+cluster of their own. This program does not judge P20 to P23, P25, P27 to P30, or P32.
+
+## Operations
+
+These judge P20 to P23. All but the last ran on 357925b, and all passed.
+
+| Program | Seed | Regions | What it saw |
+|---|---|---|---|
+| `check` | 48221 | 3, of 2 nodes at first | 6,744 tracked writes, 2,388 mixed requests, 45,975 changes, 32 faults, 5 changes of members and 11 backups. This seed sends no `FLUSHDB`. |
+| `check-extremes` | 48222 | 3, for the restore | A backup of 35 MiB at the size limits, restored through 6 kills |
+| `check-retention` | 48223 | 3 | 10,295 changes, 49 faults and 4 changes of members |
+| `check-changes` | 48224 | 1 | 1,338 comparisons over 12,144 requests |
+| `check`, on cd4b892 | 48228 | 5 | 4,374 tracked writes, 2,202 mixed requests, 32,246 changes, 29 faults, 6 changes of members, 12 backups and 7 flushes |
+
+## Large writes
+
+To study finding 2, we changed a copy of the checker so that most commands are an `MSET` of 2 MiB.
+Each run had seed 48231, five regions of one node, 25 s of load and no episode. The later ones were
+made to watch finding 4, and not to get a pass.
+
+| Commit | Checker | Requests | Verdict |
+|---|---|---|---|
+| cd4b892 | As it is | 4,427 | **Failed:** finding 2 three times, and P14 with 22 records left |
+| cd4b892 | Corrected | 4,440 | **Failed:** P14, with 9 records left |
+| cd4b892 | Corrected | 4,378 | Passed |
+| cd4b892 | Corrected | 4,445 | **Failed:** P14, with 27 records left |
+| b542b10 | Corrected | 4,450 | Passed |
+
+## Findings
+
+1. `roll-back-a-moment` broke P1 and P7, with 313 findings of lost writes. It broke P2 five times
+   and P4 six times as well: a repeat under `ONCE` got another reply than its first send had. This
+   is O2, whose fix these commits did not have.
+2. `flicker-owners` was blamed for P2, P6 and P10 because of one `EXECABORT`. The answer was right,
+   and the checker was wrong ([T130](bugs/T130-checker-mistakes-a-block-over-the-limit.md)).
+3. Four regions that restart without the fifth do not serve
+   ([O5](bugs/O5-four-regions-wait-for-the-fifth.md)). This breaks P14 in `stop-in-turn`, as
+   expected, **and in `kill-all` too**, which held at b542b10. With seed 48229 a probe waited for
+   all 12.3 s that the fifth region was down, and the checker put that down to the crowded machine.
+   It was no matter of load. With seed 48210 none of 1,744 sends succeeded in the same situation,
+   and the log named the missing node, but the wait was just too short to be judged. On a quiet
+   machine `kill-all` will fail whenever it keeps a region down for more than about 10 s, and so
+   will `stall-then-kill-all`, which ends in the same way.
+4. After large writes, a follower catches up so slowly that its witness is not empty 20 s later
+   ([H131](bugs/H131-follower-catches-up-slowly-after-large-writes.md)). This breaks P14.
