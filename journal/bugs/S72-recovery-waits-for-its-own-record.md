@@ -22,3 +22,8 @@ own, so the witnesses kept the two apart, and at most one of them had completed.
 ## The cost
 
 None.
+
+## The review
+
+A decision that followed a stalled lock step was dropped
+([S142](S142-forged-read-drops-a-decision.md)).

@@ -1,9 +1,11 @@
 //! An expiry changes nothing of what an acknowledged write comes to when it is replayed.
 
-use onetrip_commands::{Key, Reply};
+use onetrip_commands::{Command, Key, Moment, Reply};
 use onetrip_protocol::client::Path;
+use onetrip_protocol::ids::{ClientId, NodeId, RequestId, SessionId};
+use onetrip_protocol::message::{Request, ToReplica};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
+use onetrip_sim::world::{EPOCH_MS, Filter, Host, Hosts, Kind, Message, World};
 
 use crate::{answer, call, in_cluster, outcome, send, wait};
 
@@ -112,4 +114,42 @@ fn a_read_before_the_barrier_does_not_make_an_acknowledged_decision_too_old() {
         let wallets = in_cluster(setup, |world| pay_before_an_abort_expires(world, read_after_ms));
         assert_eq!(wallets, Reply::Array(["70", "130"].map(Reply::bulk).into()));
     }
+}
+
+/// A reader gives the next leader's witness a read of the gold, dated far ahead, and the others
+/// another read under the same id. None if the write that keeps the gold needs that witness.
+fn keep_gold_beside_a_forged_read(world: &mut World, gateway: usize, odd: NodeId) -> Option<Reply> {
+    const READER: ClientId = 0;
+    call(world, gateway, "SET {p}gold 100 PX 2000");
+    wait(world, 1_000);
+    let id = RequestId { session: SessionId { client: READER, born_ms: EPOCH_MS }, seq: 1 };
+    for node in 0..5 {
+        let line = ["GET", if node == odd { "{p}gold" } else { "{p}other" }];
+        let command = Command::parse(&line, Moment { now_ms: 2 * EPOCH_MS, seed: 0 }).unwrap();
+        let follows = Default::default();
+        let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
+        let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
+        let message = Message::Request(0, READER, write);
+        world.env.send(Host::of_client(READER), Host::Node(node), message);
+    }
+    wait(world, 300);
+    lose(world, &[Kind::Append], Hosts::ALL, 0);
+    send(world, gateway, 1, "PERSIST {p}gold");
+    assert_eq!(outcome(world, 1, 300)?, Ok((Reply::Int(1), Path::Fast)));
+    world.cut_power(world.leader(0).unwrap().0);
+    world.restart_gateway(gateway);
+    world.env.network.lift_filters(|_, _| true);
+    lose(world, &[Kind::Vote], Hosts::from_iter([Host::Node(odd)]).others(), 0);
+    wait(world, 6_000);
+    world.env.network.lift_filters(|_, _| true);
+    Some(call(world, gateway, "GET {p}gold"))
+}
+
+#[test]
+fn a_forged_read_does_not_expire_a_key_that_an_acknowledged_write_kept() {
+    let cases = (0..5).flat_map(|gateway| (0..5).map(move |odd| (gateway, odd)));
+    let golds = Vec::from_iter(cases.filter_map(|(gateway, odd)| {
+        in_cluster(Setup::calm(5), |world| keep_gold_beside_a_forged_read(world, gateway, odd))
+    }));
+    assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
 }

@@ -214,12 +214,13 @@ impl Replay {
         id: RequestId,
     ) {
         let (Some(request), may_hold) = self.backlog.take(core, id) else { return };
-        // A decision must not stall, or its record would, and the release might depend on that. It
-        // need not either. Steps have a session of their own, so witnesses kept it apart from the
-        // stalled write, and if it completed then that one did not.
-        let is_decision = Step::heading(&request.command).is_some_and(|it| !it.takes_locks);
+        // A decision must not stall, or its record would, and the release might depend on that. Nor
+        // must a lock, which a decision may follow. They need not either. Steps have a session of
+        // their own, so witnesses kept this one apart from the stalled write, and if it completed
+        // then that one did not.
+        let is_lock_or_decision = Step::heading(&request.command).is_some();
         let is_behind_stalled = self.backlog.is_stalled_on(&request.command.keys)
-            && !is_decision
+            && !is_lock_or_decision
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);
         let index = shard.tail.open_index(core);
@@ -310,6 +311,9 @@ fn run_again(
                 shard.log_write(core, cx, request, watermarks, output);
                 return Replayed::Logged;
             }
+            // So this one did not complete. Its user may have given each witness another read under
+            // one id, and a write that keeps the key alive may be yet to be replayed.
+            Some(Outcome::Overdue(_)) if command.read_only => return Replayed::Dropped,
             Some(Outcome::Overdue(key)) => {
                 if shard.expire(core, cx, &key, &command.keys, now_ms).is_err() {
                     return Replayed::Dropped;
