@@ -24,3 +24,8 @@ Under TLS, the count includes the most that TLS can hold.
 
 A TLS connection that never runs out of input takes its sends for older, by the time that it needs
 to work through 64 KiB.
+
+## The review
+
+That cost got healthy sends refused, which is [H170](H170-slow-tls-pipeline-is-refused-as-late.md).
+The count is now tighter.

@@ -106,8 +106,12 @@ impl Arrival {
             self.stale_bytes = 0;
         }
         (self.parsed_bytes, self.is_starved) = (parsed_bytes, is_starved);
-        if !is_starved && self.mark.is_none() && now > self.after + MARK_AFTER {
-            self.mark = Some((read_bytes + unread_bytes(), now));
+        if !is_starved && now > self.after + MARK_AFTER {
+            // An earlier bound may have been loose, and would take a slow connection long to reach.
+            let end = read_bytes + unread_bytes();
+            if self.mark.is_none_or(|(earlier_end, _)| end <= earlier_end) {
+                self.mark = Some((end, now));
+            }
         }
     }
 }
@@ -136,6 +140,16 @@ mod tests {
         assert_eq!(arrival.begin_turn(|| at(111)), Some(at(100)));
         arrival.end_turn(at(111), (1_500, 1_500), false, || 9_000);
         assert_eq!(arrival.begin_turn(|| at(112)), Some(at(102)));
+    }
+
+    #[test]
+    fn a_loose_bound_on_the_unread_input_gives_way_to_a_tighter_one() {
+        let (mut arrival, at) = start();
+        arrival.end_turn(at(2), (100, 100), false, || 20_000);
+        arrival.end_turn(at(3), (200, 200), false, || 100);
+        assert_eq!(arrival.begin_turn(|| at(4)), Some(at(0)));
+        arrival.end_turn(at(4), (300, 300), false, || 20_000);
+        assert_eq!(arrival.begin_turn(|| at(5)), Some(at(3)));
     }
 
     #[test]

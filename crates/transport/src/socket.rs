@@ -17,6 +17,8 @@ const WANTED_BUFFER_BYTES: u64 = 32 << 20;
 /// TLS reads no further while it has something to give, and one read fills at most its buffer of
 /// 64 KiB.
 const TLS_HELD_BYTES: usize = 64 << 10;
+/// The most that one record of TLS carries.
+const TLS_RECORD_BYTES: usize = 16 << 10;
 
 /// A connected socket.
 pub enum Socket {
@@ -34,8 +36,17 @@ impl Socket {
     }
 
     /// No less than reads would give of what has arrived, even if TLS has taken it from the kernel.
-    pub fn most_unread_bytes(&self) -> usize {
-        self.unread_bytes() + if matches!(self, Socket::Tls(_)) { TLS_HELD_BYTES } else { 0 }
+    /// It is exact while the kernel holds nothing.
+    pub fn most_unread_bytes(&mut self) -> usize {
+        let in_kernel = self.unread_bytes();
+        let Socket::Tls(tls) = self else { return in_kernel };
+        let state = match &mut **tls {
+            TlsStream::Client(tls) => tls.get_mut().1.process_new_packets(),
+            TlsStream::Server(tls) => tls.get_mut().1.process_new_packets(),
+        };
+        let decrypted = state.map_or(TLS_HELD_BYTES, |state| state.plaintext_bytes_to_read());
+        // The kernel may hold the end of a record that TLS has begun to take.
+        decrypted + if in_kernel > 0 { in_kernel + TLS_RECORD_BYTES } else { 0 }
     }
 
     /// How much has been written, and waits in the kernel for TCP's windows to let it go.

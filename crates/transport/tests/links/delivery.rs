@@ -56,6 +56,26 @@ async fn messages_arrive_whole_and_in_order_over_tls() {
 }
 
 #[tokio::test]
+async fn unread_input_under_tls_is_counted_exactly_once_the_kernel_has_none() {
+    const SENT: usize = 10_000;
+    let authority = Authority::generate().unwrap();
+    let (node, client) = tls(&authority, &authority);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tcp = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let sender = std::thread::spawn(move || {
+        let mut stream = MaybeTls::new(tcp, Some(&client)).unwrap();
+        std::io::Write::write_all(&mut stream, &[7; SENT]).unwrap();
+        std::io::Write::flush(&mut stream).unwrap();
+        stream
+    });
+    let mut socket = node.accept_redis_client(listener.accept().await.unwrap().0).await.unwrap();
+    socket.read_exact(&mut vec![0; SENT - 100]).await.unwrap();
+    // It was all one record, which TLS has taken whole.
+    assert_eq!(socket.most_unread_bytes(), 100);
+    sender.join().unwrap();
+}
+
+#[tokio::test]
 async fn a_refused_boot_is_heard_only_on_the_node_channel() {
     let (mut a, b) =
         (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
