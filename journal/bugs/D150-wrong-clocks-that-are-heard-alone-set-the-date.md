@@ -19,3 +19,6 @@ that assumption.
 `crates/sim/tests/expiry/dates.rs`.
 
 **Cost.** Nodes that need such a rule serve 2.5 s after they begin to run, and not at once.
+
+**The review.** The fix missed clusters of one region, which is
+[D171](D171-wrong-clock-that-starts-first-in-one-region.md).

@@ -35,6 +35,8 @@ struct Heard {
 
 pub(super) struct Dates {
     pub calendar: Calendar,
+    /// The silent nodes may merely be starting later, so a minority's clocks must not set the date.
+    pub expects_more_clocks: bool,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// What was asked before this was asked before a step, and perhaps before a long suspension.
@@ -47,6 +49,7 @@ impl Dates {
     pub fn new() -> Dates {
         Dates {
             calendar: Calendar::UNSET,
+            expects_more_clocks: false,
             own_ms: None,
             stepped_at_us: 0,
             heard: BTreeMap::new(),
@@ -147,6 +150,7 @@ impl Dates {
             // Regions of unequal size can serve without most of the nodes. All that are left may
             // have stepped wrongly, so the date from before the step is the safer one.
             None if self.calendar != Calendar::UNSET => Some(Span::exact(self.calendar.date_ms)),
+            None if self.expects_more_clocks => None,
             None => shared_by(walls.len(), walls).filter(|all| all.is_narrow()),
         }
     }

@@ -202,3 +202,33 @@ fn clocks_that_all_disagree_give_a_date_without_a_node_that_is_being_removed() {
         assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
     });
 }
+
+#[test]
+fn a_wrong_clock_that_starts_first_in_the_only_region_does_not_set_the_date() {
+    in_cluster(Setup { bootstrap_nodes: vec![0; 3], shards: 1, ..Setup::calm(1) }, |world| {
+        call(world, 0, "SET pass 1 EX 2592000");
+        let owner = world.map.owners(0)[0];
+        (0..3).for_each(|node| world.crash(node));
+        world.set_wall_error(Host::Node(owner), 40 * DAY_MS);
+        world.start(owner);
+        wait(world, 10_000);
+        (0..3).filter(|&node| node != owner).for_each(|node| world.start(node));
+        wait(world, 10_000);
+        assert_eq!(call(world, 0, "GET pass"), Reply::bulk("1"));
+    });
+}
+
+#[test]
+fn the_only_node_learns_the_date_without_added_nodes_that_never_ran() {
+    in_cluster(Setup::calm(1), |world| {
+        for node in 1..3 {
+            let (name, region) = (format!("n{node}"), "0".to_owned());
+            assert!(world.change_map(&MapChange::Add { address: name.clone(), name, region }));
+            world.crash(node);
+        }
+        world.show_map(0);
+        wait(world, 1_000);
+        restart_only(world, &[0]);
+        assert_keys_keep_their_times(world, 0);
+    });
+}

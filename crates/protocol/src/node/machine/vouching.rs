@@ -21,7 +21,7 @@ use super::Node;
 use crate::ids::{NodeId, Region, Regions, ShardId};
 use crate::node::disks::Opinion;
 use crate::node::io::Phase;
-use crate::node::map::ClusterMap;
+use crate::node::map::{ClusterMap, MemberState};
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
@@ -129,6 +129,16 @@ impl Node {
         let is_bootstrap_node =
             usize::from(node) < self.settings.bootstrap_config.bootstrap_nodes.len();
         !self.has_answered(node) && (is_bootstrap_node || self.record.marks.has_run(node))
+    }
+
+    /// Whether a node that has run, and is not being removed, has yet to answer.
+    pub(super) fn misses_an_active_node(&self) -> bool {
+        let mut nodes = self.map().into_iter().flat_map(ClusterMap::present);
+        nodes.any(|node| {
+            node.id != self.settings.id
+                && node.state == MemberState::Active
+                && self.is_missed(node.id)
+        })
     }
 
     pub(super) fn has_answered(&self, node: NodeId) -> bool {
