@@ -33,3 +33,8 @@ states the new rule.
 ## The cost
 
 While a shard moves within a region that has a dead node, that region does not vouch for the shard.
+
+## The review
+
+A replaced voter still vouched beside a successor that was starting, which is
+[O172](O172-replaced-voter-vouches-beside-an-old-copy.md).

@@ -119,8 +119,18 @@ impl Node {
         };
         let nodes = || map.present().filter(|node| node.region == region);
         let owner = map.owners(shard)[usize::from(region)];
-        (sound_voter(owner).is_some() || !nodes().any(|node| self.is_missed(node.id)))
-            && nodes().any(|node| sound_voter(node.id).is_some_and(counts))
+        // The true voter may have been on a disk that was lost, or of which a starting node has
+        // only an old copy.
+        let is_accounted_for = |id: NodeId| match self.peers.get(&id).filter(|it| it.has_answered) {
+            Some(peer) if sound_voter(id).is_some() => counts(peer),
+            Some(peer) => {
+                counts(peer) && !self.record.marks.has_had_another_disk(id, peer.boot.disk)
+            }
+            None => !self.is_missed(id),
+        };
+        sound_voter(owner).is_some_and(counts)
+            || nodes().all(|node| is_accounted_for(node.id))
+                && nodes().any(|node| sound_voter(node.id).is_some())
     }
 
     /// It is silent, and may be a voter. An added node becomes one only by the consent of a

@@ -152,6 +152,37 @@ fn a_voter_that_was_replaced_does_not_vouch_beside_an_owner_that_has_yet_to_join
 }
 
 #[test]
+fn a_voter_that_was_replaced_does_not_vouch_beside_a_successor_that_has_lost_its_data() {
+    for (is_voter, is_wiped) in [(true, false), (false, false), (true, true)] {
+        let mut world = World::running(5, 1, 1);
+        // n5 takes over from n1, whose replicas do not learn of it.
+        let change =
+            MapChange::Replace { old: "n1".into(), name: "n5".into(), address: "n5".into() };
+        let map = world.node(0).map().unwrap().changed(&change).unwrap();
+        world.hosts.push(Host { region: 1, ..Host::default() });
+        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
+        world.start(5);
+        world.run_ms(10_000);
+        world.hosts[5].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = is_voter);
+        world.run_ms(1000);
+        let successors_disk = if is_wiped { Disk::default() } else { world.hosts[5].disk.clone() };
+
+        world.cut = [0, 2, 5].into_iter().flat_map(|from| [1, 3, 4].map(|to| (from, to))).collect();
+        let copy = world.copy_then_write(2);
+        world.copy_then_write(5);
+        [0, 2, 5].into_iter().for_each(|id| world.kill(id));
+        world.in_flight.clear();
+        world.cut.clear();
+        world.restart_with(5, successors_disk);
+        assert!(!world.accepts(2, copy), "{is_voter} {is_wiped}");
+        world.start(0);
+        world.run_ms(3000);
+        assert!(world.hosts[2].disk.has_lost_data);
+        assert_eq!(world.hosts[5].disk.has_lost_data, !is_wiped);
+    }
+}
+
+#[test]
 fn an_added_node_is_awaited_only_once_it_has_run() {
     for (has_run, restarted) in [(false, 1..3), (false, 0..3), (true, 1..3), (true, 0..3)] {
         let mut world = World::running(3, 1, 1);

@@ -1,0 +1,28 @@
+# O172: a replaced voter vouched beside an old copy of its successor
+
+## How it showed
+
+In five regions, a voter had been replaced while it was cut off. Its successor and a node of another
+region both started on old copies, while the only peer that knew better was down. The second node
+ran on its copy. So it did when the successor came back with an empty disk.
+
+## The cause
+
+A starting peer must not count as a running voter, since it may be an old copy too
+([O1](O1-two-old-disks-vouch-for-each-other.md)). But the successor's answer was enough to let the
+replaced voter, which was running, speak for the region.
+
+## The fix
+
+An owner that is a voter speaks for its region alone only if it is running. Otherwise every node of
+the region that may be a voter must be running. One that is no voter must also never have had
+another disk, since the true voter may have been on that.
+
+## The test
+
+`a_voter_that_was_replaced_does_not_vouch_beside_a_successor_that_has_lost_its_data`.
+
+## The cost
+
+While a shard moves within a region that has a starting node, or one that has ever lost a disk, that
+region may count only when every other region has answered.
