@@ -93,7 +93,8 @@ repository.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
 - [promises-list](promises-list.md): all that was promised at b542b10, as a frozen list.
 - [promise-checks](promise-checks.md): every run of an outside checker against that list.
-- [bugs](bugs.md): each bug that a check found, and its regression test.
+- [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
+- [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the operator's guide, tried on clean machines.

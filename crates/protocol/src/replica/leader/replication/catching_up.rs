@@ -121,4 +121,23 @@ mod tests {
         assert!((1..1_000_000).contains(&last_second(0, late)));
         assert!(last_second(0, |_| 70_000) > 20_000_000);
     }
+
+    /// Known issue H131. A large message takes longer than a small one on an idle link too.
+    #[test]
+    #[should_panic(expected = "H131")]
+    fn large_entries_catch_up_once_the_load_has_ended() {
+        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (mut rate, mut sent, mut due_ms) = (CatchUpRate::new(at(0), 0), 0, Vec::new());
+        rate.note_confirmed(150_000);
+        for ms in 0..20_000_u64 {
+            due_ms.extract_if(.., |due| *due == ms).for_each(|_| rate.note_confirmed(160_000));
+            rate.earn(&settings, at(ms), 0);
+            while rate.allows_more() {
+                rate.spend(2 << 20);
+                due_ms.push(ms + 160);
+                sent += 2;
+            }
+        }
+        assert!(sent >= 64, "H131: {sent} MiB were sent in 20 s");
+    }
 }
