@@ -232,3 +232,17 @@ fn the_only_node_learns_the_date_without_added_nodes_that_never_ran() {
         assert_keys_keep_their_times(world, 0);
     });
 }
+
+/// Known issue D150. Two nodes of five cannot tell this from the case in which their clocks are
+/// right, and in which they must serve.
+#[test]
+#[should_panic(expected = "D150")]
+fn wrong_clocks_that_agree_and_restart_alone_do_not_set_the_date() {
+    in_cluster(with_more_nodes(&[0, 0]), |world| {
+        call(world, 2, "SET pass 1 EX 2592000");
+        (0..5).for_each(|node| world.crash(node));
+        (1..3).for_each(|node| world.set_wall_error(Host::Node(node), 40 * DAY_MS));
+        restart_only(world, &[1, 2]);
+        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"), "D150");
+    });
+}
