@@ -9,6 +9,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::node::DiskId;
+
 /// A Raft term.
 pub type Term = u64;
 /// The position of an entry in a shard's log, from 1.
@@ -59,21 +61,34 @@ pub struct LeaderEpoch {
 /// One life of one replica, and its Raft id. Raft's ids are plain numbers, so the node, the region
 /// and a random nonce are packed into one.
 ///
-/// Invariant: a replica that may have forgotten anything never uses its id again. Its votes and
-/// witness records then count as silence, which is safe, instead of as "I hold nothing", which is
-/// not.
+/// Invariant: a replica that is known to have forgotten anything never uses its id again. Its votes
+/// and witness records are then missing, which is safe, instead of saying "I hold nothing", which
+/// is not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl ReplicaId {
     const NONCE_BITS: u32 = 45;
+    /// The bits of a nonce that are those of its disk's id.
+    const DISK_MASK: u64 = (1 << 44) - (1 << 24);
 
-    /// `nonce` must be fresh randomness; its low 44 bits are kept.
+    /// The low 44 bits of `nonce` are kept.
     pub fn new(node: NodeId, region: Region, nonce: u64) -> ReplicaId {
         assert!(usize::from(region) < MAX_REGIONS);
         // The lowest bit is set because Raft takes zero to mean nobody.
         let nonce = (nonce << 1 | 1) & ((1 << Self::NONCE_BITS) - 1);
         ReplicaId(u64::from(node) << 48 | u64::from(region) << Self::NONCE_BITS | nonce)
+    }
+
+    /// The id of a replica that is created on `disk`. `nonce` must differ from that of every other
+    /// replica of the shard on that disk; its low 24 bits are kept.
+    pub fn on_disk(node: NodeId, region: Region, disk: DiskId, nonce: u64) -> ReplicaId {
+        ReplicaId::new(node, region, disk & Self::DISK_MASK | nonce & !Self::DISK_MASK)
+    }
+
+    /// False only if the replica was created on another disk.
+    pub fn is_of_disk(self, disk: DiskId) -> bool {
+        (self.0 >> 1 ^ disk) & Self::DISK_MASK == 0
     }
 
     /// The node that holds the replica.

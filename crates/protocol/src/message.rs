@@ -29,6 +29,7 @@ use crate::codec;
 use crate::ids::{
     ClientId, Index, Now, OwnWrite, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term,
 };
+use crate::node::BootId;
 use crate::replica::raft::{self, MessageType};
 use crate::shard_message::ShardMessage;
 use crate::state::IncomingVoter;
@@ -404,6 +405,12 @@ impl Quorum {
     pub fn is_met_by(self, regions: Regions) -> bool {
         regions.covers(self.named) && regions.len() >= usize::from(self.at_least)
     }
+
+    /// How many more regions would have to answer, at the least.
+    pub fn shortfall(self, regions: Regions) -> usize {
+        let too_few = usize::from(self.at_least).saturating_sub(regions.len());
+        self.named.without(regions).len().max(too_few)
+    }
 }
 
 /// Hints for the client's next writes. They affect speed alone.
@@ -448,8 +455,33 @@ impl Recipient {
 /// What one replica tells another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerBody {
-    /// One of Raft's own messages.
+    /// One of Raft's own messages, other than a [`Ballot`].
     Raft(#[serde(with = "crate::codec::proto")] raft::Message),
+    /// A vote or a pre-vote, or a request for one.
+    Ballot(Ballot),
+    /// From a node, in place of the vote or pre-vote of a replica whose disk it no longer has.
+    Lost {
+        /// The term that was asked for.
+        term: Term,
+        /// Whether a pre-vote was asked for.
+        is_pre_vote: bool,
+        /// The run of the candidate that asked.
+        boot: BootId,
+    },
+    /// From a replica that has restarted, again and again until it is sure of what it holds.
+    Call {
+        /// Its present run.
+        boot: BootId,
+        /// It has yet to be welcomed.
+        is_mute: bool,
+    },
+    /// From the winner of an election: a restarted replica may take part from this term on.
+    Welcome {
+        /// A term that began after `boot` did.
+        term: Term,
+        /// The run of the receiver that is meant.
+        boot: BootId,
+    },
     /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
     PreVoteCatchUp(#[serde(with = "crate::codec::proto")] raft::Message),
     /// A new leader asks a witness for a page of the ids of its records.
@@ -457,6 +489,8 @@ pub enum PeerBody {
         /// The new leader's term. The witness answers only once that is on its disk, so it accepts
         /// nothing more in an older one.
         term: Term,
+        /// The new leader's present run.
+        boot: BootId,
         /// The term whose records are wanted.
         of_term: Term,
         /// The last id of the previous page, if there was one.
@@ -466,12 +500,10 @@ pub enum PeerBody {
     RecordIds {
         /// The question's `term`.
         term: Term,
-        /// The question's `after`.
-        after: Option<RequestId>,
-        /// The next ids, in order.
-        ids: Vec<RequestId>,
-        /// Whether there may be another page.
-        more: bool,
+        /// The question's `boot`.
+        boot: BootId,
+        /// What the witness holds.
+        page: RecordPage,
     },
     /// The leader asks a witness for the requests themselves.
     FetchRecords {
@@ -523,6 +555,34 @@ pub enum PeerBody {
         /// That member lacks the entries after this one.
         after: Index,
     },
+}
+
+/// One of Raft's messages about votes, with what is known of its sender's disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The vote, or the request.
+    #[serde(with = "crate::codec::proto")]
+    pub raft: raft::Message,
+    /// The sender's present run.
+    pub sender: BootId,
+    /// The sender has forgotten nothing that matters, even if it started on an old disk.
+    pub is_sure: bool,
+    /// In a vote, the run of the candidate that asked. In a request, the run of the receiver that
+    /// the candidate had heard of when its campaign began.
+    pub receiver: Option<BootId>,
+}
+
+/// A part of the list of one witness's records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordPage {
+    /// The question's `after`.
+    pub after: Option<RequestId>,
+    /// The next ids, in order.
+    pub ids: Vec<RequestId>,
+    /// Whether there may be another page.
+    pub more: bool,
+    /// If not, the witness may have forgotten records.
+    pub is_sure: bool,
 }
 
 /// Each lane has its own connection, so that bulk never delays the rest.

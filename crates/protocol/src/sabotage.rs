@@ -191,14 +191,34 @@ breaks! {
     ReuseReplicaId,
     /// Empty bootstrap nodes create a cluster that nobody has asked for.
     BootstrapUnasked,
-    /// Peers vouch for an old copy of a disk.
-    TrustOldDisk,
-    /// A starting node makes do with `f` of the `2f` other regions, which may all have been away.
-    TooFewVouch,
-    /// A starting node counts on peers that are starting too, and may be old copies themselves.
-    StartingPeersVouch,
-    /// A node knows of a peer's disk only what that peer has told it.
-    KeepMarksToOneself,
+    /// A replica that is opened from a disk takes part at once.
+    TrustEveryDisk,
+    /// A leader welcomes a restarted replica into the term in which it may have forgotten things.
+    WelcomeInOldTerm,
+    /// A leader that only a majority elected welcomes before it has committed anything.
+    WelcomeBeforeCommit,
+    /// A welcomed replica is sure before it has the barrier.
+    SureOnceWelcomed,
+    /// A doubted replica's vote counts towards a majority.
+    CountDoubtedVotes,
+    /// A doubted candidate counts its own vote towards a majority.
+    DoubtedCandidateWins,
+    /// A voter repeats its vote for a candidate that may have forgotten that it won.
+    RepeatVoteForDoubted,
+    /// A candidate counts the votes that an earlier run of it was given.
+    CountVotesForEarlierBoot,
+    /// A node says that a replica is lost, though it has only retired.
+    RetiredCountsAsLost,
+    /// A doubted replica confirms the term of a read.
+    DoubtedConfirmsReads,
+    /// A doubted witness records writes.
+    DoubtedRecords,
+    /// A witness records in a term whose leader it has not heard.
+    RecordWithoutLeader,
+    /// A doubted witness's list counts towards a majority.
+    BelieveDoubtedLists,
+    /// With everybody's lists, a write is discarded because one witness lacks it.
+    DoubtedListVetoes,
     /// While a voter is replaced, clients do without its incoming voter's answers.
     OldVoterCountsAlone,
     /// While a voter is replaced, its incoming voter's answers are enough.

@@ -2,6 +2,7 @@
 
 use onetrip_protocol::ids::{NodeId, Region, Regions, ShardId, majority};
 
+use crate::coverage::Stat;
 use crate::dice::Dice;
 use crate::world::{Filter, Hosts, Slowness, World};
 
@@ -11,6 +12,8 @@ pub const RECOVERY_US: u64 = 5_000_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lasting {
     Dead(NodeId),
+    /// It crashes and starts again, and must catch up in spite of the other faults.
+    Restarted(NodeId),
     Paused(NodeId),
     HungLog(NodeId),
     HungStore(NodeId),
@@ -27,6 +30,10 @@ impl Lasting {
             Lasting::Dead(node) => {
                 world.crash(node);
                 world.machines[usize::from(node)].destroyed = true;
+            }
+            Lasting::Restarted(node) => {
+                world.env.coverage.count(Stat::RestartsInOutages);
+                world.crash(node);
             }
             Lasting::Paused(node) => world.pause(node),
             Lasting::HungLog(node) => {
@@ -57,7 +64,10 @@ impl Lasting {
             | Lasting::Paused(node)
             | Lasting::HungLog(node)
             | Lasting::HungStore(node) => Some(node),
-            Lasting::Slow(..) | Lasting::CutOneWay(..) | Lasting::CutLink(..) => None,
+            Lasting::Restarted(_)
+            | Lasting::Slow(..)
+            | Lasting::CutOneWay(..)
+            | Lasting::CutLink(..) => None,
         }
     }
 }
@@ -107,6 +117,13 @@ impl Outage {
                 healthy = healthy.without(Regions::NONE.with(region));
             }
         }
+        // The first fault is a node's, if there are two.
+        if victims.len() > 1
+            && dice.chance(0.4)
+            && let Some(node) = faults[0].node()
+        {
+            faults[0] = Lasting::Restarted(node);
+        }
         Outage { faults, healthy }
     }
 
@@ -119,6 +136,14 @@ impl Outage {
         let Some(view) = views.max_by_key(|view| view.version) else {
             return Some("no working node leads it".into());
         };
+        for fault in &self.faults {
+            if let Lasting::Restarted(node) = *fault
+                && view.voters.iter().any(|voter| voter.node() == node)
+                && world.machines[usize::from(node)].status(shard).is_none_or(|it| it.is_doubted)
+            {
+                return Some(format!("n{node} has not been let back in"));
+            }
+        }
         let is_cut = |a, b| {
             let cuts = [
                 Lasting::CutOneWay(a, b),

@@ -36,6 +36,9 @@ struct Arguments {
     /// Keeps the leases in one shard, and flushes it now and then.
     #[arg(long, global = true)]
     flushes: bool,
+    /// Lets every schedule's crashes leave old copies of disks behind, not only some schedules'.
+    #[arg(long, global = true)]
+    forgetful: bool,
 }
 
 #[derive(Subcommand)]
@@ -88,8 +91,8 @@ fn main() -> ExitCode {
     let threads = arguments
         .threads
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let Arguments { hostile, restless, harsh, flushes, .. } = arguments;
-    let options = Options { hostile, restless, harsh, flushes, ..Options::default() };
+    let Arguments { hostile, restless, harsh, flushes, forgetful, .. } = arguments;
+    let options = Options { hostile, restless, harsh, flushes, forgetful, ..Options::default() };
     let passed = match arguments.command {
         Command::Run { seeds, first, max_failures } => {
             run(first, seeds, options, max_failures, threads)

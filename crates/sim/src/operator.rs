@@ -78,7 +78,7 @@ fn are_in_place(world: &World, shard: ShardId, leader: &Status) -> bool {
         let machine = &world.machines[usize::from(id.node())];
         world.map.owners(shard).contains(&id.node())
             && machine.disk.replicas.get(&shard).is_some_and(|files| files.id == id)
-            && machine.status(shard).is_some_and(|status| status.is_voter)
+            && machine.status(shard).is_some_and(|status| status.is_voter && !status.is_doubted)
     })
 }
 

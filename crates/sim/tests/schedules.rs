@@ -82,3 +82,9 @@ fn flushes_keep_every_promise() {
     let coverage = run_all(0..300, Options { flushes: true, ..Options::default() });
     assert!(coverage.total(Stat::Flushes) > 1_000);
 }
+
+#[test]
+fn old_disks_of_any_age_break_no_promise() {
+    let coverage = run_all(0..300, Options { forgetful: true, ..Options::default() });
+    assert!(coverage.total(Stat::RollBacksUnseen) > 100);
+}

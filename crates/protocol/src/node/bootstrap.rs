@@ -75,8 +75,8 @@ impl BootstrapRecord {
     /// Each shard that `node` is a first voter of, with all its first voters by region.
     pub fn replicas_of(&self, node: NodeId) -> Vec<(ShardId, Vec<ReplicaId>)> {
         let voter = |shard: ShardId, (region, &owner): (usize, &NodeId)| {
-            let nonce = self.disks[usize::from(owner)].wrapping_add(shard.into());
-            ReplicaId::new(owner, region as Region, nonce)
+            let disk = self.disks[usize::from(owner)];
+            ReplicaId::on_disk(owner, region as Region, disk, disk.wrapping_add(shard.into()))
         };
         let voters = |shard| {
             self.map.owners(shard).iter().enumerate().map(|owner| voter(shard, owner)).collect()

@@ -11,11 +11,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeId;
-use crate::sabotage::{Break, broken};
 
 /// Drawn at random when an empty data folder is first used.
 pub type DiskId = u64;
-/// Drawn at random by each process.
+/// Drawn at random by each process, and by each run of a replica.
 pub type BootId = u64;
 
 /// A node's earlier disks stay known, since an operator may put one of them back.
@@ -59,7 +58,6 @@ impl Marks {
         match self.0.get(&node).and_then(|marks| marks.iter().find(|mark| mark.disk == boot.disk)) {
             None => Opinion::Vouch,
             Some(mark) if mark.boot == Some(boot.id) || boot.lsn >= mark.lsn => Opinion::Vouch,
-            Some(_) if broken(Break::TrustOldDisk) => Opinion::Vouch,
             Some(mark) => Opinion::Stale { seen: mark.lsn },
         }
     }

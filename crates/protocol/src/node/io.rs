@@ -100,6 +100,8 @@ pub struct Holding {
     pub shard: ShardId,
     /// False while it is joining, or is a learner.
     pub is_voter: bool,
+    /// See [`Status::is_doubted`](crate::replica::Status::is_doubted).
+    pub is_doubted: bool,
 }
 
 /// What the host measures of its own machine.
@@ -148,12 +150,16 @@ pub enum Action {
     /// The same, but later actions do not wait for it, so heartbeats go on while the disk hangs.
     SaveInBackground(Record),
     /// The disk is fit for use: open the replicas on it. Until now the log's LSN must not
-    /// advance.
+    /// advance. These, and those of [`Action::Bootstrap`], are to be trusted if
+    /// [`Node::is_disk_current`](super::Node::is_disk_current).
     Run,
+    /// Call [`Replica::trust`](crate::replica::Replica::trust) on every replica.
+    TrustReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do.
     Bootstrap(Vec<(ShardId, Vec<ReplicaId>)>),
-    /// Create an empty replica of this shard, under a fresh id.
+    /// Create an empty replica of this shard, under a fresh id [of this
+    /// disk](ReplicaId::on_disk), and trust it.
     Join(ShardId),
     /// The disk has forgotten things. Stop, put its contents aside, and start again as an empty
     /// node.

@@ -11,7 +11,7 @@ use super::leader::placement;
 use super::raft::{MessageType, Role};
 use super::{Context, Core, Milestone};
 use crate::ids::{NodeId, Now, Regions, ReplicaId};
-use crate::message::{PeerBody, PeerMessage, Recipient};
+use crate::message::PeerBody;
 use crate::settings::TICK_US;
 
 /// Timeouts double with each election that ends without a leader, in case disks or links are slow.
@@ -103,13 +103,24 @@ impl Election {
     /// Its request for our vote should follow within a round trip. If we campaigned meanwhile, we
     /// might split the vote. We yield only once for each campaign of our own, since a candidate
     /// that hears nobody would ask for ever.
-    pub fn note_pre_vote_granted(&mut self, core: &mut Core, cx: &Context, to: ReplicaId) {
+    pub fn note_pre_vote_granted(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        to: ReplicaId,
+        is_sure: bool,
+    ) {
+        // A doubted candidate needs everybody, and may well be waiting for a node that is down.
+        if core.is_sure() && !is_sure {
+            return;
+        }
         self.yields_until_us
             .get_or_insert(cx.now.mono_us + core.settings.election_timeout_us * 2 / 3);
         // If two campaign at the same moment, each grants the other's pre-vote, and they split the
         // vote. So one withdraws, by an order that both agree on, unless the other cannot hear it.
         let is_heard = cx.surroundings.health.reaches(core.id.node(), to.node());
-        if core.raft.role() == Role::PreCandidate && to.region() < core.id.region() && is_heard {
+        let comes_first = to.region() < core.id.region() || is_sure && !core.is_sure();
+        if core.raft.role() == Role::PreCandidate && comes_first && is_heard {
             core.raft.withdraw_candidacy();
         }
     }
@@ -189,24 +200,13 @@ impl Election {
         }
     }
 
-    /// Sends `body` to every other node that has, or should have, a replica of the shard, at most
-    /// once in an election timeout.
+    /// Sends `body` to all the others, at most once in an election timeout.
     fn call_if_due(&mut self, core: &Core, cx: &mut Context, body: PeerBody) {
         if cx.now.mono_us < self.call_at_us {
             return;
         }
         self.call_at_us = cx.now.mono_us + core.settings.election_timeout_us;
-        let members = core.committed.members.all().map(ReplicaId::node);
-        let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
-        nodes.sort_unstable();
-        nodes.dedup();
-        for node in nodes.into_iter().filter(|&node| node != core.id.node()) {
-            cx.out.to_peers.push(PeerMessage {
-                from: core.id,
-                to: Recipient::Node(node),
-                body: body.clone(),
-            });
-        }
+        core.tell_all(cx, body);
     }
 
     /// How many others should campaign before us. A node that cannot work comes after all that can.

@@ -147,6 +147,8 @@ pub enum Milestone {
         /// The last index of its log.
         last_index: Index,
     },
+    /// The leader is asking for votes, so that a replica that has restarted can take part again.
+    CampaigningForRestarted,
     /// It has won.
     Elected {
         /// The last index of its log.
@@ -154,7 +156,7 @@ pub enum Milestone {
     },
     /// A transferee leads. It needs no election and no recovery, so [`Milestone::Serving`] is next.
     HandoffAccepted,
-    /// A majority of witnesses have listed their records.
+    /// Enough witnesses have listed their records.
     Listed {
         /// How many of those the log lacks.
         records: usize,
@@ -341,6 +343,8 @@ pub struct Status {
     pub leader: Option<ReplicaId>,
     /// False while it is joining, or is a learner.
     pub is_voter: bool,
+    /// It has restarted, and does not count towards a majority until a later term has let it in.
+    pub is_doubted: bool,
     /// It votes, and its log ends short of what its leader last said was committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.
@@ -357,6 +361,8 @@ pub struct Status {
     pub is_whole: bool,
     /// The shard's voters, as far as it knows.
     pub voters: Vec<ReplicaId>,
+    /// The old voters, while it is in a joint configuration.
+    pub outgoing: Vec<ReplicaId>,
     /// The shard's learners, as far as it knows.
     pub learners: Vec<ReplicaId>,
     /// The last entry in its log, on disk or not.

@@ -7,9 +7,12 @@
 //! them to the store.
 //!
 //! [`raft`] owns raft-rs, and lists our departures from Raft. The lead moves by an [`election`] or
-//! a [`handoff`]. [`io`] is the contract with the host, which is the server or the simulator.
+//! a [`handoff`]. After a restart its disk may be an old copy, so it has no [`standing`] until a
+//! [`roll_call`] lets it back in. [`io`] is the contract with the host, which is the server or
+//! the simulator.
 
 mod applying;
+mod ballots;
 mod election;
 mod feed;
 mod handoff;
@@ -18,29 +21,36 @@ mod leader;
 mod peers;
 pub mod raft;
 mod retention;
+mod roll_call;
 mod saving;
 mod snapshot;
+mod standing;
 mod vote_piggyback;
 mod witness;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::CommandRef;
 
 use self::applying::Applier;
+use self::ballots::Tally;
+pub use self::ballots::answer_for_lost;
 use self::election::Election;
 use self::handoff::Handoff;
 pub use self::io::*;
 use self::leader::Leader;
 use self::raft::{Log, Raft, Role};
 use self::retention::Retention;
+use self::roll_call::RollCall;
 use self::saving::Saves;
+use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
 use crate::codec;
 use crate::entry::Marker;
-use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId, ShardId, Term};
+use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::message::{
     ClientBody, PeerBody, PeerMessage, Recipient, Request, ToClient, ToReplica, View,
 };
@@ -57,6 +67,8 @@ pub struct Replica {
     /// [`LeaderEpoch`] gets a new one.
     leader: Option<Leader>,
     election: Election,
+    tally: Tally,
+    roll_call: RollCall,
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
     saves: Saves,
@@ -73,6 +85,9 @@ struct Core {
     shard: ShardId,
     settings: ReplicaSettings,
     raft: Raft,
+    standing: Standing,
+    /// The nodes whose replicas were mute when last heard. They are up, but of no use to a leader.
+    mute_peers: BTreeSet<NodeId>,
     /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
@@ -95,6 +110,23 @@ impl Core {
         cx.out.to_peers.push(PeerMessage { from: self.id, to: Recipient::Replica(to), body });
     }
 
+    /// Sends `body` to every other node that has, or should have, a replica of the shard.
+    fn tell_all(&self, cx: &mut Context, body: PeerBody) {
+        let members = self.committed.members.all().map(ReplicaId::node);
+        let mut nodes: Vec<_> = members.chain(cx.surroundings.owners.iter().copied()).collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|&node| node != self.id.node()) {
+            let to = Recipient::Node(node);
+            cx.out.to_peers.push(PeerMessage { from: self.id, to, body: body.clone() });
+        }
+    }
+
+    /// Whether it has forgotten nothing that matters, even if it started on an old disk.
+    fn is_sure(&self) -> bool {
+        self.standing.is_sure(&self.committed)
+    }
+
     fn report(&self, cx: &mut Context, milestone: Milestone) {
         cx.out.tasks.push(Task::Report(self.term(), milestone));
     }
@@ -115,8 +147,9 @@ impl Core {
 }
 
 impl Replica {
-    /// Starts as a follower, from what the host found on disk. `seed` is the replica's only source
-    /// of randomness.
+    /// Starts as a follower, from what the host found on disk, which is doubted unless the host
+    /// calls [`Replica::trust`]. `seed` is the replica's only source of randomness, and must differ
+    /// from that of every earlier run.
     pub fn open(
         id: ReplicaId,
         shard: ShardId,
@@ -134,11 +167,18 @@ impl Replica {
         let raft = Raft::open(id, &settings, log)?;
         let witness = Witness::open(saved.records, &committed, &settings, now)?;
         let tokens = Tokens::new(saved.tokens, &committed.tokens);
+        let mut standing = Standing::new(seed);
+        // A minority of one region is none, so its disks are promised to be current.
+        if settings.regions == 1 || broken(Break::TrustEveryDisk) {
+            standing.trust();
+        }
         let core = Core {
             id,
             shard,
             settings,
             raft,
+            standing,
+            mute_peers: BTreeSet::new(),
             committed,
             witness,
             tokens,
@@ -147,6 +187,8 @@ impl Replica {
         };
         Ok(Replica {
             election: Election::new(seed, now),
+            tally: Tally::default(),
+            roll_call: RollCall::default(),
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             saves: Saves::new(core.term()),
@@ -156,6 +198,12 @@ impl Replica {
             leader: None,
             core,
         })
+    }
+
+    /// The disk is no old copy: this process has drawn the replica's id or the disk's, or the
+    /// operator says so.
+    pub fn trust(&mut self) {
+        self.core.standing.trust();
     }
 
     /// This replica's Raft id.
@@ -214,6 +262,8 @@ impl Replica {
                 Some(leader) => leader.handle_read(core, cx, read, view),
                 None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }),
             },
+            // It may have forgotten a later term.
+            ToReplica::Probe { .. } if !core.is_sure() && !broken(Break::DoubtedConfirmsReads) => {}
             ToReplica::Probe { ticket } => {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
             }
@@ -243,6 +293,12 @@ impl Replica {
         if !core.committed.is_new(id) {
             return;
         }
+        // Each term's records must come from one run, which is sure. A term that has no leader yet
+        // may turn out to be the one that welcomes our next run, whose disk may lack the record.
+        let is_led = core.standing.led_term == term || broken(Break::RecordWithoutLeader);
+        if !(core.is_sure() && is_led || broken(Break::DoubtedRecords)) {
+            return;
+        }
         let is_hasty =
             broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
         match core.witness.record(term, id, request.keys(), bytes) {
@@ -264,6 +320,7 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context) {
         self.core.cache_bytes = cx.surroundings.cache_bytes;
         self.election.tick(&mut self.core, cx);
+        self.send_ballots(None);
         self.follow_raft_role(cx);
         if self.leader.as_ref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now)) {
             self.yield_to_transferee(cx);
@@ -275,6 +332,7 @@ impl Replica {
             self.core.report(cx, Milestone::Resigned);
             self.core.raft.step_down();
         }
+        self.tick_roll_call(cx);
         self.offer_orphans(cx);
         self.tick_retention(cx);
     }
@@ -322,6 +380,7 @@ impl Replica {
         }
         // Applying entries may make the leader log more, so this goes on until Raft has no work.
         loop {
+            self.roll_call.welcome_if_due(&self.core, cx);
             if let Some(leader) = &mut self.leader {
                 leader.flush(&mut self.core, cx);
             }
@@ -344,8 +403,10 @@ impl Replica {
             term: core.term(),
             leader: core.known_leader(),
             is_voter: core.raft.is_voter(),
+            is_doubted: !core.is_sure(),
             is_behind: core.raft.is_voter() && core.raft.last_index() < self.leader_commit,
             voters: core.committed.members.voters.clone(),
+            outgoing: core.committed.members.outgoing.clone(),
             learners: core.committed.members.learners.clone(),
             last_index: core.raft.last_index(),
             committed: core.committed.index,

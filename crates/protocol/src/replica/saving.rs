@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use super::raft::{Entry, Message, MessageType, Raft, Ready, Role};
-use super::{Context, Core, Replica, Save, Task, vote_piggyback};
+use super::{Context, Core, Replica, Save, Task};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, RequestId, Term};
 use crate::message::{ClientBody, PeerBody};
@@ -175,10 +175,7 @@ impl Replica {
             if Raft::may_precede_sync(&message, self.saves.synced_term) {
                 send(core, cx, to_peer(message));
             } else {
-                let (to, question) =
-                    (ReplicaId(message.to), vote_piggyback::early_question(core, &message));
                 self.saves.unsaved.push(to_peer(message));
-                question.into_iter().for_each(|question| self.saves.send_when_synced(to, question));
             }
         }
         if let Some((term, index)) = matched

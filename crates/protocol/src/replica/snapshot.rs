@@ -21,6 +21,9 @@ impl Replica {
         tokens: SavedTokens,
     ) -> bool {
         let Ok(state) = codec::decode::<State>(&state) else { return false };
+        if self.core.standing.is_mute() {
+            return false;
+        }
         // What earlier steps committed belongs to the old cells, so its tasks must come before the
         // one that replaces them.
         self.flush(cx);

@@ -29,8 +29,9 @@ pub struct VotePiggyback {
 pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
     let of_term = core.committed.barrier_term;
     let is_certain = request.log_term == of_term || broken(Break::AskEarlyForCommittedBarrier);
+    let (term, boot) = (request.term, core.standing.boot);
     (request.msg_type == MessageType::MsgRequestVote && is_certain && !broken(Break::SkipBarrier))
-        .then_some(PeerBody::ListRecords { term: request.term, of_term, after: None })
+        .then_some(PeerBody::ListRecords { term, boot, of_term, after: None })
 }
 
 impl VotePiggyback {

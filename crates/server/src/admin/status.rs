@@ -371,8 +371,9 @@ impl ShardStatus {
             map.node(id.node()).map_or(format!("node {}", id.node()), |node| node.name.clone())
         };
         let voter = |&replica: &ReplicaId| {
-            let running =
-                replicas.iter().find(|other| other.id == replica && other.status.is_voter);
+            let running = replicas
+                .iter()
+                .find(|it| it.id == replica && it.status.is_voter && !it.status.is_doubted);
             VoterStatus {
                 node: name(replica),
                 replica,

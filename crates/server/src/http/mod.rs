@@ -164,5 +164,7 @@ fn why_not_ready(server: &Server) -> Option<String> {
     let replicas = server.shards.statuses();
     let is_led = replicas.iter().any(|replica| replica.status.leader.is_some());
     let has_shards = map.shards_of(server.id).next().is_some();
-    (has_shards && !is_led).then(|| "none of this node's shards has a leader".into())
+    let why =
+        node_state.waiting_for.as_deref().unwrap_or("none of this node's shards has a leader");
+    (has_shards && !is_led).then(|| why.into())
 }

@@ -73,9 +73,13 @@ impl Driver {
                         let problem = clock_problem(self.server.shards.clock().error_ms());
                         problem.inspect(|problem| tracing::warn!("this node {problem}"));
                     }
-                    self.node
-                        .waiting_for(now_us)
-                        .inspect(|why| tracing::warn!("not running yet: {why}"));
+                    match self.node.waiting_for(now_us) {
+                        Some(why) if self.node.phase() == Phase::Running => {
+                            tracing::warn!("waiting: {why}")
+                        }
+                        Some(why) => tracing::warn!("not running yet: {why}"),
+                        None => {}
+                    }
                 }
                 self.publish();
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
@@ -112,7 +116,7 @@ impl Driver {
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
             Event::Bootstrap(answer) => _ = answer.try_send(self.node.request_bootstrap(now_us)),
             Event::TrustDisk(answer) => {
-                let was_waiting = self.node.trust_disk();
+                let was_waiting = self.node.trust_disk(&mut self.actions);
                 if was_waiting {
                     tracing::warn!(
                         "the operator says that this disk is current; it waits for no more peers"
@@ -145,12 +149,13 @@ impl Driver {
             Action::SaveInBackground(record) => self.node_file.save_in_background(record),
             Action::Run => {
                 self.publish();
-                self.server.shards.open_saved()?;
+                self.server.shards.open_saved(self.node.is_disk_current())?;
                 tracing::info!(replicas = self.server.disk.replicas().len(), "running");
             }
+            Action::TrustReplicas => self.server.shards.trust_replicas(),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
-                self.server.shards.bootstrap(replicas)?;
+                self.server.shards.bootstrap(replicas, self.node.is_disk_current())?;
             }
             Action::Join(shard) => {
                 if let Some(replica) = self.server.shards.join(shard)? {
@@ -168,10 +173,13 @@ impl Driver {
     }
 
     fn holdings(&self, statuses: &[ReplicaStatus]) -> Vec<Holding> {
-        let is_voter =
-            |id| statuses.iter().any(|replica| replica.id == id && replica.status.is_voter);
-        let replicas = self.server.disk.replicas().into_iter();
-        replicas.map(|(shard, id)| Holding { shard, is_voter: is_voter(id) }).collect()
+        let holding = |(shard, id)| {
+            let status = statuses.iter().find(|it| it.id == id && it.shard == shard);
+            let status = status.map(|replica| &replica.status);
+            let is_voter = status.is_some_and(|status| status.is_voter);
+            Holding { shard, is_voter, is_doubted: status.is_none_or(|status| status.is_doubted) }
+        };
+        self.server.disk.replicas().into_iter().map(holding).collect()
     }
 
     /// True if it did.

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use onetrip_gateway::{Gateway, serve_while_starting};
-use onetrip_protocol::node::{Node, NodeSettings};
+use onetrip_protocol::node::{DiskId, Node, NodeSettings};
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -163,7 +163,8 @@ async fn start_node(
         endpoint.set_map(&map, config.nodes.len());
         node.handle_map(0, map, &mut actions);
     }
-    let shards = start_shards(&config, &resources, &disk, &endpoint, fail_stop.clone());
+    let shards =
+        start_shards(&config, &resources, &disk, node.boot().disk, &endpoint, fail_stop.clone());
     let (events, waiting_events) = mpsc::sync_channel(MOST_WAITING_EVENTS);
     let server = Arc::new(Server::new(config, resources, disk, endpoint, shards, events));
 
@@ -244,12 +245,14 @@ fn start_shards(
     config: &Config,
     resources: &Resources,
     disk: &Arc<Disk>,
+    disk_id: DiskId,
     endpoint: &Endpoint,
     fail_stop: Arc<FailStop>,
 ) -> Arc<Shards> {
     let settings = ShardsSettings {
         node: endpoint.identity().node,
         region: config.region(),
+        disk: disk_id,
         shards: config.shards(),
         workers: resources.workers,
         own_shards: resources.own_shards,

@@ -23,6 +23,8 @@ pub enum Event {
     ClusterInfo(Arc<ClusterInfo>),
     ClientConnected(ClientId),
     HungUp(NodeId),
+    /// The operator says that the disk is no old copy.
+    Trust,
     RequestDigest {
         shard: ShardId,
         id: u64,

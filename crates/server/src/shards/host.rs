@@ -7,6 +7,7 @@ use std::time::Duration;
 use onetrip_client::Clock;
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
+use onetrip_protocol::node::DiskId;
 use onetrip_protocol::settings::ReplicaSettings;
 use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, Frame};
@@ -30,6 +31,8 @@ use crate::serve::heap;
 pub struct ShardsSettings {
     pub node: NodeId,
     pub region: Region,
+    /// The id of the node's present disk.
+    pub disk: DiskId,
     pub shards: u16,
     pub workers: usize,
     /// About how many of the shards this node has.

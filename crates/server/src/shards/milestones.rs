@@ -11,6 +11,9 @@ pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
         Milestone::Campaigning { last_index } => {
             info!(shard, term, last_index, "campaigning")
         }
+        Milestone::CampaigningForRestarted => {
+            info!(shard, term, "campaigning, to let a restarted replica in")
+        }
         Milestone::Elected { last_index } => info!(shard, term, last_index, "elected"),
         Milestone::HandoffAccepted => info!(shard, term, "taking over"),
         Milestone::Listed { records, missing } => {

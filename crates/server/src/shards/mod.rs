@@ -138,19 +138,20 @@ impl Shards {
         &self.host.clock
     }
 
-    /// Starts every replica on the disk. Call it once, before making any. Blocks.
+    /// Starts every replica on the disk. Call it once, before making any. They are doubted unless
+    /// the disk `is_current`. Blocks.
     ///
     /// None starts until all have read their logs back, on every core. The first ones would
     /// otherwise take the disk and the cores for their backlogs, and leave the last ones, and the
     /// node's heartbeats, waiting far longer.
-    pub fn open_saved(&self) -> Result<(), StorageError> {
+    pub fn open_saved(&self, is_current: bool) -> Result<(), StorageError> {
         self.host.disk.prefetch();
         let saved = self.host.disk.replicas();
         let threads =
             thread::available_parallelism().map_or(1, usize::from).max(self.host.threads());
         let loaded: Vec<_> = thread::scope(|scope| {
             let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
-                share.iter().map(|&(shard, _)| self.load(shard)).collect()
+                share.iter().map(|&(shard, _)| self.load(shard, is_current)).collect()
             };
             let shares = saved.chunks(saved.len().div_ceil(threads).max(1));
             let threads: Vec<_> =
@@ -170,19 +171,29 @@ impl Shards {
 
     /// Makes this node's first replicas of a new cluster, all in one log batch. Each shard comes
     /// with its voters by region. Shards that have a replica here are skipped. Blocks.
-    pub fn bootstrap(&self, shards: Vec<(ShardId, Vec<ReplicaId>)>) -> Result<(), StorageError> {
+    pub fn bootstrap(
+        &self,
+        shards: Vec<(ShardId, Vec<ReplicaId>)>,
+        is_current: bool,
+    ) -> Result<(), StorageError> {
         let bootstrap_node = |(shard, voters): (ShardId, Vec<ReplicaId>)| NewReplica {
             shard,
             id: voters[usize::from(self.host.settings.region)],
             state: Some(codec::encode(&State::initial(voters))),
         };
-        self.create(shards.into_iter().map(bootstrap_node).collect()).map(drop)
+        self.create(shards.into_iter().map(bootstrap_node).collect(), is_current).map(drop)
     }
 
     /// Makes an empty replica under a fresh id, unless the shard has one here. Blocks.
     pub fn join(&self, shard: ShardId) -> Result<Option<ReplicaId>, StorageError> {
-        let id = ReplicaId::new(self.host.settings.node, self.host.settings.region, rand::random());
-        Ok(self.create(vec![NewReplica { shard, id, state: None }])?.pop())
+        let ShardsSettings { node, region, disk, .. } = self.host.settings;
+        let id = ReplicaId::on_disk(node, region, disk, rand::random());
+        Ok(self.create(vec![NewReplica { shard, id, state: None }], true)?.pop())
+    }
+
+    /// The operator says that the disk is no old copy.
+    pub fn trust_replicas(&self) {
+        self.tell_all(|| Event::Trust);
     }
 
     /// `owners` is by shard, then by region.
@@ -279,26 +290,30 @@ impl Shards {
         Box::pin(snapshot::receive(self.host.clone(), from, stream))
     }
 
-    fn create(&self, mut replicas: Vec<NewReplica>) -> Result<Vec<ReplicaId>, StorageError> {
+    fn create(
+        &self,
+        mut replicas: Vec<NewReplica>,
+        is_trusted: bool,
+    ) -> Result<Vec<ReplicaId>, StorageError> {
         let _creating = self.creating.lock();
         let existing = self.host.disk.replicas();
         replicas.retain(|new| existing.iter().all(|&(shard, _)| shard != new.shard));
         if !replicas.is_empty() {
             self.host.disk.create(&replicas)?;
         }
-        replicas.iter().map(|new| self.open(new.shard).map(|()| new.id)).collect()
+        replicas.iter().map(|new| self.open(new.shard, is_trusted).map(|()| new.id)).collect()
     }
 
-    fn open(&self, shard: ShardId) -> Result<(), StorageError> {
-        self.load(shard).map(|event| self.host.inbox(shard).tell(event))
+    fn open(&self, shard: ShardId, is_trusted: bool) -> Result<(), StorageError> {
+        self.load(shard, is_trusted).map(|event| self.host.inbox(shard).tell(event))
     }
 
     /// Reads the replica back, and returns the event that starts it.
-    fn load(&self, shard: ShardId) -> Result<Event, StorageError> {
+    fn load(&self, shard: ShardId, is_trusted: bool) -> Result<Event, StorageError> {
         let host = &self.host;
         let found = host.disk.load(shard)?.expect("only its worker removes a replica");
         let settings = host.settings.replica.clone();
-        let replica = Replica::open(
+        let mut replica = Replica::open(
             found.id,
             shard,
             settings,
@@ -308,6 +323,9 @@ impl Shards {
             host.now(),
         )
         .map_err(|damaged| StorageError::Corrupt(format!("shard {shard}: {damaged}")))?;
+        if is_trusted {
+            replica.trust();
+        }
         Ok(Event::Open { shard, replica: Box::new(replica), cells: found.cells })
     }
 

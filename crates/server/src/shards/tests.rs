@@ -68,6 +68,7 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
     let settings = ShardsSettings {
         node,
         region,
+        disk: 0,
         shards,
         workers: 1,
         own_shards: shards.into(),
@@ -84,7 +85,7 @@ fn create_replica(shards: &Shards, shard: ShardId, nodes: NodeId) {
     let owners = vec![(0..nodes).collect(); shards.host.settings.shards.into()];
     shards.set_surroundings(Geography::default(), owners, Arc::default());
     let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
-    shards.bootstrap(vec![(shard, voters.collect())]).unwrap();
+    shards.bootstrap(vec![(shard, voters.collect())], true).unwrap();
 }
 
 fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {

@@ -11,8 +11,8 @@ use std::time::Instant;
 use onetrip_commands::Executor;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
-use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::Surroundings;
+use onetrip_protocol::message::{ClientBody, PeerMessage, Recipient, ToClient, ToReplica};
+use onetrip_protocol::replica::{Surroundings, answer_for_lost};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
 
@@ -171,6 +171,11 @@ impl Worker {
                     hosted.step(&mut step, |replica, cx| replica.handle_hang_up(cx, node));
                 }
             }
+            Event::Trust => {
+                for hosted in self.replicas.iter_mut().flatten() {
+                    hosted.step(&mut step, |replica, _| replica.trust());
+                }
+            }
             Event::RequestDigest { shard, id } => {
                 if let Some(hosted) = of_shard(&mut self.replicas, shard) {
                     hosted.request_digest(&mut step, id);
@@ -217,9 +222,14 @@ impl Worker {
         }
         let mut step = Step { host: &self.host, now: self.now, executor };
         for (shard, bytes) in arrival.frame.slices_for(Addressee::Node) {
-            let Some(hosted) = of_shard(&mut self.replicas, shard) else { continue };
+            let hosted = of_shard(&mut self.replicas, shard);
+            // A frame may hold messages for other workers too.
+            if hosted.is_none() && self.host.worker_of(shard) != self.number {
+                continue;
+            }
             let handled = match arrival.source {
                 Source::Client(client) => {
+                    let Some(hosted) = hosted else { continue };
                     codec::decode::<ToReplica<&[u8]>>(bytes).ok().map(|message| {
                         hosted.step(&mut step, |replica, cx| {
                             replica.handle_client(cx, client, message)
@@ -230,7 +240,13 @@ impl Worker {
                     .ok()
                     .filter(|message| message.from.node() == node)
                     .map(|message| {
-                        hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))
+                        if hosted.as_ref().is_none_or(|it| message.to != Recipient::Replica(it.id))
+                            && let Some(answer) = answer_for_lost(self.host.settings.disk, &message)
+                        {
+                            self.outgoing.send_to_peer(shard, &answer);
+                        } else if let Some(hosted) = hosted {
+                            hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))
+                        }
                     }),
             };
             if handled.is_none() {

@@ -209,6 +209,7 @@ impl<'a> Stage<'a> {
             "destroy" => world.destroy(node),
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
+            "restore-unseen" => world.roll_back_unseen(node, self.backups.remove(&node)?),
             "replace" | "move-back" => {
                 let drained =
                     world.map.nodes.iter().find(|node| node.state == MemberState::Draining);
@@ -285,6 +286,7 @@ impl<'a> Stage<'a> {
             let role = match status {
                 _ if status.serving => "leads",
                 _ if status.is_leader => "leads but does not serve",
+                _ if status.is_doubted => "is doubted",
                 _ if status.is_voter => "votes",
                 _ => "learns",
             };

@@ -26,6 +26,7 @@ use crate::dice::Dice;
 
 /// Ticks between two looks at which replicas the node should create.
 const HOLDINGS_EVERY: u64 = 4;
+const KEPT_COPIES: usize = 10;
 
 pub enum Local {
     Tick,
@@ -39,8 +40,12 @@ pub struct Machine {
     pub region: Region,
     pub clock: Clock,
     pub disk: Disk,
-    /// The disk is an old copy, so the node is right to give it up.
+    /// The disk is an old copy and has yet to catch up, so the node is right to give it up.
     pub rolled_back: bool,
+    /// The highest LSN that peers may know of a disk that was rolled back.
+    pub lost_lsn: u64,
+    /// If set, the disk as it was before its last few syncs, and before some older ones.
+    pub copies: Option<Vec<Disk>>,
     /// It will never start again.
     pub destroyed: bool,
     pub process: Option<Process>,
@@ -80,6 +85,8 @@ impl Machine {
             clock,
             disk: Disk::default(),
             rolled_back: false,
+            lost_lsn: 0,
+            copies: None,
             destroyed: false,
             process: None,
             life: 0,
@@ -211,6 +218,14 @@ impl Machine {
                 Local::Synced(saves),
             );
         }
+        if let Some(copies) = &mut self.copies {
+            copies.push(self.disk.copy(None));
+            if copies.len() > KEPT_COPIES {
+                // The earlier a place, the more seldom it is taken, so that all ages occur.
+                let rarity = self.disk.lsn.trailing_zeros() as usize;
+                copies.remove((KEPT_COPIES - 2).saturating_sub(rarity));
+            }
+        }
         for (shard, number) in self.disk.sync(saves) {
             let at_us = self.report_at_us(env.now_us, &mut env.dice, env.weather.report_us);
             self.plan(
@@ -251,13 +266,19 @@ impl Machine {
         process.node.handle_clocks(self.clock.read(env.now_us));
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         if process.ticks % HOLDINGS_EVERY == 0 {
-            let holding = |(&shard, hosted): (&ShardId, &Hosted)| Holding {
-                shard,
-                is_voter: hosted.replica.status().is_voter,
+            let holding = |(&shard, hosted): (&ShardId, &Hosted)| {
+                let Status { is_voter, is_doubted, .. } = hosted.replica.status();
+                Holding { shard, is_voter, is_doubted }
             };
             let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
             self.take_sample(env);
+            let has_caught_up = |process: &Process| {
+                process.node.phase() == Phase::Running
+                    && holdings.iter().all(|holding| !holding.is_doubted)
+                    && lsn > self.lost_lsn
+            };
+            self.rolled_back &= !self.process.as_ref().is_some_and(has_caught_up);
         }
         // The operator's `onetrip bootstrap`, which runs until the cluster serves.
         if !env.has_had_leader && usize::from(self.id) + 1 == env.setup.bootstrap_nodes.len() {
@@ -346,6 +367,9 @@ impl Machine {
                     self.disk.heard.clone_from(&process.heard);
                 }
                 Action::Run => self.run(env),
+                Action::TrustReplicas => {
+                    process.replicas.values_mut().for_each(|hosted| hosted.replica.trust())
+                }
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];
@@ -353,14 +377,15 @@ impl Machine {
                         contents
                             .write(STATE_CELL.into(), Some(codec::encode(&State::initial(voters))));
                         self.disk.create(shard, id, contents);
-                        self.open(env, shard);
+                        self.open(env, shard, false);
                     }
                 }
                 Action::Join(shard) => {
                     env.coverage.count(Stat::Joins);
-                    let id = ReplicaId::new(self.id, self.region, env.dice.bits());
+                    let disk = process.node.boot().disk;
+                    let id = ReplicaId::on_disk(self.id, self.region, disk, env.dice.bits());
                     self.disk.create(shard, id, Contents::default());
-                    self.open(env, shard);
+                    self.open(env, shard, true);
                 }
                 Action::SetAside(why) | Action::Refuse(why) => self.give_up_disk(env, &why),
             }
@@ -374,7 +399,7 @@ impl Machine {
         env.note(format_args!("n{} runs", self.id));
         self.look_around(env.now_us);
         for shard in self.disk.replicas.keys().copied().collect::<Vec<_>>() {
-            self.open(env, shard);
+            self.open(env, shard, false);
         }
         for gateway in 0..env.setup.gateways.len() {
             env.send(Host::Node(self.id), Host::Gateway(gateway), Message::Connect);
@@ -389,7 +414,7 @@ impl Machine {
             env.notices.push(Notice::Broken(Promise::SoundDisksStay.broken(detail)));
         }
         self.exit(env);
-        self.disk = Disk::default();
+        (self.disk, self.lost_lsn) = (Disk::default(), 0);
     }
 
     pub(super) fn stop_diverged(&mut self, env: &mut Env, shard: ShardId, index: u64) {

@@ -5,7 +5,9 @@ use std::fmt;
 use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
-use onetrip_protocol::message::{ClientBody, PeerBody, PeerMessage, Request, ToClient, ToReplica};
+use onetrip_protocol::message::{
+    Ballot, ClientBody, PeerBody, PeerMessage, Request, ToClient, ToReplica,
+};
 use onetrip_protocol::node::Heartbeat;
 use onetrip_protocol::replica::raft::MessageType;
 use onetrip_protocol::shard_message::ShardBody;
@@ -86,12 +88,13 @@ macro_rules! kinds {
 }
 
 kinds! {
-    NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp
+    NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp Call Welcome
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
     Connect Execute Record Read Probe AskView AskDate AskAge
     Executed ReadValue Recorded Matched Committed Probed View Full Date Age
     Forward Ended Check Working
+    PreVoted RealVote RealVoted
 }
 
 impl Message {
@@ -107,12 +110,26 @@ impl Message {
         }
     }
 
+    /// The narrower kind that it has besides, if it is a `Vote` or a `Voted`.
+    pub fn ballot_kind(&self) -> Option<Kind> {
+        let Message::Peer(_, PeerMessage { body: PeerBody::Ballot(ballot), .. }) = self else {
+            return None;
+        };
+        match ballot.raft.msg_type {
+            MessageType::MsgRequestPreVoteResponse => Some(Kind::PreVoted),
+            MessageType::MsgRequestVote => Some(Kind::RealVote),
+            MessageType::MsgRequestVoteResponse => Some(Kind::RealVoted),
+            _ => None,
+        }
+    }
+
     /// A write to the leader counts as `Execute`, even if it also asks for a record.
     pub fn kind(&self) -> Kind {
         match self {
             Message::Heartbeat(..) => Kind::NodeHeartbeat,
             Message::Peer(_, message) => match &message.body {
-                PeerBody::Raft(raft) => match raft.msg_type {
+                PeerBody::Raft(raft) | PeerBody::Ballot(Ballot { raft, .. }) => match raft.msg_type
+                {
                     MessageType::MsgAppend => Kind::Append,
                     MessageType::MsgAppendResponse => Kind::Appended,
                     MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Kind::Vote,
@@ -120,6 +137,9 @@ impl Message {
                     | MessageType::MsgRequestVoteResponse => Kind::Voted,
                     _ => Kind::Heartbeat,
                 },
+                PeerBody::Lost { .. } => Kind::Voted,
+                PeerBody::Call { .. } => Kind::Call,
+                PeerBody::Welcome { .. } => Kind::Welcome,
                 PeerBody::KeepLog { .. } => Kind::Heartbeat,
                 PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,
                 PeerBody::ListRecords { .. } => Kind::ListRecords,
@@ -190,6 +210,12 @@ impl fmt::Display for Message {
                     raft.entries.len(),
                     raft.commit
                 )
+            }
+            Message::Peer(shard, PeerMessage { body: PeerBody::Ballot(ballot), to, .. }) => {
+                let Ballot { raft, is_sure, .. } = ballot;
+                let rejected = if raft.reject { " rejected" } else { "" };
+                write!(f, "s{shard} {to:?} {:?}{rejected} term={}", raft.msg_type, raft.term)?;
+                write!(f, " index={} sure={is_sure}", raft.index)
             }
             Message::Peer(
                 shard,

@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
 use onetrip_protocol::entry::Marker;
-use onetrip_protocol::ids::{NodeId, Region, Regions, ShardId};
+use onetrip_protocol::ids::{NodeId, Region, Regions, ReplicaId, ShardId, majority};
 use onetrip_protocol::node::{ClusterMap, MapChange, Phase};
 use onetrip_protocol::replica::Status;
 
@@ -216,7 +216,17 @@ impl<'a> World<'a> {
         });
         let machine = &mut self.machines[usize::from(node)];
         machine.rolled_back = copy.is_some();
+        machine.lost_lsn = copy.as_ref().map_or(0, |_| machine.lost_lsn.max(machine.disk.lsn));
         machine.disk = copy.unwrap_or_default();
+    }
+
+    /// The same with an old copy that no peer can recognise, as if it lacked only its last fsync.
+    pub fn roll_back_unseen(&mut self, node: NodeId, mut copy: Disk) {
+        self.crash(node);
+        self.env.coverage.count(Stat::RollBacksUnseen);
+        let machine = &mut self.machines[usize::from(node)];
+        copy.lsn = machine.disk.lsn;
+        (machine.disk, machine.rolled_back) = (copy, true);
     }
 
     /// The node never starts again.
@@ -229,13 +239,37 @@ impl<'a> World<'a> {
     pub fn trust_disk(&mut self, node: NodeId) {
         self.env.coverage.count(Stat::DisksTrusted);
         self.machines[usize::from(node)]
-            .drive_node(&mut self.env, |node, _, _| _ = node.trust_disk());
+            .drive_node(&mut self.env, |node, _, out| _ = node.trust_disk(out));
     }
 
-    /// True if that node is in the one wait that is promised: it is starting, a node of another
-    /// region is gone for good, and one of its shards has no majority of running voters in the
-    /// other regions.
+    /// True if that node is in the one wait that is promised, before it runs or after.
     pub fn waits_for_the_dead(&self, node: NodeId) -> bool {
+        self.starts_without_the_dead(node)
+            || (0..self.env.setup.shards).any(|shard| self.is_doubted_without_the_dead(node, shard))
+    }
+
+    /// Its replica is doubted, a voter's node is gone for good, and no majority of the voters, or
+    /// of the old ones in a joint configuration, is sure.
+    fn is_doubted_without_the_dead(&self, node: NodeId, shard: ShardId) -> bool {
+        let machine = |id: &ReplicaId| &self.machines[usize::from(id.node())];
+        let is_sure = |id: &&ReplicaId| {
+            machine(id).disk.replicas.get(&shard).is_some_and(|files| files.id == **id)
+                && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
+        };
+        let lacks_majority = |half: &[ReplicaId]| {
+            !half.is_empty() && half.iter().filter(is_sure).count() < majority(half.len())
+        };
+        let statuses = self.machines.iter().filter_map(|machine| machine.status(shard));
+        self.machines[usize::from(node)].status(shard).is_some_and(|status| status.is_doubted)
+            && statuses.max_by_key(|status| status.committed).is_some_and(|newest| {
+                newest.voters.iter().chain(&newest.outgoing).any(|id| machine(id).destroyed)
+                    && (lacks_majority(&newest.voters) || lacks_majority(&newest.outgoing))
+            })
+    }
+
+    /// It is starting, a node of another region is gone for good, and one of its shards has no
+    /// majority of running voters in the other regions.
+    fn starts_without_the_dead(&self, node: NodeId) -> bool {
         let machine = &self.machines[usize::from(node)];
         let Some(map) = machine.map() else { return false };
         let others = || {

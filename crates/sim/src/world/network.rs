@@ -138,11 +138,13 @@ impl Network {
 
     /// Hands the packet back unless a filter takes it.
     pub fn filter(&mut self, packet: Box<Packet>, kind: Kind) -> Option<Box<Packet>> {
+        let kinds = [Some(kind), packet.message.ballot_kind()];
         let matching = self.filters.iter_mut().find(|(_, filter, _)| {
             filter.from.contains(packet.from)
                 && filter.to.contains(packet.to)
                 && filter.only_shard.is_none_or(|shard| packet.message.shard() == Some(shard))
-                && (filter.kinds.is_empty() || filter.kinds.contains(&kind))
+                && (filter.kinds.is_empty()
+                    || kinds.iter().flatten().any(|it| filter.kinds.contains(it)))
         });
         let Some((_, filter, held)) = matching else { return Some(packet) };
         held.extend(filter.holds.then_some(*packet));

@@ -6,7 +6,6 @@ use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Formed, Heartbeat, Phase};
 use crate::node::peer::Peer;
-use crate::sabotage::{Break, broken};
 
 /// Between heartbeats while starting, when a lost one holds the node up.
 const STARTING_HEARTBEAT_US: u64 = 100_000;
@@ -43,7 +42,9 @@ impl Node {
             if let Some(dated) = heartbeat.dated {
                 self.dates.hear(from, dated, (echo.sent_us, echo.held_us), arrived_us);
             }
-            if let Opinion::Stale { seen } = echo.opinion {
+            if let Opinion::Stale { seen } = echo.opinion
+                && !self.has_made_up_for(seen)
+            {
                 let found = self.boot.lsn;
                 let why = format!(
                     "the disk is an old copy: its log is at {found}, but node {from} has seen it \
@@ -90,7 +91,7 @@ impl Node {
         if heartbeat.phase == Phase::Running && !matches!(opinion, Opinion::Stale { .. }) {
             self.marks_unsaved |= self.record.marks.note(from, boot, heartbeat.lsn);
         }
-        if self.phase != Phase::Unformed && !broken(Break::KeepMarksToOneself) {
+        if self.phase != Phase::Unformed {
             self.marks_unsaved |= self.record.marks.merge(&heartbeat.marks, self.settings.id);
         }
         let last = self.peers.insert(from, Peer::new(heartbeat, opinion, answers, arrived_us));

@@ -46,6 +46,8 @@ pub struct Node {
     own_health: NodeHealth,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
+    /// The shards whose local replicas are doubted.
+    doubted: Vec<ShardId>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -80,6 +82,7 @@ impl Node {
         });
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
+            doubted: settings.shards_on_disk.clone(),
             monitor: Monitor::new(settings.heartbeat_us),
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
@@ -252,6 +255,7 @@ impl Node {
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
+        self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;

@@ -36,10 +36,11 @@ impl Node {
         Bootstrap::Waiting(self.obstacle_to_bootstrap().unwrap_or("the nodes are agreeing".into()))
     }
 
-    /// Why the node is not running yet, for the operator.
+    /// Why the node or some of its replicas take no part yet, for the operator.
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
-            Phase::Running | Phase::Stopped => None,
+            Phase::Stopped => None,
+            Phase::Running => self.why_doubted(now_us),
             Phase::Checking => Some(self.why_unconfirmed()),
             Phase::Unformed => Some(self.sign_of_cluster(now_us).unwrap_or_else(|| {
                 let obstacle = self.obstacle_to_bootstrap().map(|why| format!(" Also, {why}"));

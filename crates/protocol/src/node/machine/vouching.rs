@@ -1,4 +1,5 @@
-//! Whom a starting node must hear before it believes that its disk is current.
+//! Whom a starting node must hear before it runs on its disk. This finds out nearly every old copy,
+//! so that it can be set aside. The rest are harmless: see `replica/standing.rs`.
 //!
 //! With `2f + 1` regions, whatever a replica has promised and others rely on is also held by the
 //! shard's voters in `f` other regions, and those know how far its log had got. The other `f` may
@@ -20,17 +21,51 @@ use std::collections::BTreeSet;
 use super::Node;
 use crate::ids::{NodeId, Region, Regions, ShardId};
 use crate::node::disks::Opinion;
-use crate::node::io::Phase;
+use crate::node::io::{Action, Phase};
 use crate::node::map::{ClusterMap, MemberState};
 use crate::node::peer::Peer;
-use crate::sabotage::{Break, broken};
 
 impl Node {
-    /// The operator knows that the disk is no old copy, so the node runs without the peers that it
-    /// waits for. A peer that knows better still stops it. False unless it was waiting.
-    pub fn trust_disk(&mut self) -> bool {
-        self.is_disk_trusted = self.phase == Phase::Checking;
-        self.is_disk_trusted
+    /// The operator knows that the disk is no old copy, so the node and its replicas do without the
+    /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
+    pub fn trust_disk(&mut self, out: &mut Vec<Action>) -> bool {
+        let has_doubted = self.phase == Phase::Running && !self.doubted.is_empty();
+        if has_doubted {
+            out.push(Action::TrustReplicas);
+        }
+        let was_waiting = self.phase == Phase::Checking || has_doubted;
+        self.is_disk_trusted |= was_waiting;
+        was_waiting
+    }
+
+    /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
+    pub fn is_disk_current(&self) -> bool {
+        self.fresh || self.is_disk_trusted
+    }
+
+    /// Whether the disk has done no harm and can do none, though it once was `seen` further on than
+    /// it started. Its region no longer counts as faulty then, so it must not be given up. The peer
+    /// that objects will soon hear from the others that the log has passed its mark.
+    pub(super) fn has_made_up_for(&self, seen: u64) -> bool {
+        self.phase == Phase::Running
+            && !self.is_disk_trusted
+            && self.doubted.is_empty()
+            && self.lsn > seen
+    }
+
+    pub(super) fn why_doubted(&self, now_us: u64) -> Option<String> {
+        let count = Some(self.doubted.len()).filter(|&count| count > 0)?;
+        let why = format!(
+            "{count} of its replicas have restarted, and take part only after an election by a \
+             majority that has not, or by every region"
+        );
+        Some(match self.names(|id, _| !self.is_up(id, now_us) && self.may_vote(id)) {
+            None => why,
+            Some(names) => format!(
+                "{why}. If this lasts, the missing nodes are gone, and this disk was not restored \
+                 from a copy, run `onetrip trust-disks`; no answer from: {names}"
+            ),
+        })
     }
 
     /// Keeps on the disk which shards it is a voter of, for the peers that start beside it.
@@ -80,14 +115,13 @@ impl Node {
         }
         let others =
             || Regions::all(self.regions()).iter().filter(|&region| region != self.settings.region);
-        let needed = self.regions() / 2 + usize::from(!broken(Break::TooFewVouch));
+        let needed = self.regions() / 2 + 1;
         let mut awaited = Regions::NONE;
         for shard in shards {
             let vouching = |counts: &dyn Fn(&Peer) -> bool| -> Regions {
                 others().filter(|&region| self.vouches(map, region, shard, counts)).collect()
             };
-            let running =
-                vouching(&|peer| peer.phase == Phase::Running || broken(Break::StartingPeersVouch));
+            let running = vouching(&|peer| peer.phase == Phase::Running);
             if running.len() < needed {
                 // Shards move, so unless its voter has answered, any node of a region may be the
                 // one that knows.
@@ -133,12 +167,15 @@ impl Node {
                 && nodes().any(|node| sound_voter(node.id).is_some())
     }
 
-    /// It is silent, and may be a voter. An added node becomes one only by the consent of a
-    /// majority, which has then heard it run, and which passes that on with its answers.
     fn is_missed(&self, node: NodeId) -> bool {
-        let is_bootstrap_node =
-            usize::from(node) < self.settings.bootstrap_config.bootstrap_nodes.len();
-        !self.has_answered(node) && (is_bootstrap_node || self.record.marks.has_run(node))
+        !self.has_answered(node) && self.may_vote(node)
+    }
+
+    /// An added node becomes a voter only by the consent of a majority, which has then heard it
+    /// run, and which passes that on with its answers.
+    fn may_vote(&self, node: NodeId) -> bool {
+        usize::from(node) < self.settings.bootstrap_config.bootstrap_nodes.len()
+            || self.record.marks.has_run(node)
     }
 
     /// Whether a node that has run, and is not being removed, has yet to answer.

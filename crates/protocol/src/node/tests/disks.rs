@@ -51,7 +51,7 @@ fn a_sound_disk_runs_once_a_majority_of_the_regions_without_its_own_vouches() {
         assert!(!world.accepts(last, world.hosts[last].disk.clone()));
         let why = world.node(last).waiting_for(world.now_us).unwrap();
         assert!(why.contains("from: n0") && why.ends_with(&format!("n{may_be_down}")), "{why}");
-        world.step(last, |node, _, _| assert!(node.trust_disk()));
+        world.step(last, |node, _, out| assert!(node.trust_disk(out)));
         world.run_ms(10);
         assert!(world.hosts[last].has_run);
     }
@@ -81,7 +81,9 @@ fn four_regions_that_restart_together_wait_for_the_fifth_or_the_operator() {
         assert!(back().all(|id| !world.hosts[id].has_run));
         assert!(world.node(1).waiting_for(world.now_us).unwrap().ends_with("from: n0, n5"));
         match is_trusted {
-            true => back().for_each(|id| world.step(id, |node, _, _| assert!(node.trust_disk()))),
+            true => {
+                back().for_each(|id| world.step(id, |node, _, out| assert!(node.trust_disk(out))))
+            }
             false => [0, 5].into_iter().for_each(|id| world.start(id)),
         }
         world.run_ms(1000);
@@ -212,7 +214,7 @@ fn a_node_that_was_away_does_not_vouch_for_its_whole_region() {
     world.in_flight.clear();
     for id in [0, 1, 3] {
         world.start(id);
-        world.step(id, |node, _, _| _ = node.trust_disk());
+        world.step(id, |node, _, out| _ = node.trust_disk(out));
     }
     world.run_ms(2000);
     assert!(!world.accepts(2, copy));
@@ -272,7 +274,7 @@ fn a_late_objection_stops_a_node_that_is_already_running() {
     world.in_flight.clear();
     world.start(1);
     assert!(!world.accepts(2, copy), "node 1 was down for the write, so its word is not enough");
-    world.step(2, |node, _, _| _ = node.trust_disk());
+    world.step(2, |node, _, out| _ = node.trust_disk(out));
     world.run_ms(10);
     assert!(world.hosts[2].has_run);
     world.start(0);
@@ -299,4 +301,23 @@ fn idle_nodes_save_nothing() {
     let before = saves(&world);
     world.run_ms(30_000);
     assert_eq!(saves(&world), before);
+}
+
+#[test]
+fn a_late_objection_spares_a_node_whose_replicas_have_caught_up() {
+    for is_doubted in [false, true] {
+        let mut world = World::running(5, 1, 1);
+        (0..3).for_each(|id| world.cut.extend([(4, id), (3, id)]));
+        let mut copy = world.copy_then_write(4);
+        copy.holdings.iter_mut().for_each(|holding| holding.is_doubted = is_doubted);
+        world.kill(3);
+        world.cut.clear();
+        assert!(world.accepts(4, copy), "only node 3 knows better");
+        world.hosts[4].disk.lsn += 2;
+        world.cut = (0..3).map(|id| (id, 3)).collect();
+        world.run_ms(500);
+        world.start(3);
+        world.run_ms(500);
+        assert_eq!(world.hosts[4].disk.has_lost_data, is_doubted);
+    }
 }

@@ -162,6 +162,7 @@ impl World {
                     (host.disk.record, host.saves) = (Some(record), host.saves + 1)
                 }
                 Action::Run => host.has_run = true,
+                Action::TrustReplicas => {}
                 Action::Bootstrap(replicas) => {
                     host.disk.lsn += 1;
                     for (shard, voters) in replicas {
@@ -170,12 +171,16 @@ impl World {
                             self.bootstrapped.insert((shard, own)),
                             "{own:?} was created twice"
                         );
-                        host.disk.holdings.push(Holding { shard, is_voter: true });
+                        host.disk.holdings.push(Holding {
+                            shard,
+                            is_voter: true,
+                            is_doubted: false,
+                        });
                     }
                 }
                 Action::Join(shard) => {
                     host.disk.lsn += 1;
-                    host.disk.holdings.push(Holding { shard, is_voter: false });
+                    host.disk.holdings.push(Holding { shard, is_voter: false, is_doubted: false });
                 }
                 Action::SetAside(_) => {
                     self.restart_with(id, Disk { has_lost_data: true, ..Disk::default() })

@@ -14,6 +14,7 @@
 //! | [`maintenance`] | Background work: expiry, idle sessions, and records whose client died |
 //! | [`pipeline`] | A request's way from arrival to reply. Start with [`pipeline::write`] |
 //! | [`transactions`] | What the leaders of several shards do together |
+//! | [`new_term`] | Picks the moment to campaign again, for a replica that has restarted |
 //! | [`phase`] | How far this leader has got: recovering, replaying, serving or handed off |
 //! | [`recovery`] | Finds and replays the writes that completed on the fast path alone |
 //! | [`handoff`] | Passes the lead to another replica without an election |
@@ -27,6 +28,7 @@
 mod handoff;
 mod maintenance;
 mod membership;
+mod new_term;
 mod parked;
 mod phase;
 mod pipeline;
@@ -44,6 +46,7 @@ use std::sync::Arc;
 use self::handoff::OutgoingHandoff;
 use self::maintenance::{Maintenance, orphans};
 use self::membership::Membership;
+use self::new_term::NewTerm;
 use self::parked::{Blocker, Work, Write};
 use self::phase::Phase;
 use self::pipeline::{Pipeline, Throttles};
@@ -72,6 +75,8 @@ pub struct Leader {
     sender: Sender,
     membership: Membership,
     rebalancer: Rebalancer,
+    /// Set once a member has restarted in this term.
+    new_term: Option<NewTerm>,
     /// When we last looked, the members, the witnesses and the leader were all where they belong.
     is_settled: bool,
     /// At the last tick, every voter was in its place and at work.
@@ -116,6 +121,7 @@ impl Leader {
             sender: Sender::default(),
             membership: Membership::new(core),
             rebalancer: Rebalancer::default(),
+            new_term: None,
             is_settled: false,
             voters_are_fit: false,
             knows_date: cx.now.knows_date(),
@@ -178,10 +184,10 @@ impl Leader {
         body: PeerBody,
     ) {
         match (body, &mut self.phase) {
-            (PeerBody::RecordIds { term, after, ids, more }, Phase::Recovering(recovery))
+            (PeerBody::RecordIds { term, page, .. }, Phase::Recovering(recovery))
                 if term == core.term() =>
             {
-                recovery.handle_list(core, cx, self.shard.tail.state(), from, after, (ids, more));
+                recovery.handle_list(core, cx, self.shard.tail.state(), from, page);
             }
             (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
                 recovery.handle_bodies(core, cx, requests);
@@ -359,6 +365,17 @@ impl Leader {
         self.phase.handoff().is_none() && self.rebalancer.must_resign(core, cx, &self.followers)
     }
 
+    /// A member has restarted, and can take part again only in a later term.
+    pub fn ask_for_new_term(&mut self, now: Now) {
+        self.new_term.get_or_insert(NewTerm::new(now));
+    }
+
+    /// Whether to campaign for that term now.
+    pub fn prepare_new_term(&mut self, core: &mut Core, cx: &Context) -> bool {
+        let Leader { new_term, phase, shard, .. } = self;
+        new_term.as_mut().is_some_and(|it| it.prepare(core, cx.now, phase, &mut shard.tail))
+    }
+
     /// The requests that have yet to run, as their clients sent them, for the transferee to run.
     pub fn into_unserved(self) -> impl Iterator<Item = (ClientId, ToReplica)> {
         let view = self.view().version;
@@ -370,9 +387,10 @@ impl Leader {
     pub fn describe(&self, core: &Core, status: &mut Status) {
         status.is_leader = true;
         status.serving = self.phase.is_serving(core);
-        status.settled = status.serving && self.is_settled && status.learners.is_empty();
+        let is_steady = status.serving && self.new_term.is_none();
+        status.settled = is_steady && self.is_settled && status.learners.is_empty();
         status.needed = self.membership.needed(core);
-        status.is_whole = status.serving && self.voters_are_fit && status.needed == status.voters;
+        status.is_whole = is_steady && self.voters_are_fit && status.needed == status.voters;
         status.unordered_writes = self.shard.tail.unordered_writes();
         status.cache_bytes = self.shard.tail.cache_bytes();
         let hot_key = self.shard.conflicts.hot_key().and_then(|key| key.user_name());

@@ -113,6 +113,7 @@ impl Host {
         let saved = Saved { state: Some(codec::encode(&state)), ..Saved::default() };
         let (settings, log) = (ReplicaSettings::new(5), Box::new(Disk::default()));
         let mut core = Replica::open(voter(0), 0, settings, saved, log, 0, at(0)).unwrap().core;
+        core.standing.trust();
         let streaming: Vec<_> = state.members.all().map(|id| (id, state.index)).collect();
         core.raft.accept_handoff(TERM, state.index, &streaming);
         let owners = voters.iter().map(|id| id.node()).collect();

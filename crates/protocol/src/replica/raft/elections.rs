@@ -5,7 +5,7 @@
 //! leader's message, during which it refuses its votes to others (4.2.3).
 
 use super::{EntryId, MAX_TIMEOUTS, Message, MessageType, Raft, Role};
-use crate::ids::ReplicaId;
+use crate::ids::{ReplicaId, Term};
 use crate::sabotage::{Break, broken};
 
 impl Raft {
@@ -63,6 +63,51 @@ impl Raft {
         self.node.campaign().expect("campaigning has no errors");
     }
 
+    /// Steps down and campaigns for the next term at once, as a transferee does in Raft (thesis,
+    /// 3.10). It asks for no pre-votes, and voters do not wait for our lease to end.
+    pub fn campaign_as_leader(&mut self) {
+        assert!(self.may_campaign_as_leader());
+        self.step_down();
+        let order = self.message_from(ReplicaId(self.node.raft.id), MessageType::MsgTimeoutNow);
+        self.node.raft.step(order).expect("campaigning has no errors");
+    }
+
+    /// False while a committed change of members may be unapplied, since raft-rs then refuses.
+    pub fn may_campaign_as_leader(&self) -> bool {
+        self.may_change_members() || self.node.raft.raft_log.applied == self.commit_index()
+    }
+
+    /// Becomes a follower in `term`, if that is later than ours, as any message of that term would
+    /// have us do (thesis, 3.3).
+    pub fn enter_term(&mut self, term: Term) {
+        if term > self.term() {
+            self.node.raft.become_follower(term, raft_rs::INVALID_ID);
+        }
+    }
+
+    /// Whether `message` is a vote or a pre-vote, or asks for one.
+    pub fn is_ballot(message: &Message) -> bool {
+        matches!(
+            message.msg_type,
+            MessageType::MsgRequestPreVote
+                | MessageType::MsgRequestPreVoteResponse
+                | MessageType::MsgRequestVote
+                | MessageType::MsgRequestVoteResponse
+        )
+    }
+
+    /// Takes such messages out of those that wait for the next [`Ready`](super::Ready). They must
+    /// not be sent before that is synced.
+    ///
+    /// In Raft every vote counts alike (thesis, 3.4). Ours travel with what is known of their
+    /// senders' disks, and [the caller](crate::replica::ballots) decides when they suffice.
+    pub fn take_ballots(&mut self) -> Vec<Message> {
+        let waiting = &mut self.node.raft.msgs;
+        let mut ballots: Vec<_> = waiting.extract_if(.., |it| Raft::is_ballot(it)).collect();
+        ballots.iter_mut().for_each(|ballot| self.add_log_end(ballot));
+        ballots
+    }
+
     /// Whether a candidate whose log ends as `request` says must be refused our vote for it.
     pub fn has_longer_log_than(&self, request: &Message) -> bool {
         request.term >= self.term()
@@ -73,7 +118,7 @@ impl Raft {
     ///
     /// Raft's votes say only yes or no (thesis, figure 3.1). The vote leaves once all that we have
     /// appended is synced, so it promises as much as the answer to an append would.
-    pub(super) fn add_log_end(&self, message: &mut Message) {
+    fn add_log_end(&self, message: &mut Message) {
         if message.msg_type == MessageType::MsgRequestVoteResponse && message.term == self.term() {
             let log = &self.node.raft.raft_log;
             (message.index, message.log_term) = (log.last_index(), log.last_term());

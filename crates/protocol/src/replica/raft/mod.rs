@@ -22,6 +22,8 @@
 //!   pre-candidate takes the commit index from one.
 //! - [`Raft::screen`]: In Raft, disks forget nothing (3.8). Here a replica stops if a leader's
 //!   message shows that one did.
+//! - [`Raft::take_ballots`], [`Raft::enter_term`]: In Raft, a restarted replica counts at once
+//!   (3.8). Here it is doubted until a later term has welcomed it.
 //! - [`Raft::install_snapshot`]: In Raft, the leader sends a snapshot in messages (5.1). Here the
 //!   hosts stream it, and Raft learns only its position.
 //!
@@ -35,6 +37,8 @@
 //!   pre-candidates withdraws.
 //! - [`Raft::campaign_alone`]: In Raft, a campaign follows a timeout (3.4). Here a shard's only
 //!   voter does not wait.
+//! - [`Raft::campaign_as_leader`]: In Raft, a leader never campaigns (3.4). Here it does, to
+//!   welcome a restarted replica.
 //! - [`Raft::waive_first_quorum_check`]: In Raft, a leader must hear a majority in each timeout
 //!   (6.2). Here a new one gets two.
 //! - [`Raft::step_down`]: In Raft, a leader stays while a majority answers (6.2). Here it also

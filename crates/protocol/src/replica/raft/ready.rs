@@ -32,7 +32,7 @@ impl Raft {
             return None;
         }
         let mut raw = self.node.ready();
-        let mut ready = Ready {
+        let ready = Ready {
             number: raw.number(),
             must_sync: raw.must_sync(),
             snapshot: (!raw.snapshot().is_empty()).then(|| raw.snapshot().get_metadata().index),
@@ -42,7 +42,6 @@ impl Raft {
             committed: raw.take_committed_entries(),
         };
         self.log_mut().append(&ready.entries);
-        ready.send_when_synced.iter_mut().for_each(|message| self.add_log_end(message));
         self.node.advance_append_async(raw);
         Some(ready)
     }

@@ -59,7 +59,9 @@ impl Ability {
 pub fn has_quorum(core: &Core, cx: &Context, from: Region) -> bool {
     let reached = reached_from(core, cx, from);
     let counts = |id: &&ReplicaId| {
-        reached.contains(id.region()) && cx.surroundings.health.can_work(id.node())
+        reached.contains(id.region())
+            && cx.surroundings.health.can_work(id.node())
+            && !core.mute_peers.contains(&id.node())
     };
     core.committed.members.voters.iter().filter(counts).count() >= majority(core.settings.regions)
 }

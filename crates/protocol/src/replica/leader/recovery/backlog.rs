@@ -48,6 +48,8 @@ impl Bodies {
 pub struct Backlog {
     bounds: Bounds,
     bodies: Bodies,
+    /// How many of the regions that did not list a request may have held it all the same.
+    pub forgetful: usize,
     /// Each with every region that holds it or was silent. Nothing runs until all have moved to
     /// `waiting`.
     unindexed: BTreeMap<RequestId, Regions>,
@@ -68,10 +70,16 @@ struct Waiting {
 
 impl Backlog {
     /// A backlog of these requests, each with the regions that may hold it.
-    pub fn new(may_hold: BTreeMap<RequestId, Regions>, bodies: Bodies, bounds: Bounds) -> Backlog {
+    pub fn new(
+        may_hold: BTreeMap<RequestId, Regions>,
+        forgetful: usize,
+        bodies: Bodies,
+        bounds: Bounds,
+    ) -> Backlog {
         Backlog {
             bounds,
             bodies,
+            forgetful,
             unindexed: may_hold,
             waiting: BTreeMap::new(),
             by_key: HashMap::default(),

@@ -4,6 +4,10 @@
 //! barrier. No later term opened the fast path, or its barrier would have been committed and so be
 //! in this log.
 //!
+//! A majority's lists suffice only if their witnesses are [sure](crate::replica::standing).
+//! Otherwise we wait for everybody's, of which any minority may have forgotten a request. It then
+//! counts as held by those who list it and by any minority more, as if those had been silent.
+//!
 //! The witnesses first send the ids of their records, which are small. Most of those are in our log
 //! or our own witness already, so only the rest have their bodies fetched.
 
@@ -15,7 +19,7 @@ use super::backlog::{Backlog, Bodies};
 use crate::bounds::Bounds;
 use crate::codec;
 use crate::ids::{Now, Region, Regions, ReplicaId, RequestId, majority};
-use crate::message::PeerBody;
+use crate::message::{PeerBody, RecordPage};
 use crate::replica::leader::shard::HomeSet;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
@@ -29,6 +33,10 @@ pub struct Recovery {
     holders: BTreeMap<RequestId, Regions>,
     /// The voters whose whole list we have.
     answered: Regions,
+    /// Those that were not sure when they sent some page of their list.
+    doubted: Regions,
+    /// How many of those in `answered` may have forgotten a request. Zero until the listing ends.
+    forgetful: usize,
     /// By region: the last id of its list so far.
     listed_to: Vec<Option<RequestId>>,
     /// They outlast a restart of the listing.
@@ -69,6 +77,8 @@ impl Recovery {
             voters: witnesses_to_ask(core, state),
             holders: BTreeMap::new(),
             answered: Regions::NONE,
+            doubted: Regions::NONE,
+            forgetful: 0,
             listed_to: Vec::new(),
             bodies: Bodies { of_term, ..Bodies::default() },
             step: Step::Listing,
@@ -93,6 +103,7 @@ impl Recovery {
         }
         Backlog::new(
             std::mem::take(&mut self.holders),
+            self.forgetful,
             std::mem::take(&mut self.bodies),
             core.settings.bounds,
         )
@@ -100,51 +111,55 @@ impl Recovery {
 
     fn restart(&mut self, core: &Core, cx: &mut Context, state: &State) {
         self.holders.clear();
-        (self.answered, self.step) = (Regions::NONE, Step::Listing);
+        (self.answered, self.doubted, self.step) = (Regions::NONE, Regions::NONE, Step::Listing);
         self.listed_to = vec![None; self.voters.len()];
-        self.ask_for_lists(core, cx);
-        let (ids, _) = core.witness.list(self.bodies.of_term, None, usize::MAX);
-        self.handle_list(core, cx, state, core.id, None, (ids, false));
+        self.ask_for_lists(core, cx, state);
     }
 
-    fn ask_for_lists(&mut self, core: &Core, cx: &mut Context) {
-        for &voter in
-            self.voters.iter().filter(|&&v| v != core.id && !self.answered.contains(v.region()))
-        {
+    /// Doubted witnesses are asked again, since the operator may have trusted their disks.
+    fn ask_for_lists(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        let sure = self.answered.without(self.doubted);
+        for &voter in self.voters.iter().filter(|&&v| v != core.id && !sure.contains(v.region())) {
             self.ask_for_list(core, cx, voter);
         }
         self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us / 2;
+        if !sure.contains(core.id.region()) {
+            let (ids, _) = core.witness.list(self.bodies.of_term, None, usize::MAX);
+            let page = RecordPage { after: None, ids, more: false, is_sure: core.is_sure() };
+            self.handle_list(core, cx, state, core.id, page);
+        }
     }
 
     fn ask_for_list(&self, core: &Core, cx: &mut Context, voter: ReplicaId) {
         let after = self.listed_to[usize::from(voter.region())];
-        core.tell_peer(
-            cx,
-            voter,
-            PeerBody::ListRecords { term: core.term(), of_term: self.bodies.of_term, after },
-        );
+        let (term, boot, of_term) = (core.term(), core.standing.boot, self.bodies.of_term);
+        core.tell_peer(cx, voter, PeerBody::ListRecords { term, boot, of_term, after });
     }
 
-    /// Takes one page of a witness's list: the `ids` that come `after` one, and whether there are
-    /// `more`. With a majority's whole lists, it begins to fetch.
+    /// Takes one page of a witness's list. With enough whole lists, it begins to fetch.
     pub fn handle_list(
         &mut self,
         core: &Core,
         cx: &mut Context,
         state: &State,
         from: ReplicaId,
-        after: Option<RequestId>,
-        (ids, more): (Vec<RequestId>, bool),
+        RecordPage { after, ids, more, is_sure }: RecordPage,
     ) {
         let region = from.region();
+        let it = Regions::NONE.with(region);
         if self.step != Step::Listing
             || !self.voters.contains(&from)
-            || self.answered.contains(region)
             || self.listed_to[usize::from(region)] != after
+            || self.answered.contains(region) && !(is_sure && self.doubted.contains(region))
         {
             return;
         }
-        self.listed_to[usize::from(region)] = ids.last().copied();
+        if !is_sure && !broken(Break::BelieveDoubtedLists) {
+            self.doubted = self.doubted.union(it);
+        } else if after.is_none() {
+            (self.answered, self.doubted) = (self.answered.without(it), self.doubted.without(it));
+        }
+        self.listed_to[usize::from(region)] = ids.last().copied().filter(|_| more);
         for id in ids.into_iter().filter(|&id| state.is_new(id)) {
             let holders = self.holders.entry(id).or_default();
             *holders = holders.with(region);
@@ -153,25 +168,34 @@ impl Recovery {
             return self.ask_for_list(core, cx, from);
         }
         self.answered = self.answered.with(region);
-        if self.answered.len() >= majority(self.voters.len()) || broken(Break::RecoverFromMinority)
-        {
-            let answered = self.answered;
-            // Which quorum is a request's own only its body can tell, but it is not worth fetching
-            // if none is met.
-            let homes = (0..state.voters.len() as Region).map(Some).chain([None]);
-            let quorums: Vec<_> =
-                homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
-            let silent = Regions::all(state.voters.len()).without(answered);
-            self.holders.retain(|_, holders| {
-                holders.iter().any(|region| answered.contains(region))
-                    && (quorums.iter().any(|quorum| quorum.is_met_by(holders.union(silent)))
-                        || broken(Break::ReplayAnyRecord))
-            });
-            let missing =
-                self.holders.keys().filter(|&&id| self.bodies.get(core, id).is_none()).count();
-            core.report(cx, Milestone::Listed { records: self.holders.len(), missing });
-            self.fetch(core, cx);
+        let (sure, regions) = (self.answered.without(self.doubted), self.voters.len());
+        if sure.len() >= majority(regions) || broken(Break::RecoverFromMinority) {
+            (self.answered, self.forgetful) = (sure, 0);
+        } else if self.answered.len() == regions {
+            self.forgetful = if broken(Break::DoubtedListVetoes) { 0 } else { regions / 2 };
+        } else {
+            return;
         }
+        self.end_listing(core, cx, state);
+    }
+
+    fn end_listing(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        let (answered, forgetful) = (self.answered, self.forgetful);
+        // Which quorum is a request's own only its body can tell, but it is not worth fetching if
+        // none is met.
+        let homes = (0..state.voters.len() as Region).map(Some).chain([None]);
+        let quorums: Vec<_> =
+            homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
+        let silent = Regions::all(state.voters.len()).without(answered);
+        self.holders.retain(|_, holders| {
+            holders.iter().any(|region| answered.contains(region))
+                && (quorums.iter().any(|it| it.shortfall(holders.union(silent)) <= forgetful)
+                    || broken(Break::ReplayAnyRecord))
+        });
+        let missing =
+            self.holders.keys().filter(|&&id| self.bodies.get(core, id).is_none()).count();
+        core.report(cx, Milestone::Listed { records: self.holders.len(), missing });
+        self.fetch(core, cx);
     }
 
     /// Asks for the next round of missing bodies, each from its nearest holder.
@@ -233,7 +257,7 @@ impl Recovery {
     pub fn tick(&mut self, core: &Core, cx: &mut Context, state: &State) {
         match self.step {
             _ if cx.now.mono_us < self.retry_at_us => {}
-            Step::Listing => self.ask_for_lists(core, cx),
+            Step::Listing => self.ask_for_lists(core, cx, state),
             Step::Fetching { .. } if broken(Break::SkipMissingBody) => self.step = Step::Done,
             Step::Fetching { progressed: true, .. } => self.fetch(core, cx),
             // A holder may have died. Its record may be a completed write, so it cannot be skipped,

@@ -224,7 +224,8 @@ impl Replay {
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);
         let index = shard.tail.open_index(core);
-        let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold) {
+        let forgetful = self.backlog.forgetful;
+        let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold, forgetful) {
             // Had it completed, the log would have it before the gate was shut.
             true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
@@ -252,12 +253,18 @@ impl Replay {
     }
 }
 
-/// Whether the request is not logged yet, and the witnesses that it needed may all hold it.
-fn may_have_had_quorum(cx: &Context, tail: &Tail, request: &Request, may_hold: Regions) -> bool {
+/// Whether the request is not logged yet, and the witnesses that it needed may all have held it.
+fn may_have_had_quorum(
+    cx: &Context,
+    tail: &Tail,
+    request: &Request,
+    may_hold: Regions,
+    forgetful: usize,
+) -> bool {
     // No home has moved in this term, so this is the quorum at the end of the inherited log.
     let quorum = Tags::read(&request.command.keys, &tail.over(cx.store)).quorum(tail.state());
     tail.state().is_new(request.id)
-        && (quorum.is_met_by(may_hold) || broken(Break::ReplayAnyRecord))
+        && (quorum.shortfall(may_hold) <= forgetful || broken(Break::ReplayAnyRecord))
 }
 
 /// Whether a write that it follows was not replayed, in which case neither had completed.

@@ -2,7 +2,7 @@ use onetrip_commands::Reply;
 
 use crate::codec;
 use crate::ids::Region;
-use crate::message::{CommitRule, PeerBody, Request};
+use crate::message::{CommitRule, PeerBody, RecordPage, Request};
 use crate::replica::leader::Leader;
 use crate::replica::leader::testing::{Answer, Host, Leading, TERM, id, request, voter};
 
@@ -19,7 +19,8 @@ fn hear(shard: &mut Leading, from: Region, body: PeerBody) -> Vec<Answer> {
 
 fn list(held: &[&Request]) -> PeerBody {
     let ids = held.iter().map(|request| request.id).collect();
-    PeerBody::RecordIds { term: TERM, after: None, ids, more: false }
+    let page = RecordPage { after: None, ids, more: false, is_sure: true };
+    PeerBody::RecordIds { term: TERM, boot: 0, page }
 }
 
 fn bodies(held: &[&Request]) -> PeerBody {

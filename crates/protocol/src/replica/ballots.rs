@@ -1,0 +1,221 @@
+//! Asks for votes, gives them and counts them, when some voters may have old disks.
+//!
+//! Raft's majority is safe only if its voters remember. So a sure candidate needs a majority of
+//! [sure](super::standing) votes, and any other needs everybody's. Raft is shown no vote until they
+//! suffice. Pre-votes are counted alike, so that a candidate that cannot win disturbs nobody.
+//!
+//! A voter whose disk is gone would never answer, and a power cut that cost a disk would then stop
+//! the shard for good. So its node [says that it is lost](answer_for_lost), which counts towards
+//! everybody but is no vote.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::raft::{Message, MessageType, Role};
+use super::roll_call::Roll;
+use super::{Context, Core, Replica, vote_piggyback};
+use crate::ids::{ReplicaId, Term, majority};
+use crate::message::{Ballot, PeerBody, PeerMessage, Recipient, RecordPage};
+use crate::node::{BootId, DiskId};
+use crate::sabotage::{Break, broken};
+
+/// The answers to our last round of requests for votes or pre-votes.
+#[derive(Default)]
+pub struct Tally {
+    /// The term that is asked for.
+    term: Term,
+    is_pre_vote: bool,
+    roll: Roll,
+    /// Each with whether its sender was sure.
+    grants: BTreeMap<ReplicaId, (Message, bool)>,
+    lost: BTreeSet<ReplicaId>,
+}
+
+impl Tally {
+    /// Whether we are still waiting for answers to that round.
+    fn is_open(&self, core: &Core, term: Term, is_pre_vote: bool) -> bool {
+        let role = if is_pre_vote { Role::PreCandidate } else { Role::Candidate };
+        (self.term, self.is_pre_vote) == (term, is_pre_vote)
+            && core.raft.role() == role
+            && core.term() + Term::from(is_pre_vote) == term
+    }
+
+    fn has_sure_majority(&self, core: &Core) -> bool {
+        let is_sure = |id: &&ReplicaId| {
+            **id == core.id
+                || self
+                    .grants
+                    .get(id)
+                    .is_some_and(|&(_, is_sure)| is_sure || broken(Break::CountDoubtedVotes))
+        };
+        let members = &core.committed.members;
+        (core.is_sure() || broken(Break::DoubtedCandidateWins))
+            && [&members.voters, &members.outgoing].into_iter().all(|half| {
+                half.is_empty() || half.iter().filter(is_sure).count() >= majority(half.len())
+            })
+    }
+
+    fn has_everybody(&self, core: &Core) -> bool {
+        let members = &core.committed.members;
+        let has_answered = |id: &ReplicaId| {
+            *id == core.id || self.grants.contains_key(id) || self.lost.contains(id)
+        };
+        members.voters.iter().chain(&members.outgoing).all(has_answered)
+    }
+}
+
+/// What a node answers, in place of a replica that it does not run, if that replica was created on
+/// another disk than the node's `disk`.
+///
+/// A replica that has merely retired is not lost, and stays silent: the one that replaced it may be
+/// the only one that remembers.
+pub fn answer_for_lost(disk: DiskId, message: &PeerMessage) -> Option<PeerMessage> {
+    let Recipient::Replica(lost) = message.to else { return None };
+    let body = match message.body {
+        _ if lost.is_of_disk(disk) && !broken(Break::RetiredCountsAsLost) => return None,
+        PeerBody::Ballot(Ballot { ref raft, sender, .. }) if is_request(raft) => {
+            PeerBody::Lost { term: raft.term, is_pre_vote: is_pre_vote(raft), boot: sender }
+        }
+        PeerBody::ListRecords { term, after, boot, .. } => {
+            let page = RecordPage { after, ids: Vec::new(), more: false, is_sure: false };
+            PeerBody::RecordIds { term, boot, page }
+        }
+        _ => return None,
+    };
+    Some(PeerMessage { from: lost, to: Recipient::Replica(message.from), body })
+}
+
+fn is_request(message: &Message) -> bool {
+    matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
+}
+
+fn is_pre_vote(message: &Message) -> bool {
+    use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse};
+    matches!(message.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse)
+}
+
+impl Replica {
+    pub(super) fn handle_ballot(&mut self, cx: &mut Context, from: ReplicaId, ballot: Ballot) {
+        if !ballot.is_sure {
+            self.roll_call.note(from, ballot.sender);
+        }
+        let is_for_this_boot = ballot.receiver == Some(self.core.standing.boot);
+        if is_request(&ballot.raft) {
+            self.handle_request(cx, from, ballot, is_for_this_boot);
+        } else if is_for_this_boot || broken(Break::CountVotesForEarlierBoot) {
+            self.handle_vote(cx, ballot.raft, ballot.is_sure);
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        ballot: Ballot,
+        is_named: bool,
+    ) {
+        let Ballot { raft: request, sender, is_sure, .. } = ballot;
+        let core = &mut self.core;
+        // The entries count as our pre-vote, so they wait for our disk as our vote will. Otherwise,
+        // with our disk hung, the candidate would go ahead on them, never get our vote, and miss
+        // the entries of a voter that it does need.
+        if is_sure
+            && core.is_sure()
+            && let Some(append) = core.raft.offer_catch_up(&request, catch_up_bytes(core))
+        {
+            self.saves.send_when_synced(from, PeerBody::PreVoteCatchUp(append));
+            return self.election.note_pre_vote_granted(core, cx, from, is_sure);
+        }
+        if !is_pre_vote(&request) {
+            // A doubted vote counts only in a campaign that began after its sender's restart. And
+            // a doubted candidate may have won this very term before, with the vote that Raft would
+            // now repeat.
+            let is_repeat = request.term <= core.term() && !broken(Break::RepeatVoteForDoubted);
+            if !core.is_sure() && !is_named || !is_sure && is_repeat {
+                return;
+            }
+            if core.raft.has_longer_log_than(&request) {
+                self.election.note_shorter_candidate(core, cx);
+            }
+        }
+        if self.step_raft(cx, request) {
+            self.election.note_pre_vote_granted(&mut self.core, cx, from, is_sure);
+        }
+        self.send_ballots(Some(sender));
+    }
+
+    /// Takes a vote or a pre-vote, granted or not, that was meant for this run.
+    pub(super) fn handle_vote(&mut self, cx: &mut Context, vote: Message, is_sure: bool) {
+        // A doubted voter takes no entries until it is welcomed.
+        if is_sure && !is_pre_vote(&vote) {
+            self.vote_piggyback.note_vote(&self.core, &vote);
+        }
+        if vote.reject || self.core.raft.role() == Role::Leader {
+            self.step_raft(cx, vote);
+        } else if self.tally.is_open(&self.core, vote.term, is_pre_vote(&vote)) {
+            self.tally.grants.insert(ReplicaId(vote.from), (vote, is_sure));
+            self.count_votes(cx);
+        }
+    }
+
+    pub(super) fn handle_lost(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        term: Term,
+        is_pre_vote: bool,
+    ) {
+        if self.tally.is_open(&self.core, term, is_pre_vote) {
+            self.tally.lost.insert(from);
+            self.count_votes(cx);
+        }
+    }
+
+    /// Shows Raft the votes, if they suffice. It still wants a majority of real ones.
+    fn count_votes(&mut self, cx: &mut Context) {
+        let by_everybody = self.tally.has_everybody(&self.core);
+        if !by_everybody && !self.tally.has_sure_majority(&self.core) {
+            return;
+        }
+        let Tally { is_pre_vote, roll, grants, .. } = std::mem::take(&mut self.tally);
+        for (vote, _) in grants.into_values() {
+            if by_everybody && !is_pre_vote {
+                self.vote_piggyback.note_vote(&self.core, &vote);
+            }
+            self.core.raft.step(vote);
+        }
+        if self.core.raft.role() == Role::Leader {
+            self.roll_call.note_won(&mut self.core, roll, by_everybody);
+        }
+        self.vote_piggyback.skip_probes(&mut self.core);
+        self.follow_raft_role(cx);
+        self.send_ballots(None);
+    }
+
+    /// Sends the votes and the requests for votes that Raft has just made, once our own vote is on
+    /// disk. Call it after everything that can make any. `asker` is the boot that a vote answers.
+    pub(super) fn send_ballots(&mut self, asker: Option<BootId>) {
+        let core = &mut self.core;
+        let messages = core.raft.take_ballots();
+        if let Some(request) = messages.iter().rfind(|message| is_request(message)) {
+            let (term, is_pre_vote) = (request.term, is_pre_vote(request));
+            self.tally =
+                Tally { term, is_pre_vote, roll: self.roll_call.roll(), ..Tally::default() };
+        }
+        for raft in messages {
+            let to = ReplicaId(raft.to);
+            let named = self.tally.roll.get(&to.node()).copied();
+            let receiver = if is_request(&raft) { named } else { asker };
+            let question = vote_piggyback::early_question(core, &raft);
+            let ballot =
+                Ballot { raft, sender: core.standing.boot, is_sure: core.is_sure(), receiver };
+            self.saves.send_when_synced(to, PeerBody::Ballot(ballot));
+            question.into_iter().for_each(|question| self.saves.send_when_synced(to, question));
+        }
+    }
+}
+
+/// How far behind a candidate may be for us to catch it up. A dead leader had no more than this on
+/// its way to any follower.
+fn catch_up_bytes(core: &Core) -> usize {
+    core.settings.in_flight_bytes + 2 * core.settings.page_bytes()
+}
