@@ -28,6 +28,7 @@ pub struct NodeStatus {
     pub region: String,
     pub up: bool,
     pub state: String,
+    pub waiting_for: Option<String>,
     pub leads: u64,
     pub witness_records: u64,
 }

@@ -18,6 +18,7 @@ mod hostile;
 mod lab;
 mod load;
 mod membership;
+mod old_disks;
 mod owners;
 mod starting;
 mod tokens;

@@ -40,6 +40,22 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The file in which a node keeps how far it has seen its peers' logs get. It is saved in the
+/// background and promises nothing, so an earlier one stands for a node that was slow to save.
+pub struct Marks(PathBuf, Vec<u8>);
+
+impl Marks {
+    pub fn read(folder: &Path) -> Result<Marks> {
+        let path = folder.join("node");
+        fs::read(&path).map(|bytes| Marks(path, bytes)).context("cannot read a node file")
+    }
+
+    /// Its node must be stopped.
+    pub fn put_back(&self) -> Result<()> {
+        fs::write(&self.0, &self.1).context("cannot write a node file")
+    }
+}
+
 /// Damages one file, and says how. Large files are likelier to be hit, as on a real disk.
 pub fn corrupt(folder: &Path, rng: &mut StdRng) -> Result<String> {
     let sized = |path: PathBuf| Ok((fs::metadata(folder.join(&path))?.len(), path));

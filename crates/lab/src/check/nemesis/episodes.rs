@@ -36,6 +36,7 @@ pub enum Episode {
     Wipe,
     StallThenWipe,
     RollBack,
+    RollBackUnseen,
     Corrupt,
     Resize,
     Replace,
@@ -169,6 +170,7 @@ impl Episode {
             Episode::Wipe => nemesis.wipe(),
             Episode::StallThenWipe => nemesis.stall().and_then(|()| nemesis.wipe()),
             Episode::RollBack => nemesis.roll_back(),
+            Episode::RollBackUnseen => nemesis.roll_back_unseen(),
             Episode::Corrupt => nemesis.corrupt(),
             Episode::Resize => nemesis.resize(),
             Episode::Replace => nemesis.replace(),
@@ -269,7 +271,7 @@ impl Nemesis<'_> {
         self.apply(Fault::pause(names(&nodes)))?;
         nodes.iter().try_for_each(|node| disks::copy(&node.data, &copies.join(&node.name)))?;
         self.apply(Fault::resume(names(&nodes)))?;
-        // A copy can be told from the real disk only once peers have heard of later writes.
+        // By then peers have heard of later writes, and can tell the copy from the real disk.
         self.wait(2000..4000)?;
         if self.rng.random() {
             self.stall()?;
@@ -279,6 +281,32 @@ impl Nemesis<'_> {
         nodes.iter().try_for_each(|node| disks::copy(&copies.join(&node.name), &node.data))?;
         std::fs::remove_dir_all(copies)?;
         self.return_forgetful(&nodes)
+    }
+
+    /// Puts back copies of any age, down to a moment, of which no peer knows better. Either all
+    /// nodes lose power, or the copies are so recent that their nodes had no time to tell.
+    fn roll_back_unseen(&mut self) -> Result<()> {
+        let regions = self.pick_minority()?;
+        let (nodes, all) = (self.nodes_in(&regions)?, self.members_that_are(NodeState::Running)?);
+        let (copies, is_power_cut) = (self.lab.dir().join("old-disks"), self.rng.random_bool(0.6));
+        if self.rng.random() {
+            self.stall()?;
+        }
+        let marks: Vec<_> =
+            all.iter().map(|it| disks::Marks::read(&it.data)).collect::<Result<_>>()?;
+        self.apply(Fault::pause(names(&nodes)))?;
+        nodes.iter().try_for_each(|node| disks::copy(&node.data, &copies.join(&node.name)))?;
+        self.apply(Fault::resume(names(&nodes)))?;
+        let longest_ms = if is_power_cut && self.rng.random() { 3000 } else { 60 };
+        self.wait(0..longest_ms)?;
+        self.apply(Fault::kill(names(if is_power_cut { &all } else { &nodes })))?;
+        self.note("the old copies replace their disks".into());
+        if is_power_cut {
+            marks.iter().try_for_each(disks::Marks::put_back)?;
+        }
+        nodes.iter().try_for_each(|node| disks::copy(&copies.join(&node.name), &node.data))?;
+        std::fs::remove_dir_all(copies)?;
+        if is_power_cut { Ok(()) } else { self.return_forgetful(&nodes) }
     }
 
     fn corrupt(&mut self) -> Result<()> {

@@ -171,9 +171,9 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// A starting node may wait for a peer that never comes back, if no majority of the other
-    /// regions runs without that peer. That is the one wait that PROMISES.md allows, and only the
-    /// operator can end it.
+    /// A node that has restarted may wait for a peer that never comes back, if no majority of the
+    /// other regions takes part without that peer. That is the one wait that PROMISES.md allows,
+    /// and only the operator can end it.
     fn overrule_waits_for_the_dead(&mut self) -> Result<()> {
         if self.schedule.retired.is_empty() {
             return Ok(());
@@ -183,9 +183,12 @@ impl<'a> Nemesis<'a> {
         let waits_for_the_dead = |node: &&NodeStatus| {
             let others = || status.nodes.iter().filter(|other| other.region != node.region);
             let unsure = others()
-                .filter(|other| !["running", "slow", "stalled"].contains(&&*other.state))
+                .filter(|other| {
+                    other.waiting_for.is_some()
+                        || !["running", "slow", "stalled"].contains(&&*other.state)
+                })
                 .map(|other| &other.region);
-            node.state == "starting"
+            (node.state == "starting" || node.waiting_for.is_some() && !status.serving)
                 && others().any(|other| is_dead(&other))
                 && others().all(|other| other.up || is_dead(&other))
                 && unsure.collect::<BTreeSet<_>>().len() >= self.minority()

@@ -1,0 +1,90 @@
+//! Restarts after which nobody can tell whether a disk is an old copy.
+
+use onetrip_lab::check::health::Status;
+use onetrip_lab::check::nemesis::disks::{self, Marks};
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::harness::{TestCluster, eventually};
+use crate::membership::get;
+
+/// Three regions, led by us-east, and a wallet that is at home in us-west.
+fn with_wallet() -> TestCluster {
+    // An election would stop the fast path until a stall ends, so a slow machine must not cause
+    // one.
+    let cluster = TestCluster::with(|options| {
+        let options = options.set("leader_regions", "us-east").set("election_timeout_ms", 2000);
+        UpOptions { topology: Some("three-regions".into()), ..options }
+    });
+    cluster.wait_until("us-east leads", |status| {
+        status.leaders().iter().map(|it| &it.name).eq(["us-east-1"])
+    });
+    assert!(cluster.insist("us-west-1", &["ONCE", "1", "SET", "wallet", "100"]).is_ok());
+    cluster.wait_until("the wallet has its home", Status::is_idle);
+    cluster
+}
+
+/// Pays while the log is stalled, so that only us-east and us-west know of it. Then all lose power.
+fn pay_and_cut_power(cluster: &TestCluster) {
+    cluster.apply(Fault::StallLog);
+    let paid = cluster.client("us-west-1").call(&["DECRBY", "wallet", "30"]).unwrap();
+    assert_eq!(paid.int(), Some(70), "{paid}");
+    cluster.apply(Fault::kill(cluster.names()));
+    cluster.apply(Fault::Heal);
+}
+
+#[test]
+fn a_power_cut_and_an_old_disk_that_nobody_recognises_lose_no_write() {
+    let cluster = with_wallet();
+    let (data, copy) = (cluster.node("us-east-1").data, cluster.dir().join("copy"));
+    let marks = ["us-west-1", "eu-1"].map(|node| Marks::read(&cluster.node(node).data).unwrap());
+    cluster.apply(Fault::pause(["us-east-1"]));
+    disks::copy(&data, &copy).unwrap();
+    cluster.apply(Fault::resume(["us-east-1"]));
+    pay_and_cut_power(&cluster);
+
+    disks::copy(&copy, &data).unwrap();
+    marks.iter().for_each(|marks| marks.put_back().unwrap());
+    cluster.apply(Fault::start(cluster.names()));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
+    cluster.assert_settles();
+    assert!(!disks::take_set_aside(&data), "the copy was recognised, so this showed nothing");
+}
+
+#[test]
+fn a_power_cut_that_costs_a_disk_mends_itself() {
+    let cluster = with_wallet();
+    pay_and_cut_power(&cluster);
+    cluster.apply(Fault::wipe(["us-east-1"]));
+    cluster.apply(Fault::start(cluster.names()));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
+    cluster.assert_settles();
+}
+
+/// No leader gives up its term while the log is stalled, so the restarted node stays doubted.
+#[test]
+fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_trusted() {
+    let cluster = with_wallet();
+    let run = |args: &[&str]| {
+        let output = cluster.onetrip("us-east-1", args).unwrap();
+        (output.status.success(), String::from_utf8_lossy(&output.stdout).into_owned())
+    };
+    let why = "of its replicas have restarted";
+    cluster.apply(Fault::StallLog);
+    cluster.apply(Fault::kill(["eu-1"]));
+    cluster.apply(Fault::start(["eu-1"]));
+    eventually("status, /readyz and the log say what it waits for", || {
+        let log = std::fs::read_to_string(cluster.node("eu-1").log).ok()?;
+        let texts = [run(&["status"]).1, get(&cluster, "eu-1", "/readyz"), log];
+        texts.iter().all(|text| text.contains(why)).then_some(())
+    });
+    assert!(!run(&["status", "--wait", "1"]).0);
+
+    eventually("the operator's word reaches it", || {
+        run(&["trust-disks"]).1.ends_with(": eu-1\n").then_some(())
+    });
+    eventually("it waits no more", || {
+        get(&cluster, "eu-1", "/readyz").starts_with("HTTP/1.0 200").then_some(())
+    });
+    cluster.apply(Fault::Heal);
+    cluster.assert_settles();
+}
