@@ -20,9 +20,9 @@ judged for each shard, so a dead machine holds up only the nodes that share a sh
 
 ## The test
 
-The scenario `two_old_disks_from_before_the_others_left` reads a value that lacks an acknowledged
-write under the break `StartingPeersVouch`. The unit test
-`two_old_copies_wait_for_the_only_peer_that_knows_better` shows the same among nodes alone.
+The scenario `two_old_disks_from_before_the_others_left` lost an acknowledged write before this fix.
+The unit test `two_old_copies_wait_for_the_only_peer_that_knows_better` shows the same among nodes
+alone. Since [O2](O2-disk-a-moment-old-loses-a-write.md), such disks are harmless even if they run.
 
 Five tests asserted the unsafe restart. They now have the operator trust the disks, and check all
 that they checked before. `witnesses_remember_across_a_restart_of_every_node`,
