@@ -74,3 +74,15 @@ these rules.
 - **After a restart of all nodes, only the longest log can win,** by everybody's votes. A voter that
   is gone for good then needs the operator, even if its replacement runs.
 - Votes and lists have a new form, within `WIRE_VERSION` 11. A write costs two more comparisons.
+
+## The review
+
+A review read the rules against their argument, and ran further schedules and scenarios. It found
+[O160](O160-power-cut-and-a-cut-link-stop-a-shard.md),
+[O161](O161-replaced-replica-counts-as-lost.md) and [O162](O162-spared-node-is-refused-for-ever.md).
+
+One gap was only argued, and is open. A winner by everybody's votes welcomes at once, since every
+other candidate has given up. But "everybody" is its own configuration's voters, and in the middle
+of a replacement a candidate may be none of those. To do harm, that candidate must hold votes for a
+later term that old disks have forgotten, and its request to one more voter must be delayed until
+after their restart, the election and a commit.

@@ -20,7 +20,8 @@ It does not cover a shard that is given back to the very node that was replaced 
 since that owner still calls itself a voter. Awaiting every draining node closes this, and was
 tried. But a dead machine that is being replaced then holds up restarts until the operator has
 removed it, though all its shards have moved. An exact rule needs peers to say who their shards'
-voters are.
+voters are. Since [O2](O2-disk-a-moment-old-loses-a-write.md) this does no harm: the old disk runs,
+but the election waits for the true voter (scenario `shard_given_back_to_a_replaced_voter`).
 
 ## The test
 

@@ -207,8 +207,12 @@ breaks! {
     RepeatVoteForDoubted,
     /// A candidate counts the votes that an earlier run of it was given.
     CountVotesForEarlierBoot,
+    /// A mute candidate acknowledges the entries with which a voter has caught it up.
+    MuteConfirmsCatchUp,
     /// A node says that a replica is lost, though it has only retired.
     RetiredCountsAsLost,
+    /// A node says that a replica is lost, though it holds the one that has replaced it.
+    ReplacedCountsAsLost,
     /// A doubted replica confirms the term of a read.
     DoubtedConfirmsReads,
     /// A doubted witness records writes.

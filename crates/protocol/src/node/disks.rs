@@ -27,7 +27,7 @@ pub struct Boot {
     pub id: BootId,
     /// The disk that it runs on.
     pub disk: DiskId,
-    /// The log's LSN when the process started.
+    /// The log's LSN when the process started, or when it had made up for an old disk.
     pub lsn: u64,
 }
 

@@ -67,9 +67,22 @@ impl Tally {
 /// another disk than the node's `disk`.
 ///
 /// A replica that has merely retired is not lost, and stays silent: the one that replaced it may be
-/// the only one that remembers.
-pub fn answer_for_lost(disk: DiskId, message: &PeerMessage) -> Option<PeerMessage> {
+/// the only one that remembers. For the same reason, nobody answers for a lost one that has been
+/// replaced. The node's `present` replica of the shard may know of that, so a host that has yet to
+/// open it must not answer.
+pub fn answer_for_lost(
+    disk: DiskId,
+    present: Option<&Replica>,
+    message: &PeerMessage,
+) -> Option<PeerMessage> {
     let Recipient::Replica(lost) = message.to else { return None };
+    let is_replaced =
+        |it: &Replica| it.core.has_state() && !it.core.committed.members.contains(lost);
+    if present.is_some_and(|it| {
+        it.id() == lost || is_replaced(it) && !broken(Break::ReplacedCountsAsLost)
+    }) {
+        return None;
+    }
     let body = match message.body {
         _ if lost.is_of_disk(disk) && !broken(Break::RetiredCountsAsLost) => return None,
         PeerBody::Ballot(Ballot { ref raft, sender, .. }) if is_request(raft) => {
@@ -117,9 +130,9 @@ impl Replica {
         let core = &mut self.core;
         // The entries count as our pre-vote, so they wait for our disk as our vote will. Otherwise,
         // with our disk hung, the candidate would go ahead on them, never get our vote, and miss
-        // the entries of a voter that it does need.
-        if is_sure
-            && core.is_sure()
+        // the entries of a voter that it does need. A sure candidate would take them for a sure
+        // pre-vote. A doubted one needs them most, since the longest log may not reach everybody.
+        if (core.is_sure() || !is_sure)
             && let Some(append) = core.raft.offer_catch_up(&request, catch_up_bytes(core))
         {
             self.saves.send_when_synced(from, PeerBody::PreVoteCatchUp(append));

@@ -3,7 +3,8 @@
 //! Raft and CURP assume that a disk remembers. A copy that lacks only its last fsync cannot be told
 //! from the real thing, so every replica that is opened from a disk is doubted, in three stages:
 //!
-//! 1. It is *mute*. It votes and lists its records, marked as doubted, and does nothing else.
+//! 1. It is *mute*. It takes part in elections and lists its records, marked as doubted, and does
+//!    nothing else.
 //! 2. It is *welcomed* by the leader of a term that began after its restart ([`super::roll_call`]).
 //!    Every acknowledgement and record names its term, so that voids all that the earlier process
 //!    promised. Raft now treats it as any other follower.

@@ -99,6 +99,10 @@ impl HostedReplica {
         call(&mut self.replica, &mut cx)
     }
 
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
     /// Leaves the query unanswered if the replica has no state yet. The asker may have given up, so
     /// a failure to send the answer is ignored.
     pub fn answer_feed(&mut self, step: &mut Step, query: FeedQuery) {

@@ -11,7 +11,7 @@ use std::time::Instant;
 use onetrip_commands::Executor;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
-use onetrip_protocol::message::{ClientBody, PeerMessage, Recipient, ToClient, ToReplica};
+use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::{Surroundings, answer_for_lost};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
@@ -240,8 +240,12 @@ impl Worker {
                     .ok()
                     .filter(|message| message.from.node() == node)
                     .map(|message| {
-                        if hosted.as_ref().is_none_or(|it| message.to != Recipient::Replica(it.id))
-                            && let Some(answer) = answer_for_lost(self.host.settings.disk, &message)
+                        let present = hosted.as_ref().map(|hosted| hosted.replica());
+                        let is_on_disk =
+                            || self.host.disk.replicas().iter().any(|it| it.0 == shard);
+                        if let Some(answer) =
+                            answer_for_lost(self.host.settings.disk, present, &message)
+                            && (present.is_some() || !is_on_disk())
                         {
                             self.outgoing.send_to_peer(shard, &answer);
                         } else if let Some(hosted) = hosted {

@@ -42,15 +42,19 @@ impl Node {
             if let Some(dated) = heartbeat.dated {
                 self.dates.hear(from, dated, (echo.sent_us, echo.held_us), arrived_us);
             }
-            if let Opinion::Stale { seen } = echo.opinion
-                && !self.has_made_up_for(seen)
-            {
-                let found = self.boot.lsn;
-                let why = format!(
-                    "the disk is an old copy: its log is at {found}, but node {from} has seen it \
-                     at {seen}"
-                );
-                return self.stop(Action::SetAside(why), out);
+            match echo.opinion {
+                // Peers that object take no more notes of this run, so all may come to object. We
+                // therefore say what a restart would.
+                Opinion::Stale { seen } if self.has_made_up_for(seen) => self.boot.lsn = self.lsn,
+                Opinion::Stale { seen } => {
+                    let found = self.boot.lsn;
+                    let why = format!(
+                        "the disk is an old copy: its log is at {found}, but node {from} has seen \
+                         it at {seen}"
+                    );
+                    return self.stop(Action::SetAside(why), out);
+                }
+                Opinion::Vouch => {}
             }
             if region != self.settings.region
                 && let Some(rtt_us) =

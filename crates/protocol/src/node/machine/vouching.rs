@@ -44,8 +44,7 @@ impl Node {
     }
 
     /// Whether the disk has done no harm and can do none, though it once was `seen` further on than
-    /// it started. Its region no longer counts as faulty then, so it must not be given up. The peer
-    /// that objects will soon hear from the others that the log has passed its mark.
+    /// it started. Its region no longer counts as faulty then, so it must not be given up.
     pub(super) fn has_made_up_for(&self, seen: u64) -> bool {
         self.phase == Phase::Running
             && !self.is_disk_trusted

@@ -321,3 +321,24 @@ fn a_late_objection_spares_a_node_whose_replicas_have_caught_up() {
         assert_eq!(world.hosts[4].disk.has_lost_data, is_doubted);
     }
 }
+
+#[test]
+fn a_node_that_is_spared_is_not_refused_for_ever() {
+    let mut world = World::running(5, 1, 1);
+    (0..3).for_each(|id| world.cut.extend([(4, id), (3, id)]));
+    let copy = world.copy_then_write(4);
+    world.kill(3);
+    world.cut.clear();
+    assert!(world.accepts(4, copy), "only node 3 knows better");
+    world.run_ms(500);
+
+    // The others hear of node 3's mark before they hear that the log has passed it.
+    world.cut = (0..4).map(|id| (4, id)).collect();
+    world.hosts[4].disk.lsn += 2;
+    world.start(3);
+    world.run_ms(500);
+    world.cut.clear();
+    world.run_ms(5000);
+    assert!(!world.hosts[4].disk.has_lost_data);
+    assert!((0..4).all(|id| world.node(id).stale_peers().count() == 0));
+}

@@ -52,16 +52,21 @@ impl Raft {
     }
 
     /// Takes the entries of a voter's [offer](Raft::offer_catch_up), and returns the pre-vote that
-    /// it stands for. An offer that comes after the round of pre-votes is ignored.
+    /// it stands for. An offer that comes after the round of pre-votes is ignored. Unless it
+    /// `confirms` them, nobody hears that we have the entries.
     ///
     /// Raft would take the sender of an append for the leader, and stop campaigning (thesis, 3.4).
     /// The entries pass the usual consistency check. A pre-vote promises nothing (9.6), and the
     /// real vote still compares the logs.
-    pub fn accept_catch_up(&mut self, append: &Message) -> Option<Message> {
+    pub fn accept_catch_up(&mut self, append: &Message, confirms: bool) -> Option<Message> {
         if self.role() != Role::PreCandidate || append.term != self.term() {
             return None;
         }
+        let waiting = self.node.raft.msgs.len();
         self.node.raft.handle_append_entries(append);
+        if !confirms {
+            self.node.raft.msgs.truncate(waiting);
+        }
         let grant =
             self.message_from(ReplicaId(append.from), MessageType::MsgRequestPreVoteResponse);
         Some(Message { term: self.term() + 1, ..grant })

@@ -1,0 +1,34 @@
+# O160: after a power cut, one link that was down stopped a shard
+
+## How it showed
+
+All five nodes restarted while the link between two of them was down. If one of those two had the
+longest log, as a former leader often has, the shard had no leader for as long as the link stayed
+down. Before [O2](O2-disk-a-moment-old-loses-a-write.md) it served.
+
+## The cause
+
+Doubted replicas need everybody's vote, which only the longest log gets, and that one could not
+reach everybody. Doubted replicas neither offered nor took the entries with which a voter catches a
+candidate up.
+
+## The fix
+
+Any voter now catches a doubted candidate up, so one that reaches everybody can win. The entries are
+a prefix of their leader's log, whatever disk they come from. A mute replica does not acknowledge
+them, since it may have forgotten a later term, and accepts no handoff among them.
+
+Catching up keeps its limits: the two must be in the term in which the longer log ends, and the
+difference must be small and hold no change of members. Otherwise the shard still waits for the
+link, or for `onetrip trust-disks`.
+
+## The test
+
+The scenario `power_cut_mends_itself_across_a_cut_link`. The break `MuteConfirmsCatchUp` loses a
+write in `mute_candidate_confirms_no_entry`, and `AcceptHandoffAfterRestart` splits the log in
+`mute_candidate_accepts_no_handoff`. Another replica now wins at the end of
+`doubted_replicas_wait_for_the_operator`.
+
+## The cost
+
+None that we know of.

@@ -1,0 +1,27 @@
+# O161: a replica that had long been replaced still counted as lost
+
+## How it showed
+
+In the simulator, two of five nodes lost their disks and caught up, one after the other, while a
+third was cut off. The other two then came back on copies from before all that, which no peer could
+recognise. They and the third elected a leader of the old voters, and the logs split. Real peers
+would almost surely have recognised copies of that age.
+
+## The cause
+
+A node said that any replica of an earlier disk was lost, for ever. That counts towards everybody,
+even when the node's new replica is the very one that remembers.
+
+## The fix
+
+The node stays silent if its present replica of the shard knows that the lost one is no member, and
+while that replica has yet to be opened. A node whose shard has gone elsewhere has no such replica
+and still answers, so there the copy must be recognised.
+
+## The test
+
+The scenario `replaced_replica_is_not_lost`, with the break `ReplacedCountsAsLost`.
+
+## The cost
+
+None that we know of.
