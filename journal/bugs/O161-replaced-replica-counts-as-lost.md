@@ -16,7 +16,10 @@ even when the node's new replica is the very one that remembers.
 
 The node stays silent if its present replica of the shard knows that the lost one is no member, and
 while that replica has yet to be opened. A node whose shard has gone elsewhere has no such replica
-and still answers, so there the copy must be recognised.
+and still answers. That case is open: in the simulator the same story still splits the logs if both
+emptied nodes are also replaced, and the copies are made unrecognisable. With ordinary copies the
+peers set them aside, and nothing is lost. Answering only for shards that the node owns would close
+it, but a power cut while a shard leaves an emptied node would then need the operator.
 
 ## The test
 
