@@ -117,14 +117,16 @@ impl Outage {
                 healthy = healthy.without(Regions::NONE.with(region));
             }
         }
-        // The first fault is a node's, if there are two.
-        if victims.len() > 1
-            && dice.chance(0.4)
-            && let Some(node) = faults[0].node()
-        {
-            faults[0] = Lasting::Restarted(node);
-        }
         Outage { faults, healthy }
+    }
+
+    /// The same outage, except that its first node restarts beside the other faults. A restart on
+    /// top of them all could leave no sure majority, and then nothing is owed.
+    pub fn with_restart(&self) -> Option<Outage> {
+        let node = self.faults.first()?.node().filter(|_| self.faults.len() > 1)?;
+        let mut faults = self.faults.clone();
+        faults[0] = Lasting::Restarted(node);
+        Some(Outage { faults, healthy: self.healthy })
     }
 
     /// Why the shard is not arranged as these faults call for, if it is not.
