@@ -32,3 +32,10 @@ write in `mute_candidate_confirms_no_entry`, and `AcceptHandoffAfterRestart` spl
 ## The cost
 
 None that we know of.
+
+## The review
+
+A review followed the entries of a mute replica to the leader's count, the reports to clients, the
+commit index, votes and handoffs, and found no way for them to count too early. It also ran some
+7,600 random continuations of these three scenarios and of a calm cluster, with old copies, power
+cuts, handoffs and late messages. None failed, while each of the two breaks failed over a fifth.

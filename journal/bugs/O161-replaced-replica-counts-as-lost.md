@@ -28,3 +28,13 @@ The scenario `replaced_replica_is_not_lost`, with the break `ReplacedCountsAsLos
 ## The cost
 
 None that we know of.
+
+## What is still open
+
+The test `lost_replica_of_a_shard_that_has_moved_does_not_count` shows the case of a shard that has
+gone elsewhere, and is expected to fail.
+
+A review tried letting only the shard's owner in the map answer. That mended the test, but 21 of 308
+random schedules then never settled. A node that no longer owns a shard cannot tell a move that has
+ended from one that still needs its answer. The rule would also miss a shard that is on its way
+back. A full fix needs the word of the region's present voter.
