@@ -94,6 +94,7 @@ repository.
 - [promises-list](promises-list.md): all that was promised at b542b10, as a frozen list.
 - [promise-checks](promise-checks.md): every run of an outside checker against that list.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
+- [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.

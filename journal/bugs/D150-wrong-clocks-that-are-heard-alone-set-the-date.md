@@ -22,3 +22,8 @@ that assumption.
 
 **The review.** The fix missed clusters of one region, which is
 [D171](D171-wrong-clock-that-starts-first-in-one-region.md).
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`wrong_clocks_that_agree_and_restart_alone_do_not_set_the_date` shows it, and is expected to fail.

@@ -50,3 +50,8 @@ created at that address while the old one runs.
 If the members are silent as well, the empty nodes and the tool see exactly what they see at a first
 start, so no rule can refuse the one and allow the other. First nodes that were moved by editing
 `nodes` leave no note either, and nobody dials their old addresses.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/D18-rebuilt-machines-and-silent-members.py` shows it, and is expected to fail.

@@ -28,3 +28,8 @@ with strace, and has no test.
 
 Up to five more syncs a second, or a wait of a millisecond or more for each page. The program no
 longer ends before its output has been read.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/D19-reader-of-a-pipe-loses-its-last-line.py` shows it, and is expected to fail.

@@ -26,3 +26,8 @@ again is still not noticed.
 
 A read whose cursor is ahead of the local replica, as it can be just after `FEED NOW`, takes one
 more round trip to another region. Nodes' answers about the feed have a new form.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/D20-cursor-that-a-rolled-back-log-has-overtaken.py` shows it, and is expected to fail.

@@ -35,3 +35,5 @@ each confirmed after 160 ms. It does not allow even 64 MiB in 20 s.
 
 Until the follower has caught up, the shard is not whole, and the keys of its old records have one
 witness fewer.
+
+The test is `large_entries_catch_up_once_the_load_has_ended`, which is expected to fail.

@@ -14,3 +14,9 @@ leader leaves the cells that were in it.
 `crates/sim/tests/expiry/leftovers.rs`.
 
 **Cost.** A large sweep or flush now also does the work of removing the homes.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`keys_that_expire_just_before_a_change_of_leader_leave_no_homes_behind` shows it, and is expected to
+fail.

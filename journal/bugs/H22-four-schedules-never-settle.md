@@ -39,3 +39,8 @@ None.
 The new test passed even if leaders never gathered in the first of several equal regions, which the
 replaced one had checked. `gathered_leaders_stay_unless_an_earlier_region_surely_ties` checks that
 again.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/slow/H9-H22-fetching-a-backlog-stops-the-shard.py` shows it, and is expected to fail.

@@ -36,3 +36,8 @@ name the missing nodes.
 ## The cost
 
 A power cut that one region does not come back from needs the operator.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/O5-restart-without-a-region-waits.py` shows it, and is expected to fail.

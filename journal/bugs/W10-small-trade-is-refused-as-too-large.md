@@ -31,3 +31,8 @@ large to travel whole. `docs/redis-differences.md` says so.
 
 Each lock and peek is three bytes longer, within wire version 11. A second try may carry up to 64
 KiB where it carried one field, and later tries more.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`known-issues/W10-fields-one-by-one-of-a-huge-hash.py` shows it, and is expected to fail.

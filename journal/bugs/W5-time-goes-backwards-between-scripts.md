@@ -21,3 +21,8 @@ hash's header along with its fields.
 **The review.** A script that deleted its key before it asked the time, and then wrote it again,
 still saw `TIME` go back. The keys' times are now read before the request runs. See
 `time_does_not_go_back_when_the_key_is_replaced`.
+
+## What is still open
+
+The README's [known issues](../../README.md#known-issues) have what is left.
+`time_does_not_go_back_after_a_script_that_changed_nothing` shows it, and is expected to fail.

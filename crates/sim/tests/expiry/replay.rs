@@ -116,21 +116,27 @@ fn a_read_before_the_barrier_does_not_make_an_acknowledged_decision_too_old() {
     }
 }
 
-/// A reader gives the next leader's witness a read of the gold, dated far ahead, and the others
-/// another read under the same id. None if the write that keeps the gold needs that witness.
-fn keep_gold_beside_a_forged_read(world: &mut World, gateway: usize, odd: NodeId) -> Option<Reply> {
-    const READER: ClientId = 0;
+/// A client gives the next leader's witness `forged` on the gold, dated far ahead, and the others
+/// the same on another key, under one id. Then a write keeps the gold. None if that write needs the
+/// odd witness.
+fn keep_gold_beside(
+    forged: &[&str],
+    world: &mut World,
+    (gateway, odd): (usize, NodeId),
+) -> Option<Reply> {
+    const FORGER: ClientId = 0;
     call(world, gateway, "SET {p}gold 100 PX 2000");
     wait(world, 1_000);
-    let id = RequestId { session: SessionId { client: READER, born_ms: EPOCH_MS }, seq: 1 };
+    let id = RequestId { session: SessionId { client: FORGER, born_ms: EPOCH_MS }, seq: 1 };
     for node in 0..5 {
-        let line = ["GET", if node == odd { "{p}gold" } else { "{p}other" }];
+        let mut line = forged.to_vec();
+        line.insert(1, if node == odd { "{p}gold" } else { "{p}other" });
         let command = Command::parse(&line, Moment { now_ms: 2 * EPOCH_MS, seed: 0 }).unwrap();
         let follows = Default::default();
         let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
         let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
-        let message = Message::Request(0, READER, write);
-        world.env.send(Host::of_client(READER), Host::Node(node), message);
+        let message = Message::Request(0, FORGER, write);
+        world.env.send(Host::of_client(FORGER), Host::Node(node), message);
     }
     wait(world, 300);
     lose(world, &[Kind::Append], Hosts::ALL, 0);
@@ -145,11 +151,22 @@ fn keep_gold_beside_a_forged_read(world: &mut World, gateway: usize, odd: NodeId
     Some(call(world, gateway, "GET {p}gold"))
 }
 
+fn golds_beside(forged: &[&str]) -> Vec<Reply> {
+    let cases = (0..5).flat_map(|gateway| (0..5).map(move |odd| (gateway, odd)));
+    let gold = |case| in_cluster(Setup::calm(5), |world| keep_gold_beside(forged, world, case));
+    cases.filter_map(gold).collect()
+}
+
 #[test]
 fn a_forged_read_does_not_expire_a_key_that_an_acknowledged_write_kept() {
-    let cases = (0..5).flat_map(|gateway| (0..5).map(move |odd| (gateway, odd)));
-    let golds = Vec::from_iter(cases.filter_map(|(gateway, odd)| {
-        in_cluster(Setup::calm(5), |world| keep_gold_beside_a_forged_read(world, gateway, odd))
-    }));
+    let golds = golds_beside(&["GET"]);
     assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
+}
+
+/// Known issue S143. The forged write adds nothing, so the gold is 100 in either order.
+#[test]
+#[should_panic(expected = "S143")]
+fn a_forged_write_is_not_replayed_ahead_of_an_acknowledged_one() {
+    let golds = golds_beside(&["INCRBY", "0"]);
+    assert!(golds.iter().all(|it| *it == Reply::bulk("100")), "S143: {golds:?}");
 }

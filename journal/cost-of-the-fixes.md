@@ -1,0 +1,22 @@
+# What the fixes after b542b10 cost
+
+Each file in [bugs/](bugs) states the cost of its own fix. Several fixes touch every write: the
+stamp of a send (D8), the date (D9), the log's new layout (D6, D31), the witness's index (H7) and
+the gateway's turns (S5, S91). We measured them together, with the fix of O2 but without the last
+few small ones.
+
+The run was `scripts/bench-in-ram 50000 24`, on one otherwise idle machine with 32 cores, three
+times for each commit and in turn. Both were built without link-time optimisation. The figures are
+medians, with the range in brackets.
+
+| | b542b10 | With the fixes |
+|---|---|---|
+| Processor time for a write, in µs | 288 (282 to 307) | 299 (293 to 316) |
+| p50 over the floor in the worst region, in ms | 5.6 (5.5 to 6.2) | 6.3 (5.9 to 6.7) |
+| p99 over the floor in the worst region, in ms | 12.8 (12.1 to 13.7) | 12.6 (11.3 to 13.6) |
+| Bytes between regions for a write | 3,640 (3,638 to 3,641) | 3,653 (3,649 to 3,655) |
+| Writes on the fast path, in % | 98.7 | 98.7 |
+
+Neither refused a request or gave a wrong answer. The ranges of processor time overlap, but the new
+code took more in each of the three pairs, by 2 to 6%. A RAM disk hides the added syncs of folders
+and of a purge's copies (D3, D4), and we did not measure the peak rate.
