@@ -20,3 +20,15 @@ medians, with the range in brackets.
 Neither refused a request or gave a wrong answer. The ranges of processor time overlap, but the new
 code took more in each of the three pairs, by 2 to 6%. A RAM disk hides the added syncs of folders
 and of a purge's copies (D3, D4), and we did not measure the peak rate.
+
+## The move from b542b10
+
+We tried the move that the changelog describes, from three nodes with four shards to three with six.
+The old version's backup held small and large strings, hashes, sets and sorted sets, times to live,
+a loaded script and 17 `ONCE` tokens, seven of them of blocks. After the restore, all 21 keys had
+their values and deadlines, and the script was known. Sixteen repeats got their first replies, and
+none changed anything. The other was a block with `CLIENT ID` in it, which was called a different
+command, since an old token keeps the fingerprint of
+[W2](bugs/W2-repeat-of-a-block-is-called-different.md). The new version refused an old data folder,
+after a clean stop and after a kill. It changed no file, but did narrow the folder's own mode from
+755 to 700. The old version then served the same data from those folders.

@@ -26,3 +26,8 @@ another disk, since the true voter may have been on that.
 
 While a shard moves within a region that has a starting node, or one that has ever lost a disk, that
 region may count only when every other region has answered.
+
+## The review
+
+By reading, a start at which every node answers waits no longer than before. With one region down,
+the cost can be a wait that lasts, which is [O190](O190-disk-lost-long-ago-holds-up-a-restart.md).

@@ -342,3 +342,29 @@ fn a_node_that_is_spared_is_not_refused_for_ever() {
     assert!(!world.hosts[4].disk.has_lost_data);
     assert!((0..4).all(|id| world.node(id).stale_peers().count() == 0));
 }
+
+/// Known issue O190.
+#[test]
+#[should_panic(expected = "O190")]
+fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() {
+    for was_wiped in [false, true] {
+        let mut world = World::running(5, 2, 1);
+        if was_wiped {
+            world.restart_with(6, Disk::default());
+            world.run_ms(10_000);
+            world.hosts[6].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
+        }
+        // The new node is given some shards of n1 and n6, but never starts.
+        let add = MapChange::Add { name: "new".into(), region: "r1".into(), address: "a:1".into() };
+        let map = world.node(0).map().unwrap().changed(&add).unwrap();
+        world.hosts.push(Host { region: 1, ..Host::default() });
+        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
+        world.run_ms(5000);
+        [0, 5].into_iter().for_each(|id| world.kill(id));
+        for id in [2, 7] {
+            world.start(id);
+            world.run_ms(60_000);
+            assert!(world.hosts[id].has_run, "{}", if was_wiped { "O190" } else { "no lost disk" });
+        }
+    }
+}
