@@ -17,3 +17,6 @@ checks that such nodes hold nothing up.
 **Cost.** In a cluster of one region with three nodes or more, a node that restarts answers
 `TRYAGAIN` until half of the nodes are up, or one that knows the date. Before, it served its own
 shards after 2.5 s.
+
+**The review.** With several regions, a few nodes can run first too, which is
+[D191](D191-wrong-clocks-that-share-their-shards-set-the-date.md).

@@ -37,6 +37,8 @@ pub(super) struct Dates {
     pub calendar: Calendar,
     /// The silent nodes may merely be starting later, so a minority's clocks must not set the date.
     pub expects_more_clocks: bool,
+    /// The operator has told this node to do without the silent ones.
+    pub is_trusted: bool,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// What was asked before this was asked before a step, and perhaps before a long suspension.
@@ -50,6 +52,7 @@ impl Dates {
         Dates {
             calendar: Calendar::UNSET,
             expects_more_clocks: false,
+            is_trusted: false,
             own_ms: None,
             stepped_at_us: 0,
             heard: BTreeMap::new(),
@@ -96,6 +99,11 @@ impl Dates {
             self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
         }
         has_stepped
+    }
+
+    /// Whether it runs without a date, and takes none from the few clocks that it hears.
+    pub fn awaits_clocks(&self) -> bool {
+        self.expects_more_clocks && self.unknown_since_us.is_some()
     }
 
     /// Whether it has run without a date for so long that others should lead in its place.

@@ -246,3 +246,39 @@ fn wrong_clocks_that_agree_and_restart_alone_do_not_set_the_date() {
         assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"), "D150");
     });
 }
+
+#[test]
+fn wrong_clocks_that_share_their_shards_and_start_first_do_not_set_the_date() {
+    let bootstrap_nodes = [0, 1, 2].repeat(3);
+    in_cluster(Setup { bootstrap_nodes, shards: 3, ..Setup::calm(3) }, |world| {
+        let shard = world.map.owners(0).to_vec();
+        let keys = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        keys.iter().for_each(|key| _ = call(world, 2, &format!("SET {key} 1 EX 2592000")));
+        (0..9).for_each(|node| world.crash(node));
+        for &node in &shard {
+            world.set_wall_error(Host::Node(node), 40 * DAY_MS);
+            world.start(node);
+        }
+        wait(world, 10_000);
+        (0..9).filter(|node| !shard.contains(node)).for_each(|node| world.start(node));
+        wait(world, 10_000);
+        for key in keys {
+            assert_eq!(call(world, 2, &format!("GET {key}")), Reply::bulk("1"));
+        }
+    });
+}
+
+#[test]
+fn a_few_nodes_that_share_their_shards_take_their_own_date_once_the_operator_says_so() {
+    let bootstrap_nodes = [0, 1, 2].repeat(3);
+    in_cluster(Setup { bootstrap_nodes, shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 2, "SET pass 1 EX 2592000");
+        let owners = world.map.owners(0).to_vec();
+        (0..9).for_each(|node| world.crash(node));
+        owners.iter().for_each(|&node| world.start(node));
+        wait(world, 10_000);
+        owners.iter().for_each(|&node| world.trust_disk(node));
+        wait(world, 10_000);
+        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+    });
+}

@@ -40,7 +40,7 @@ impl Node {
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
             Phase::Stopped => None,
-            Phase::Running => self.why_doubted(now_us),
+            Phase::Running => self.why_doubted(now_us).or_else(|| self.why_undated(now_us)),
             Phase::Checking => Some(self.why_unconfirmed()),
             Phase::Unformed => Some(self.sign_of_cluster(now_us).unwrap_or_else(|| {
                 let obstacle = self.obstacle_to_bootstrap().map(|why| format!(" Also, {why}"));

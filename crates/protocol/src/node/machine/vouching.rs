@@ -35,7 +35,9 @@ impl Node {
         }
         let was_waiting = self.phase == Phase::Checking || has_doubted;
         self.is_disk_trusted |= was_waiting;
-        was_waiting
+        let does_without = self.regions() > 1 && (was_waiting || self.dates.awaits_clocks());
+        self.dates.is_trusted |= does_without;
+        was_waiting || does_without
     }
 
     /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
@@ -65,6 +67,17 @@ impl Node {
                  from a copy, run `onetrip trust-disks`; no answer from: {names}"
             ),
         })
+    }
+
+    pub(super) fn why_undated(&self, now_us: u64) -> Option<String> {
+        if self.regions() == 1 || !self.dates.awaits_clocks() || !self.dates.is_lost(now_us) {
+            return None;
+        }
+        let names = self.names(|id, _| self.is_missed(id))?;
+        Some(format!(
+            "it cannot learn the date from the clocks that it hears. If those are right, and the \
+             missing nodes are gone, run `onetrip trust-disks`; no answer from: {names}"
+        ))
     }
 
     /// Keeps on the disk which shards it is a voter of, for the peers that start beside it.
