@@ -223,8 +223,10 @@ impl Worker {
         let mut step = Step { host: &self.host, now: self.now, executor };
         for (shard, bytes) in arrival.frame.slices_for(Addressee::Node) {
             let hosted = of_shard(&mut self.replicas, shard);
-            // A frame may hold messages for other workers too.
-            if hosted.is_none() && self.host.worker_of(shard) != self.number {
+            // A frame may hold messages for other workers too, or for a shard that does not exist.
+            if hosted.is_none()
+                && (self.host.worker_of(shard) != self.number || shard >= self.host.settings.shards)
+            {
                 continue;
             }
             let handled = match arrival.source {
