@@ -16,6 +16,10 @@ Three are not traced. In 5014159 two nodes never get past their start, and the s
 In 5021531 a slow recovery ends, and the next election begins another. In 5023136 writes time out
 beside three hung disks of seven.
 
+Without `--harsh --restless`, three of the 75,000 schedules from 6000000 failed `Settles` too. In
+6029821 and 6066650 a restarted node waits while shards move beside a lost disk, which looks like
+O190. We did not trace 6061282.
+
 ## The fix
 
 None has been tried yet.
