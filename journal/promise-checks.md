@@ -64,3 +64,43 @@ made to watch finding 4, and not to get a pass.
    will `stall-then-kill-all`, which ends in the same way.
 4. After large writes, a follower catches up so slowly that its witness is not empty 20 s later
    ([H131](bugs/H131-follower-catches-up-slowly-after-large-writes.md)). This breaks P14.
+
+## The final commit
+
+Another outsider made these runs on the same day, at load averages of about 10 to 110. The exception
+is the first, which a developer made on the code of d7e3e7c, before the fix of D191.
+
+| Commit | Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|---|
+| d7e3e7c | 7301 | 5 x 1 | All but `stop-in-turn` | Not noted | 710,034 | Not noted | Every judged promise held |
+| 8757dde | 73051 | 5 x 2, and 5 x 1 for the separate clusters | All 35 but `stop-in-turn` | 111 | 845,292 | 22,814 | Passed, but **it excused a breach of P14** |
+| 8757dde | 73052 | 3 x 3 | `stop-in-turn` | 4 | 13,542 | 1,257 | Passed, but all three regions came back |
+| 8757dde | 73057 | 5 x 1 | `stop-in-turn` | 6 | 30,029 | 1,614 | **Failed:** P14 and nothing else |
+
+Both breaches are finding 3 (O5). With seed 73051, a probe in `kill-all` waited for all 12.8 s that
+the fifth region was down, and the checker again put that down to load. With seed 73057 the wait was
+21.4 s, and the logs named the missing node. That run was added, with five regions asked for,
+because seed 73052 kept no region down. Findings 1, 2 and 4 did not come back, but the run with
+large writes was not repeated.
+
+The programs for operations all passed on 8757dde.
+
+| Program | Seed | What it saw |
+|---|---|---|
+| `check` | 73053 | Five regions, 3,416 tracked writes, 1,241 mixed requests, 34,230 changes, 29 faults, 1 change of members, 6 flushes and 7 backups. One more backup failed, and left no file. |
+| `check-extremes` | 73054 | A backup of 35 MiB at the size limits, restored through kills |
+| `check-retention` | 73055 | 12,203 changes, 51 faults and 12 changes of members |
+| `check-changes` | 73056 | 958 comparisons over 8,273 requests |
+
+Nineteen cases of the reproducers ran once each on 8757dde. Seventeen said that their bug is gone:
+the late first send, old and recent copies of disks (six cases), the moved shard, the power cut in a
+purge (which found no moment at which to cut), the cut manifest (two), wrong dates (two), restores
+(two), and a bootstrap beside a live cluster (two). **Two gave no verdict.**
+
+- The power cut in a rotation (D3) found the node's port closed 1.5 s after the last start. Its log
+  did not call the disk damaged, but was not kept, so we do not know the cause. A copy that would
+  wait for the port and print the log did not have to wait, and lost none of 500 keys in four cuts.
+- The growth of `.rewrite` files (H12) did not write its 2,000 MB within its 150 s. The files took
+  15, 13, 11 and 8 MB up to 1,600 MB, where 32 are allowed. We do not know whether writes have
+  become slower. Two runs that were to compare this with b542b10 are void, since by our mistake they
+  shared a folder.
