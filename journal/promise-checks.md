@@ -104,3 +104,14 @@ purge (which found no moment at which to cut), the cut manifest (two), wrong dat
   15, 13, 11 and 8 MB up to 1,600 MB, where 32 are allowed. We do not know whether writes have
   become slower. Two runs that were to compare this with b542b10 are void, since by our mistake they
   shared a folder.
+
+## The two reproducers that gave no verdict
+
+A developer ran both again on 8757dde, on a crowded machine. That of H12 finished, and left 6 MB of
+copies. A run of b542b10 beside it stopped with "writes are too slow", so that message is no sign of
+a new slowdown.
+
+That of D3 failed to connect twice more. The kept log had seven starts where nine were asked for,
+and no error. `onetrip-lab fault start` does nothing while the lab has yet to notice that a node has
+just died, and its code for that is as at b542b10. With a pause of a second before that start, three
+runs of three lost none of 500 keys. **The lab's race is not fixed.**
