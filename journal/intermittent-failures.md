@@ -259,3 +259,11 @@ rations that never run out, it failed 11 runs of 11, where the original failed 0
   out. Watching twenty times as long caught it, but with 24 MB written by a healthy node and 53 by a
   broken one, which is too close for a crowded machine. `crates/sim/tests/small_state.rs` does catch
   it. **The test with real processes still needs to be replaced.**
+
+## Two failures while the fixes after b542b10 were being written
+
+`the_space_of_discarded_cells_comes_back_with_no_further_writes` failed in eight of eight crowded
+rounds, because the first fix of H1 cut a collection of garbage short. A collection now runs to its
+end again. `a_node_that_can_start_no_thread_leaves_its_data_alone` failed because the thread that
+H16 added for signals could not start, before the disk was opened. That thread now has a stack size
+of its own. Neither test was changed.
