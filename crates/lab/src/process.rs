@@ -58,6 +58,21 @@ pub(crate) fn signal(child: &mut Child, signal: libc::c_int) {
     }
 }
 
+/// Whether a child that has not been reaped has been killed, or has begun to exit.
+pub(crate) fn is_dying(pid: u32) -> bool {
+    /// The kernel's `PF_EXITING` and `PF_SIGNALED`.
+    const ENDING: u64 = 0x4 | 0x400;
+    let read = |name| std::fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+    // A signal is pending before it sets a flag, so the flags are read last.
+    let is_killed = read("status").lines().any(|line| {
+        let mask = line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:"));
+        let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        mask.is_some_and(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
+    });
+    let flags = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(6)?.parse::<u64>().ok();
+    is_killed || flags(&read("stat")).is_some_and(|flags| flags & ENDING != 0)
+}
+
 /// Polls `check` until it yields something or `timeout` has passed.
 pub fn wait_for<T>(
     timeout: Duration,

@@ -158,6 +158,12 @@ impl Member {
         true
     }
 
+    /// Whether the server is about to end. A process can be reaped only once its last thread has
+    /// gone, and until then it still accepts connections.
+    pub fn is_dying(&self) -> bool {
+        self.node.pid.is_some_and(|pid| self.ending || process::is_dying(pid))
+    }
+
     /// Whether every thread has come to rest after SIGSTOP, which takes effect some time after it
     /// is sent.
     pub fn is_frozen(&self) -> bool {

@@ -257,6 +257,7 @@ impl Supervisor {
 
     fn start(&self, names: &[String], env: &[String]) -> Result<()> {
         env.iter().try_for_each(|pair| config::split_assignment(pair).map(drop))?;
+        self.wait_until(names, |member| Ok(!member.is_dying()))?;
         self.update(|state| plan_bootstrap_if_nothing_is_left(&self.dir, &state.members))?;
         self.for_each(names, |member| member.start(&self.server, self.env.iter().chain(env)))?;
         self.wait_until(names, |member| match member.node.pid {

@@ -40,6 +40,23 @@ fn nodes_die_with_a_killed_lab_even_when_paused() {
 }
 
 #[test]
+fn a_node_that_is_still_dying_is_started_again() {
+    let mut lab = TestCluster::on("single-node");
+    let name = lab.names().remove(0);
+    lab.expect_to_end(&[&name]);
+    for _ in 0..3 {
+        let dying = lab.node(&name).pid.unwrap();
+        // SAFETY: takes only integers.
+        assert_eq!(unsafe { libc::kill(dying as libc::pid_t, libc::SIGKILL) }, 0);
+        lab.apply(Fault::start([&name]));
+        let started = lab.node(&name).pid;
+        assert!(started.is_some_and(|pid| pid != dying));
+        lab.apply(Fault::start([&name]));
+        assert_eq!(lab.node(&name).pid, started, "one that runs is left alone");
+    }
+}
+
+#[test]
 fn the_benchmark_finds_nothing_wrong_when_leaders_die_under_it() {
     let lab = TestCluster::start();
     let load =
