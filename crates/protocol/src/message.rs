@@ -482,6 +482,20 @@ pub enum PeerBody {
         /// The run of the receiver that is meant.
         boot: BootId,
     },
+    /// From a voter whose node has stopped cleanly: has the shard held an election since?
+    Resume {
+        /// Its present run.
+        boot: BootId,
+        /// The term of its last entry.
+        term: Term,
+        /// The voters, for all it knows.
+        voters: Vec<ReplicaId>,
+    },
+    /// Answers `Resume`: the sender is sure, is in no later term, and knows of no other voters.
+    Unchanged {
+        /// The run that asked.
+        boot: BootId,
+    },
     /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
     PreVoteCatchUp(#[serde(with = "crate::codec::proto")] raft::Message),
     /// A new leader asks a witness for a page of the ids of its records.

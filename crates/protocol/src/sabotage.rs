@@ -213,6 +213,20 @@ breaks! {
     RetiredCountsAsLost,
     /// A node says that a replica is lost, though it holds the one that has replaced it.
     ReplacedCountsAsLost,
+    /// A node leaves the note of a clean stop though a replica of it is doubted.
+    DoubtedLeavesNote,
+    /// That note counts although the log beside it is of another age.
+    NoteFitsAnyLog,
+    /// It counts although its custodians have heard the node run since.
+    NoteServesTwice,
+    /// It counts although a custodian has restarted, and so forgotten whom it has heard.
+    RestartedCustodianConfirms,
+    /// It counts although a custodian is silent.
+    SilentCustodianConfirms,
+    /// The operator's word lets a node in that no custodian has heard since its clean stop.
+    TrustBehindCustodians,
+    /// A replica resumes after a clean stop although its shard has moved on.
+    ResumeAfterElection,
     /// A doubted replica confirms the term of a read.
     DoubtedConfirmsReads,
     /// A doubted witness records writes.

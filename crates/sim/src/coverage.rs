@@ -31,7 +31,7 @@ stats! {
     Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
     HostileMessages ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
-    RollBacksUnseen RestartsInOutages TermsForRestarts
+    RollBacksUnseen RestartsInOutages TermsForRestarts StartsAsLeft StoppedDisksPutBack
     Elections RecoveryQuestions RecoveredWrites ReplaysCompared RepeatedWrites OrphanOffers
     PreVoteCatchUps HandoffsAccepted Forwarded
     TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld

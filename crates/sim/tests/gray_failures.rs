@@ -213,3 +213,38 @@ fn writes_stay_fast_when_the_log_stalls_while_a_slow_witness_is_replaced() {
     }
     assert!(writes_during_a_change > 100, "no change of witnesses was caught by the stall");
 }
+
+#[test]
+fn a_node_that_stops_cleanly_beside_a_lost_minority_serves_again() {
+    for (setup, kind) in setups().iter().zip([Lasting::Dead, Lasting::Paused].repeat(2)) {
+        for (victim, kind) in
+            (0..setup.regions()).flat_map(|it| [(it, kind), (it, Lasting::HungLog)])
+        {
+            let (mut executor, mut load) = (Executor::default(), Load::default());
+            let mut world = World::new(setup, Dice::new(0), &mut executor, false);
+            world.run_until(5_000_000);
+            let regions = setup.regions();
+            let is_lost =
+                |region: usize| (1..=regions / 2).any(|it| (victim + it) % regions == region);
+            let nodes = (0..).zip(&setup.bootstrap_nodes);
+            let lost = nodes.filter(|&(_, &region)| is_lost(region.into()));
+            let faults: Vec<_> = lost.map(|(node, _)| kind(node)).collect();
+            faults.iter().for_each(|fault| fault.begin(&mut world));
+            load.run(&mut world, RECOVERY_US);
+
+            world.ask_to_stop(victim as NodeId);
+            while world.machines[victim].process.is_some() {
+                load.run(&mut world, WRITE_EVERY_US);
+            }
+            load.run(&mut world, victim as u64 * 1_000_000);
+            world.start(victim as NodeId);
+            load.run(&mut world, RECOVERY_US);
+            let first = load.writes.len();
+            load.run(&mut world, 1_000_000);
+            let last = load.writes.len();
+            load.run(&mut world, 1_000_000);
+            let waiting = load.writes[first..last].iter().filter(|(.., done_us)| done_us.is_none());
+            assert_eq!(waiting.count(), 0, "n{victim} beside {faults:?}");
+        }
+    }
+}

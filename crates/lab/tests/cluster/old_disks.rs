@@ -88,3 +88,26 @@ fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_tr
     cluster.apply(Fault::Heal);
     cluster.assert_settles();
 }
+
+#[test]
+fn a_clean_stop_beside_a_lost_region_serves_again_but_its_copy_does_not() {
+    let cluster = with_wallet();
+    let (data, copy) = (cluster.node("us-west-1").data, cluster.dir().join("copy"));
+    cluster.apply(Fault::kill(["eu-1"]));
+    assert!(cluster.insist("us-east-1", &["ONCE", "2", "DECRBY", "wallet", "10"]).int().is_some());
+    cluster.apply(Fault::term(["us-west-1"]));
+    disks::copy(&data, &copy).unwrap();
+    cluster.apply(Fault::start(["us-west-1"]));
+    let paid = cluster.insist("us-east-1", &["ONCE", "3", "DECRBY", "wallet", "20"]);
+    assert_eq!(paid.int(), Some(70), "{paid}");
+
+    // Only us-east knows of the last payment now, and it is silent.
+    cluster.apply(Fault::kill(["us-west-1"]));
+    disks::copy(&copy, &data).unwrap();
+    cluster.apply(Fault::pause(["us-east-1"]));
+    cluster.apply(Fault::start(["us-west-1", "eu-1"]));
+    cluster.assert_silent("us-west-1", "wallet");
+    cluster.apply(Fault::resume(["us-east-1"]));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
+    cluster.assert_settles();
+}

@@ -6,6 +6,7 @@ use super::bootstrap::{BootstrapConfig, BootstrapRecord};
 use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
+use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
@@ -27,6 +28,8 @@ pub struct NodeSettings {
     pub grown_note: Option<String>,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
+    /// What the disk held of [a clean stop](super::Node::stop_note) when the process started.
+    pub stop_note: Option<StopNote>,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
     /// The least time between two heartbeats that are sent because the log advanced, and between
@@ -55,6 +58,7 @@ impl NodeSettings {
             has_lost_data: false,
             grown_note: None,
             shards_on_disk: Vec::new(),
+            stop_note: None,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
@@ -151,8 +155,12 @@ pub enum Action {
     SaveInBackground(Record),
     /// The disk is fit for use: open the replicas on it. Until now the log's LSN must not
     /// advance. These, and those of [`Action::Bootstrap`], are to be trusted if
-    /// [`Node::is_disk_current`](super::Node::is_disk_current).
+    /// [`Node::is_disk_current`](super::Node::is_disk_current). Otherwise they
+    /// [resume](crate::replica::Replica::resume) if
+    /// [`Node::is_disk_as_left`](super::Node::is_disk_as_left).
     Run,
+    /// Delete the note of the last clean stop. That need not be durable.
+    DropStopNote,
     /// Call [`Replica::trust`](crate::replica::Replica::trust) on every replica.
     TrustReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
@@ -233,4 +241,6 @@ pub(super) struct Echo {
     pub sent_us: u64,
     pub held_us: u64,
     pub opinion: Opinion,
+    /// How often the process that the sender hears from the receiver has changed.
+    pub restarts: u64,
 }

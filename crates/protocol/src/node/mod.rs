@@ -27,5 +27,5 @@ mod tests;
 pub use bootstrap::BootstrapConfig;
 pub use disks::{Boot, BootId, DiskId};
 pub use io::{Action, Heartbeat, Holding, NodeSettings, Phase, Record, Sample, Vitals};
-pub use machine::{Bootstrap, Node};
+pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, MapChange, MapError, Member, MemberState};

@@ -21,13 +21,25 @@ pub(super) struct Peer {
     pub voter_of: Vec<ShardId>,
     /// It has answered this process, so what it said is no leftover from before.
     pub has_answered: bool,
+    /// That answer.
+    pub answer: Option<Echo>,
+    /// How often its heartbeat has come from another process than the one before.
+    pub restarts: u64,
     pub heard_us: u64,
     /// By its clock.
     pub sent_us: u64,
 }
 
 impl Peer {
-    pub fn new(heartbeat: &Heartbeat, opinion: Opinion, has_answered: bool, heard_us: u64) -> Peer {
+    /// `last` is what was known of it until this heartbeat.
+    pub fn new(
+        heartbeat: &Heartbeat,
+        last: Option<&Peer>,
+        opinion: Opinion,
+        answer: Option<Echo>,
+        heard_us: u64,
+    ) -> Peer {
+        let restarts = |last: &Peer| last.restarts + u64::from(last.boot.id != heartbeat.boot.id);
         Peer {
             boot: heartbeat.boot,
             opinion,
@@ -39,7 +51,9 @@ impl Peer {
             config_hash: heartbeat.config_hash,
             map_version: heartbeat.knows.map(|(_, version)| version),
             voter_of: heartbeat.voter_of.clone(),
-            has_answered,
+            has_answered: answer.is_some(),
+            answer,
+            restarts: last.map_or(0, restarts),
             heard_us,
             sent_us: heartbeat.sent_us,
         }
@@ -47,6 +61,7 @@ impl Peer {
 
     pub fn echo(&self, now_us: u64) -> Echo {
         let held_us = now_us.saturating_sub(self.heard_us);
-        Echo { boot: self.boot.id, sent_us: self.sent_us, held_us, opinion: self.opinion }
+        let Peer { sent_us, opinion, restarts, .. } = *self;
+        Echo { boot: self.boot.id, sent_us, held_us, opinion, restarts }
     }
 }

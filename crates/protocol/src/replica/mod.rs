@@ -20,6 +20,7 @@ mod io;
 mod leader;
 mod peers;
 pub mod raft;
+mod resuming;
 mod retention;
 mod roll_call;
 mod saving;
@@ -42,6 +43,7 @@ use self::handoff::Handoff;
 pub use self::io::*;
 use self::leader::Leader;
 use self::raft::{Log, Raft, Role};
+use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
 use self::saving::Saves;
@@ -69,6 +71,7 @@ pub struct Replica {
     election: Election,
     tally: Tally,
     roll_call: RollCall,
+    resuming: Option<Resuming>,
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
     saves: Saves,
@@ -189,6 +192,7 @@ impl Replica {
             election: Election::new(seed, now),
             tally: Tally::default(),
             roll_call: RollCall::default(),
+            resuming: None,
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             saves: Saves::new(core.term()),

@@ -122,7 +122,9 @@ impl Replica {
         if !core.is_sure() && now_us >= roll_call.call_at_us {
             roll_call.call_at_us = now_us + timeout_us;
             core.tell_all(cx, core.standing.call());
+            self.ask_if_unchanged(cx);
         }
+        let (core, roll_call) = (&mut self.core, &mut self.roll_call);
         if now_us >= roll_call.campaign_at_us
             && self.leader.take_if(|leader| leader.prepare_new_term(core, cx)).is_some()
         {

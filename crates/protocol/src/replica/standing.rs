@@ -14,6 +14,8 @@
 //! An election needs a majority of sure votes, or everybody's ([`super::ballots`]), and recovery
 //! needs as many lists. Either includes, of each earlier majority, a replica that remembers, as
 //! long as only a minority of the disks are old or lost. None of this is saved.
+//!
+//! After a clean stop there is a second way, which needs no election: [`super::resuming`].
 
 use crate::ids::Term;
 use crate::message::PeerBody;

@@ -109,7 +109,7 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
     } else {
-        println!("these now run on their disks as they are: {}", trusted.join(", "));
+        println!("these were told to run on their disks as they are: {}", trusted.join(", "));
     }
     Ok(())
 }

@@ -16,4 +16,8 @@ pub enum Event {
     /// Answers whether the node was waiting.
     TrustDisk(mpsc::Sender<bool>),
     Leave,
+    /// Answers whether the peers that stay have heard of that.
+    MayStop(mpsc::Sender<bool>),
+    /// The replicas have stopped for good. Answers once the note of that is saved.
+    Stopped(mpsc::Sender<()>),
 }

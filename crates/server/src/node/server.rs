@@ -125,7 +125,7 @@ impl Server {
         self.ask_driver(Event::TrustDisk).await
     }
 
-    async fn ask_driver<T>(&self, event: fn(mpsc::Sender<T>) -> Event) -> T {
+    pub async fn ask_driver<T>(&self, event: fn(mpsc::Sender<T>) -> Event) -> T {
         let (sender, mut answer) = mpsc::channel(1);
         self.notify_surely(|| event(sender.clone())).await;
         answer.recv().await.expect("a sender is kept here")

@@ -5,7 +5,7 @@
 //! gives it ticks and events, carries out its actions in order, and publishes what it knows.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::Now;
@@ -125,6 +125,27 @@ impl Driver {
                 _ = answer.try_send(was_waiting);
             }
             Event::Leave => self.node.leave(now_us, &mut self.actions),
+            Event::MayStop(answer) => _ = answer.try_send(self.node.may_stop(now_us)),
+            Event::Stopped(answer) => {
+                self.leave_note(now_us);
+                _ = answer.try_send(());
+            }
+        }
+    }
+
+    fn leave_note(&self, now_us: u64) {
+        let disk = &self.server.disk;
+        if self.node.stop_note(now_us, disk.lsn()).is_none() {
+            return;
+        }
+        // An empty save is synced after all that the replicas have left in the log's queue.
+        let (done, synced) = mpsc::channel();
+        disk.save(Vec::new(), move || _ = done.send(()));
+        if synced.recv().is_ok()
+            && let Some(note) = self.node.stop_note(now_us, disk.lsn())
+            && let Err(error) = self.folder.save_stop_note(&note)
+        {
+            tracing::warn!(%error, "cannot save the note of a clean stop");
         }
     }
 
@@ -149,8 +170,15 @@ impl Driver {
             Action::SaveInBackground(record) => self.node_file.save_in_background(record),
             Action::Run => {
                 self.publish();
-                self.server.shards.open_saved(self.node.is_disk_current())?;
-                tracing::info!(replicas = self.server.disk.replicas().len(), "running");
+                let is_as_left = self.node.is_disk_as_left();
+                self.server.shards.open_saved(self.node.is_disk_current(), is_as_left)?;
+                let replicas = self.server.disk.replicas().len();
+                tracing::info!(replicas, after_clean_stop = is_as_left, "running");
+            }
+            Action::DropStopNote => {
+                if let Err(error) = self.folder.drop_stop_note() {
+                    tracing::warn!(%error, "cannot delete the note of the last clean stop");
+                }
             }
             Action::TrustReplicas => self.server.shards.trust_replicas(),
             Action::Bootstrap(replicas) => {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! node               whose folder this is, the cluster map, and how far the peers' logs have got
+//! stopped            the note of a clean stop, until the next start has used it up
 //! set-aside/<time>/  earlier contents that could not be trusted, and a file WHY
 //! set-aside/next/    exists while contents are being moved there
 //! ```
@@ -15,7 +16,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::Record;
+use onetrip_protocol::node::{Record, StopNote};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -113,10 +114,7 @@ impl DataFolder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
             bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
         };
-        let intact = bytes
-            .split_last_chunk()
-            .filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
-        let Some(([version, body @ ..], _)) = intact else { return Ok(Found::Damaged) };
+        let Some([version, body @ ..]) = intact(&bytes) else { return Ok(Found::Damaged) };
         ensure!(
             *version == NODE_FILE_VERSION,
             "{self} has a node file of version {version}, but this program understands only \
@@ -164,6 +162,29 @@ impl DataFolder {
         write_synced(&self.path.join(NODE_DRAFT), &bytes)?;
         fs::rename(self.path.join(NODE_DRAFT), self.path.join(NODE_FILE))?;
         self.handle.sync_all()
+    }
+
+    /// A note that is torn counts as none, so the stop counts as a crash.
+    pub fn load_stop_note(&self) -> anyhow::Result<Option<StopNote>> {
+        let bytes = match fs::read(self.path.join(StopNote::FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => {
+                bytes.with_context(|| format!("cannot read `{}` in {self}", StopNote::FILE))?
+            }
+        };
+        Ok(intact(&bytes).and_then(|body| codec::decode(body).ok()))
+    }
+
+    pub fn save_stop_note(&self, note: &StopNote) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        codec::encode_into(note, &mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write_synced(&self.path.join(StopNote::FILE), &bytes)?;
+        self.handle.sync_all()
+    }
+
+    pub fn drop_stop_note(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(StopNote::FILE))
     }
 
     /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to
@@ -226,6 +247,12 @@ impl std::fmt::Display for DataFolder {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.path.display().fmt(f)
     }
+}
+
+/// What comes before the checksum, if that is right.
+fn intact(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *sum).then_some(body)
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {

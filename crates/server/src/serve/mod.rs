@@ -77,7 +77,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     tracing::info!("handing off before stopping; a second signal stops at once");
     shutdown::hand_off(&server).await;
     gateway.drain().await;
-    server.shards.stop();
+    shutdown::stop_replicas(&server).await;
     Ok(())
 }
 
@@ -147,6 +147,7 @@ async fn start_node(
         has_lost_data: !folder.copies_aside()?.is_empty(),
         grown_note: grown::find(&config).map(|note| note.display().to_string()),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
+        stop_note: folder.load_stop_note()?,
         ..config.node_settings(id)
     };
     let mut actions = Vec::new();

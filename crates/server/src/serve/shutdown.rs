@@ -16,6 +16,8 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
+/// A disk that hangs must not keep the node from stopping.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The thread needs little. And with a size of its own it starts whatever `RUST_MIN_STACK` says, by
 /// which a test makes the disk's first thread fail.
 const SIGNALS_STACK_BYTES: usize = 1 << 20;
@@ -67,4 +69,18 @@ pub async fn hand_off(server: &Server) {
         }
     }
     tracing::warn!("could not hand off every shard; they will hold elections");
+}
+
+/// Stops the replicas, and leaves the note by which they can resume without an election.
+pub async fn stop_replicas(server: &Server) {
+    let heard = async {
+        while !server.ask_driver(Event::MayStop).await {
+            tokio::time::sleep(POLL).await;
+        }
+    };
+    let is_heard = tokio::time::timeout(NOTE_TIMEOUT, heard).await.is_ok();
+    server.shards.stop();
+    if is_heard {
+        _ = tokio::time::timeout(NOTE_TIMEOUT, server.ask_driver(Event::Stopped)).await;
+    }
 }

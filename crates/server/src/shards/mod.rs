@@ -139,19 +139,19 @@ impl Shards {
     }
 
     /// Starts every replica on the disk. Call it once, before making any. They are doubted unless
-    /// the disk `is_current`. Blocks.
+    /// the disk `is_current`, and try to resume if it `is_as_left` by a clean stop. Blocks.
     ///
     /// None starts until all have read their logs back, on every core. The first ones would
     /// otherwise take the disk and the cores for their backlogs, and leave the last ones, and the
     /// node's heartbeats, waiting far longer.
-    pub fn open_saved(&self, is_current: bool) -> Result<(), StorageError> {
+    pub fn open_saved(&self, is_current: bool, is_as_left: bool) -> Result<(), StorageError> {
         self.host.disk.prefetch();
         let saved = self.host.disk.replicas();
         let threads =
             thread::available_parallelism().map_or(1, usize::from).max(self.host.threads());
         let loaded: Vec<_> = thread::scope(|scope| {
             let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
-                share.iter().map(|&(shard, _)| self.load(shard, is_current)).collect()
+                share.iter().map(|&(shard, _)| self.load(shard, is_current, is_as_left)).collect()
             };
             let shares = saved.chunks(saved.len().div_ceil(threads).max(1));
             let threads: Vec<_> =
@@ -305,11 +305,11 @@ impl Shards {
     }
 
     fn open(&self, shard: ShardId, is_trusted: bool) -> Result<(), StorageError> {
-        self.load(shard, is_trusted).map(|event| self.host.inbox(shard).tell(event))
+        self.load(shard, is_trusted, false).map(|event| self.host.inbox(shard).tell(event))
     }
 
     /// Reads the replica back, and returns the event that starts it.
-    fn load(&self, shard: ShardId, is_trusted: bool) -> Result<Event, StorageError> {
+    fn load(&self, shard: ShardId, is_trusted: bool, resumes: bool) -> Result<Event, StorageError> {
         let host = &self.host;
         let found = host.disk.load(shard)?.expect("only its worker removes a replica");
         let settings = host.settings.replica.clone();
@@ -325,6 +325,8 @@ impl Shards {
         .map_err(|damaged| StorageError::Corrupt(format!("shard {shard}: {damaged}")))?;
         if is_trusted {
             replica.trust();
+        } else if resumes {
+            replica.resume();
         }
         Ok(Event::Open { shard, replica: Box::new(replica), cells: found.cells })
     }

@@ -49,13 +49,7 @@ impl Faults {
         }
         let machine = &world.machines[usize::from(node)];
         // A copy from before a replica was created is seconds old, and is left to `roll_back`.
-        let has_all_replicas = |copy: &&Disk| {
-            let mut replicas = machine.disk.replicas.iter();
-            !machine.disk.replicas.is_empty()
-                && replicas.all(|(shard, files)| {
-                    copy.replicas.get(shard).is_some_and(|old| old.id == files.id)
-                })
-        };
+        let has_all_replicas = |copy: &&Disk| machine.disk.has_no_replica_beyond(copy);
         let copies: Vec<_> = machine.copies.iter().flatten().filter(has_all_replicas).collect();
         if copies.is_empty() || !self.disks.claim(world, node) {
             return;

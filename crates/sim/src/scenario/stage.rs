@@ -210,6 +210,13 @@ impl<'a> Stage<'a> {
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
             "restore-unseen" => world.roll_back_unseen(node, self.backups.remove(&node)?),
+            "restore-beside-note" => {
+                let stop_note = machine.disk.stop_note.take();
+                world.roll_back_unseen(node, self.backups.remove(&node)?);
+                // Peers cannot tell, but the note still can.
+                world.machines[usize::from(node)].disk.lsn += 1;
+                world.machines[usize::from(node)].disk.stop_note = stop_note;
+            }
             "replace" | "move-back" => {
                 let drained =
                     world.map.nodes.iter().find(|node| node.state == MemberState::Draining);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId};
-use onetrip_protocol::node::{DiskId, Record};
+use onetrip_protocol::node::{DiskId, Record, StopNote};
 use onetrip_protocol::replica::raft::{Entry, HardState};
 use onetrip_protocol::replica::{LogReader, Save, Saved};
 use onetrip_protocol::state::STATE_CELL;
@@ -22,6 +22,7 @@ pub type Progress = (DiskId, u64);
 #[derive(Default)]
 pub struct Disk {
     pub record: Option<Record>,
+    pub stop_note: Option<StopNote>,
     /// What the node had heard of its peers' disks when it saved `record`. The simulator's own
     /// note, from which it tells whether an old copy of a peer's disk ought to be found out.
     pub heard: BTreeMap<NodeId, Progress>,
@@ -77,10 +78,19 @@ impl Disk {
         *self = self.copy(luck);
     }
 
+    /// Whether it has replicas, and `copy` has every one of them.
+    pub fn has_no_replica_beyond(&self, copy: &Disk) -> bool {
+        let is_in_copy = |(shard, files): (&ShardId, &ReplicaFiles)| {
+            copy.replicas.get(shard).is_some_and(|old| old.id == files.id)
+        };
+        !self.replicas.is_empty() && self.replicas.iter().all(is_in_copy)
+    }
+
     /// What a backup of the running node would hold.
     pub fn copy(&self, mut luck: Option<&mut Dice>) -> Disk {
         Disk {
             record: self.record.clone(),
+            stop_note: self.stop_note.clone(),
             heard: self.heard.clone(),
             lsn: self.lsn,
             replicas: self

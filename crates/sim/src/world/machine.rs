@@ -107,6 +107,7 @@ impl Machine {
         let mut actions = Vec::new();
         let settings = NodeSettings {
             shards_on_disk: self.disk.replicas.keys().copied().collect(),
+            stop_note: self.disk.stop_note.clone(),
             ..env.setup.node_settings(self.id, self.region)
         };
         let random = [env.dice.bits(), env.dice.bits()];
@@ -294,10 +295,23 @@ impl Machine {
         };
         if self.process.as_ref().is_some_and(|process| {
             process.stop_by_us.is_some_and(|by_us| env.now_us >= by_us || !leads(process))
+                && process.node.may_stop(self.clock.read(env.now_us).mono_us)
         }) {
-            env.coverage.count(Stat::GracefulStops);
-            self.exit(env);
+            self.stop_cleanly(env);
         }
+    }
+
+    fn stop_cleanly(&mut self, env: &mut Env) {
+        env.coverage.count(Stat::GracefulStops);
+        if let Some(process) = &self.process
+            && env.now_us >= self.log_stalled_until_us
+        {
+            self.disk.sync(self.disk.unsynced());
+            let note = process.node.stop_note(self.clock.read(env.now_us).mono_us, self.disk.lsn);
+            env.note(format_args!("n{} stops, and leaves {note:?}", self.id));
+            self.disk.stop_note = note.or(self.disk.stop_note.take());
+        }
+        self.exit(env);
     }
 
     fn take_sample(&mut self, env: &mut Env) {
@@ -367,6 +381,7 @@ impl Machine {
                     self.disk.heard.clone_from(&process.heard);
                 }
                 Action::Run => self.run(env),
+                Action::DropStopNote => self.disk.stop_note = None,
                 Action::TrustReplicas => {
                     process.replicas.values_mut().for_each(|hosted| hosted.replica.trust())
                 }

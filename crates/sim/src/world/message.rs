@@ -88,7 +88,7 @@ macro_rules! kinds {
 }
 
 kinds! {
-    NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp Call Welcome
+    NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp Call Welcome Resume
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
     Connect Execute Record Read Probe AskView AskDate AskAge
@@ -140,6 +140,7 @@ impl Message {
                 PeerBody::Lost { .. } => Kind::Voted,
                 PeerBody::Call { .. } => Kind::Call,
                 PeerBody::Welcome { .. } => Kind::Welcome,
+                PeerBody::Resume { .. } | PeerBody::Unchanged { .. } => Kind::Resume,
                 PeerBody::KeepLog { .. } => Kind::Heartbeat,
                 PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,
                 PeerBody::ListRecords { .. } => Kind::ListRecords,

@@ -225,6 +225,9 @@ impl<'a> World<'a> {
         self.crash(node);
         self.env.coverage.count(Stat::RollBacksUnseen);
         let machine = &mut self.machines[usize::from(node)];
+        if let Some(note) = copy.stop_note.as_mut().filter(|note| note.lsn == copy.lsn) {
+            note.lsn = machine.disk.lsn;
+        }
         copy.lsn = machine.disk.lsn;
         (machine.disk, machine.rolled_back) = (copy, true);
     }
@@ -240,6 +243,16 @@ impl<'a> World<'a> {
         self.env.coverage.count(Stat::DisksTrusted);
         self.machines[usize::from(node)]
             .drive_node(&mut self.env, |node, _, out| _ = node.trust_disk(out));
+    }
+
+    /// What the operator does if all who saw that node's clean stop are gone for good.
+    pub fn delete_orphaned_note(&mut self, node: NodeId) {
+        let note = self.machines[usize::from(node)].disk.stop_note.as_ref();
+        let is_gone = |id: NodeId| self.machines[usize::from(id)].destroyed;
+        if note.is_some_and(|note| note.custodians().all(is_gone)) {
+            self.crash(node);
+            self.machines[usize::from(node)].disk.stop_note = None;
+        }
     }
 
     /// True if that node is in the one wait that is promised, before it runs or after.

@@ -4,7 +4,7 @@ use super::Node;
 use crate::ids::{MAX_REGIONS, NodeId};
 use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
-use crate::node::io::{Action, Formed, Heartbeat, Phase};
+use crate::node::io::{Action, Echo, Formed, Heartbeat, Phase};
 use crate::node::peer::Peer;
 
 /// Between heartbeats while starting, when a lost one holds the node up.
@@ -35,7 +35,7 @@ impl Node {
             return self.handle_stranger(from, out);
         }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
-        let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo.is_some());
+        let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo);
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {
             self.monitor.note_echo(arrived_us, from, heartbeat.boot.id, echo.held_us);
@@ -87,7 +87,7 @@ impl Node {
     }
 
     /// True if that boot was not the one last heard.
-    fn note_peer(&mut self, arrived_us: u64, heartbeat: &Heartbeat, answers: bool) -> bool {
+    fn note_peer(&mut self, arrived_us: u64, heartbeat: &Heartbeat, answer: Option<Echo>) -> bool {
         let Heartbeat { from, boot, .. } = *heartbeat;
         let opinion = self.record.marks.opinion(from, boot);
         // A peer that is still checking may be stale, and must not come to be vouched for by
@@ -98,7 +98,8 @@ impl Node {
         if self.phase != Phase::Unformed {
             self.marks_unsaved |= self.record.marks.merge(&heartbeat.marks, self.settings.id);
         }
-        let last = self.peers.insert(from, Peer::new(heartbeat, opinion, answers, arrived_us));
+        let peer = Peer::new(heartbeat, self.peers.get(&from), opinion, answer, arrived_us);
+        let last = self.peers.insert(from, peer);
         if from == BootstrapConfig::FIRST
             && last.as_ref().is_none_or(|last| last.boot.disk != boot.disk)
         {
@@ -145,7 +146,7 @@ impl Node {
             sent_us: now_us,
             dated: self.dates.show(now_us),
             echo: peer.map(|peer| peer.echo(now_us)),
-            wants_answer: peer.is_none_or(|peer| !peer.has_answered),
+            wants_answer: peer.is_none_or(|peer| !self.has_news_of_us(peer)),
             config_hash: self.config_hash,
             knows: self.map().map(|map| (map.cluster, map.version)),
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),

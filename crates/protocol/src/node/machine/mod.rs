@@ -3,11 +3,13 @@
 mod contacts;
 mod heartbeats;
 mod starting;
+mod stopping;
 mod vouching;
 
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
+pub use self::stopping::StopNote;
 use super::dates::Dates;
 use super::disks::{Boot, BootId, Marks, Opinion};
 use super::distances::Distances;
@@ -38,6 +40,12 @@ pub struct Node {
     foreign: Regions,
     /// The operator has said that the disk is current. That holds for this process alone.
     is_disk_trusted: bool,
+    /// The operator has said so too soon: see `stopping.rs`.
+    is_trust_put_off: bool,
+    /// The note of the last clean stop is still on the disk.
+    has_note: bool,
+    /// When it began to leave.
+    left_us: Option<u64>,
     /// Until then, the operator's request for a new cluster stands.
     bootstrap_until_us: u64,
     lsn: u64,
@@ -84,6 +92,7 @@ impl Node {
             config_hash: settings.bootstrap_config.hash(),
             doubted: settings.shards_on_disk.clone(),
             monitor: Monitor::new(settings.heartbeat_us),
+            has_note: settings.stop_note.is_some(),
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
             fresh,
@@ -93,6 +102,8 @@ impl Node {
             hearsay: None,
             foreign: Regions::NONE,
             is_disk_trusted: false,
+            is_trust_put_off: false,
+            left_us: None,
             bootstrap_until_us: 0,
             lsn,
             own_health: NodeHealth::default(),
@@ -292,12 +303,6 @@ impl Node {
     /// A link to `node` has come up.
     pub fn handle_connected(&mut self, now_us: u64, node: NodeId, out: &mut Vec<Action>) {
         self.send(now_us, node, out);
-    }
-
-    /// Tells everyone that this node is about to stop.
-    pub fn leave(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        self.monitor.is_leaving = true;
-        self.broadcast(now_us, out);
     }
 
     fn regions(&self) -> usize {

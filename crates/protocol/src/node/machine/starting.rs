@@ -40,6 +40,7 @@ impl Node {
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
             Phase::Stopped => None,
+            _ if self.has_note && self.is_trust_put_off => self.why_trust_is_put_off(),
             Phase::Running => self.why_doubted(now_us).or_else(|| self.why_undated(now_us)),
             Phase::Checking => Some(self.why_unconfirmed()),
             Phase::Unformed => Some(self.sign_of_cluster(now_us).unwrap_or_else(|| {
@@ -167,6 +168,7 @@ impl Node {
                 );
             }
         }
+        self.drop_note_if_spent(out);
         if self.phase == Phase::Checking {
             let answered = |&id: &NodeId| self.has_answered(id);
             let waited = now_us >= self.started_us + self.settings.grace_us

@@ -10,7 +10,8 @@
 //! - Every other region has answered, in whatever state. At most `f - 1` of the `f` that know can
 //!   have lost their disks too, so one would have objected.
 //!
-//! That is no other region of one, both of three, three of five, and four of seven.
+//! That is no other region of one, both of three, three of five, and four of seven. After a
+//! [clean stop](super::stopping) it is one fewer, since the node's own disk is then accounted for.
 //!
 //! A starting peer may be an old copy itself, so it counts only in the second way. Nodes that all
 //! restart while a region stays down must therefore wait for it: `f` of them and that region may
@@ -24,11 +25,16 @@ use crate::node::disks::Opinion;
 use crate::node::io::{Action, Phase};
 use crate::node::map::{ClusterMap, MemberState};
 use crate::node::peer::Peer;
+use crate::sabotage::{Break, broken};
 
 impl Node {
     /// The operator knows that the disk is no old copy, so the node and its replicas do without the
     /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
     pub fn trust_disk(&mut self, out: &mut Vec<Action>) -> bool {
+        if self.has_note && !broken(Break::TrustBehindCustodians) {
+            self.is_trust_put_off = true;
+            return true;
+        }
         let has_doubted = self.phase == Phase::Running && !self.doubted.is_empty();
         if has_doubted {
             out.push(Action::TrustReplicas);
@@ -127,7 +133,7 @@ impl Node {
         }
         let others =
             || Regions::all(self.regions()).iter().filter(|&region| region != self.settings.region);
-        let needed = self.regions() / 2 + 1;
+        let needed = self.regions() / 2 + usize::from(!self.is_disk_as_left());
         let mut awaited = Regions::NONE;
         for shard in shards {
             let vouching = |counts: &dyn Fn(&Peer) -> bool| -> Regions {
