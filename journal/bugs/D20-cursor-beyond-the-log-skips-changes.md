@@ -15,19 +15,27 @@ Such a replica now says so, and the others are asked. If none has reached the cu
 commits a fence, which is behind every entry that was ever committed. A cursor that is not before it
 gets `FEEDGAP`. The tool also compares its cursor with its own `FEED NOW`.
 
-A cursor is only an index, so one that the new log has overtaken in every shard before it is used
-again is still not noticed.
+That left a cursor which the new log had overtaken. Terms repeat after a rollback, and so can whole
+entries, such as fences, so neither a term nor the checksum of one entry will do. Each leader now
+begins its first entry with a random number. From those, and from the empty entries that begin terms,
+each entry gets a *history id* (`crates/protocol/src/lineage.rs`). A cursor has one for each shard,
+and one that differs from the replica's gets `FEEDGAP`.
+
+The replicated state has the last 64 changes of the id, so the check needs no old entry, and
+snapshots and backups carry it. A cursor that is older than those is not refused. The reader works
+its id forward through the entries, and a wrong one stays wrong, so it gets `FEEDGAP` on reaching the
+remembered ones, and before it can catch up.
 
 ## The test
 
-`a_cursor_from_beyond_the_logs_end_is_refused`.
+`a_cursor_from_beyond_the_logs_end_is_refused`, and
+`a_cursor_that_a_rolled_back_log_has_overtaken_is_refused`, which has cursors from `FEED NOW`,
+`FEED READ` and a backup, and one from before the copy that must go on. The unit tests of
+`lineage.rs` cover cursors that are too old to check.
 
 ## The cost
 
 A read whose cursor is ahead of the local replica, as it can be just after `FEED NOW`, takes one
-more round trip to another region. Nodes' answers about the feed have a new form.
-
-## What is still open
-
-The README's [known issues](../../README.md#known-issues) have what is left.
-`known-issues/D20-cursor-that-a-rolled-back-log-has-overtaken.py` shows it, and is expected to fail.
+more round trip to another region. Each replica decodes the first operation of each entry once more.
+The state grows by up to 600 bytes, and a cursor by 9 characters for each shard. Nodes' answers about
+the feed, the state and a backup's summary have new forms: wire 12, format 9 and backup format 4.

@@ -107,6 +107,8 @@ pub enum Op {
     /// Forgets all of an idle session but its name. It claims to be born in the future, so the
     /// horizon cannot move past it yet.
     RetireSession(SessionId),
+    /// Begins a leader's first entry that has any data. See [`crate::lineage`].
+    Nonce(u64),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller
@@ -186,6 +188,13 @@ impl Builder {
         if !is_kept {
             self.ops.extend_from_slice(reply);
         }
+    }
+
+    /// Puts an operation that is no write or token before all the others.
+    pub fn begin_with(&mut self, op: &Op) {
+        let encoded = codec::encode(op);
+        self.ops.splice(..0, encoded.iter().copied());
+        self.kept_until += if self.kept_until > 0 { encoded.len() } else { 0 };
     }
 
     /// Adds writes to cells. Replicas apply them in this order.

@@ -23,6 +23,7 @@
 //!
 //! - [`message`] and [`shard_message`] define what is sent. Start reading at the first.
 //! - [`entry`] lays out a log entry, and [`state`] and [`tokens`] are what the log builds.
+//! - [`lineage`] tells the log from one that grew after the disks went back to earlier copies.
 //! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
 //! - [`calendar`] gives the date that a majority agrees on, by which keys expire.
 //! - [`sabotage`] breaks each safety rule on purpose, to show that the checks would notice.
@@ -44,6 +45,7 @@ pub mod geography;
 pub mod health;
 pub mod ids;
 pub mod inline_bytes;
+pub mod lineage;
 pub mod message;
 pub mod node;
 mod peer_form;

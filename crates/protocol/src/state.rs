@@ -19,6 +19,7 @@ use crate::by_seq::BySeq;
 use crate::entry::Op;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::inline_bytes::InlineBytes;
+use crate::lineage::Lineage;
 use crate::message::WriteResult;
 use crate::sabotage::{Break, broken};
 use crate::seq_set::SeqSet;
@@ -57,6 +58,9 @@ pub struct State {
     pub date_lead_ms: u64,
     /// Which ONCE tokens are kept, and until when.
     pub tokens: Periods,
+    /// The history ids of the committed entries. The leader's own copy of the state does not keep
+    /// them up to date.
+    pub lineage: Lineage,
     /// Invariant: every forgotten session was born before this, so none can pass for new.
     horizon_ms: u64,
     sessions: BTreeMap<SessionId, Session>,
@@ -201,6 +205,7 @@ impl State {
             Op::Expiring(date_ms) => self.expired_by_ms = self.expired_by_ms.max(date_ms),
             Op::Age(age_ms) => self.age_ms = age_ms,
             Op::Digest(_)
+            | Op::Nonce(_)
             | Op::BackupMarker(_)
             | Op::BackupConfirmation(_)
             | Op::Handoff { .. } => {}

@@ -356,6 +356,42 @@ fn a_cursor_from_beyond_the_logs_end_is_refused() {
 }
 
 #[test]
+fn a_cursor_that_a_rolled_back_log_has_overtaken_is_refused() {
+    let cluster = TestCluster::with(|options| {
+        UpOptions { topology: Some("single-node".into()), ..options }.set("shards", 1)
+    });
+    let (node, backup) = (&cluster.names()[0], cluster.dir().join("backup"));
+    let (data, copy) = (cluster.node(node).data, cluster.dir().join("copy"));
+    let [sound, after_read, after_now] = ["a", "b", "c"].map(|name| consumer(&cluster, name));
+    let after_backup = Consumer { backup: Some(backup.clone()), ..consumer(&cluster, "d") };
+    let now = || text(&cluster.insist(node, &["FEED", "NOW"]));
+    let set = |value| assert!(cluster.insist(node, &["ONCE", value, "SET", "gold", value]).is_ok());
+    read(&cluster, node, &sound);
+    read(&cluster, node, &after_read);
+    cluster.apply(Fault::term([node]));
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.apply(Fault::start([node]));
+    set("undone");
+    assert_eq!(read(&cluster, node, &after_read).len(), 1);
+    read(&cluster, node, &after_now);
+    run(&cluster, node, &["backup", &format!("--to={}", backup.display())]);
+    let last = now();
+
+    // The new log has the same terms as the old.
+    cluster.apply(Fault::kill([node]));
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+    cluster.apply(Fault::start([node]));
+    set("kept");
+    let index = |cursor: &str| cursor.split('-').nth(3).unwrap().parse::<u64>().unwrap();
+    eventually("the log has passed them", || (index(&now()) > index(&last)).then_some(()));
+    for consumer in [&after_read, &after_now, &after_backup] {
+        assert_refused(&cluster, node, consumer, "another history");
+    }
+    assert!(cluster.insist(node, &["FEED", "READ", &last]).is_error("FEEDGAP"));
+    assert_eq!(by_key(&read(&cluster, node, &sound))["gold"], ["set kept"]);
+}
+
+#[test]
 fn a_cursor_passes_no_change_that_a_dead_consumer_left_unused() {
     let cluster = TestCluster::on("single-node");
     let (node, dying) = (&cluster.names()[0], consumer(&cluster, "cursor"));

@@ -128,6 +128,7 @@ impl Replica {
         let (core, applier) = (&mut self.core, &mut self.applier);
         assert_eq!(entry.index, core.committed.index + 1);
         (core.committed.index, core.committed.term) = (entry.index, entry.term);
+        core.committed.lineage.extend(entry.index, entry::data_of(entry));
         if let Some(members) = core.raft.apply_member_change(entry) {
             core.committed.members = members;
             // A new member can be sent a snapshot only once the store has this change.
@@ -154,6 +155,7 @@ impl Replica {
                 Op::BackupConfirmation(id) => marker = Some(Marker::BackupConfirmation(id)),
                 Op::Handoff { .. }
                 | Op::Age(_)
+                | Op::Nonce(_)
                 | Op::DateLead(_)
                 | Op::Expiring(_)
                 | Op::StoreReplies { .. }

@@ -6,12 +6,18 @@ use bytes::Bytes;
 use super::{Context, Replica};
 use crate::entry;
 use crate::ids::{Index, Term};
+use crate::lineage::Lineage;
 
 impl Replica {
     /// The term and index of the last committed entry that is on this replica's disk. Zeros until
     /// it has a state.
     pub fn committed(&self) -> (Term, Index) {
         (self.core.committed.term, self.core.committed.index)
+    }
+
+    /// The history ids of the entries through [`Replica::committed`].
+    pub fn lineage(&self) -> &Lineage {
+        &self.core.committed.lineage
     }
 
     /// Whether it can expect to commit the entry after `index` about as soon as any replica. It

@@ -14,15 +14,16 @@ use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use onetrip_protocol::codec;
+use onetrip_protocol::lineage::HistoryId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::feed::Cursor;
+use crate::feed::{Cursor, Place};
 
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
-/// read as it is. Format 2 had no place in the feed.
-const VERSION: u32 = 3;
+/// read as it is. Format 2 had no place in the feed, and format 3 no history ids.
+const VERSION: u32 = 4;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,12 +34,17 @@ pub struct Summary {
     pub taken_ms: u64,
     /// By shard: the last log entry that the backup includes. Empty before format 3.
     pub indexes: Vec<u64>,
+    /// The history ids of those entries. Empty before format 4.
+    pub histories: Vec<HistoryId>,
 }
 
 impl Summary {
     /// Where the change feed goes on from this backup.
     pub fn cursor(&self) -> Option<Cursor> {
-        (!self.indexes.is_empty()).then(|| Cursor::new(self.cluster, self.indexes.clone()))
+        let histories = self.histories.iter().copied().chain(std::iter::repeat(0));
+        let places =
+            self.indexes.iter().zip(histories).map(|(&index, history)| Place { index, history });
+        (!self.indexes.is_empty()).then(|| Cursor::new(self.cluster, places.collect()))
     }
 }
 
@@ -96,7 +102,8 @@ impl<R: Read> Reader<R> {
             "it has format {version}, but this program understands only 1 to {VERSION}"
         );
         let mut summary = reader.take_record()?;
-        if version < 3 {
+        // Formats 3 and 4 each added a list.
+        for _ in version.max(2)..4 {
             codec::encode_into::<[u64]>(&[], &mut summary);
         }
         Ok((reader, codec::decode(&summary)?))
@@ -157,7 +164,8 @@ impl<R: Read> Reader<R> {
 mod tests {
     use super::*;
 
-    const SUMMARY: Summary = Summary { cluster: 7, shards: 32, taken_ms: 1, indexes: Vec::new() };
+    const SUMMARY: Summary =
+        Summary { cluster: 7, shards: 32, taken_ms: 1, indexes: Vec::new(), histories: Vec::new() };
 
     fn written() -> Vec<u8> {
         let mut writer = Writer::new(Vec::new(), &SUMMARY).unwrap();
@@ -191,6 +199,18 @@ mod tests {
                     "{at}..{until} twice"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn the_summaries_of_older_formats_are_read() {
+        let before_3 = codec::encode(&(7u64, 32u16, 1u64));
+        let of_3 = codec::encode(&(7u64, 32u16, 1u64, Vec::<u64>::new()));
+        for (version, summary) in [(1u32, &before_3), (2, &before_3), (3, &of_3)] {
+            let mut writer = Writer { out: Vec::new(), hasher: Xxh3::new() };
+            writer.put(&[MAGIC, &version.to_le_bytes()].concat()).unwrap();
+            writer.put_record(summary).unwrap();
+            assert!(read(&writer.finish().unwrap()).unwrap().is_empty());
         }
     }
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{Index, NodeId, ShardId};
+use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::feed::Feed;
+use crate::feed::{Feed, Place};
 use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each};
 use crate::shards::{BackupAnswer, BackupQuestion, Page, ReadPage, ReplicaStatus};
 
@@ -27,8 +27,8 @@ pub struct Plan {
     pub backup: u64,
     /// By shard: the node that keeps it.
     pub sources: Vec<NodeId>,
-    /// By shard: the index of its marker.
-    pub indexes: Vec<Index>,
+    /// By shard: the place of its marker.
+    pub markers: Vec<Place>,
     pub approximate_bytes: u64,
 }
 
@@ -94,9 +94,9 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
         let confirmed: BTreeMap<_, _> =
             answers.into_iter().flat_map(confirmed).map(|one| (one.shard, one)).collect();
         if confirmed.len() == sources.len() {
-            let indexes = confirmed.values().map(|one| one.index).collect();
+            let markers = confirmed.values().map(|one| one.marker).collect();
             let approximate_bytes = confirmed.values().map(|one| one.bytes).sum();
-            return Ok(Plan { cluster, backup, sources, indexes, approximate_bytes });
+            return Ok(Plan { cluster, backup, sources, markers, approximate_bytes });
         }
         ensure!(
             Instant::now() < deadline,

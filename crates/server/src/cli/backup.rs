@@ -97,13 +97,14 @@ fn take(target: &Target, connection: &mut Connection, file: File) -> Result<(u64
     let outcome = copy(target, connection, &plan, file);
     // If this fails, the nodes free the backup when its lease runs out.
     let _ = connection.backup::<()>(&Request::Drop { backup: plan.backup });
-    Ok((outcome?, Cursor::new(plan.cluster, plan.indexes)))
+    Ok((outcome?, Cursor::new(plan.cluster, plan.markers)))
 }
 
 fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -> Result<u64> {
     let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-    let (shards, indexes) = (plan.sources.len() as u16, plan.indexes.clone());
-    let summary = Summary { cluster: plan.cluster, shards, taken_ms, indexes };
+    let shards = plan.sources.len() as u16;
+    let (indexes, histories) = plan.markers.iter().map(|it| (it.index, it.history)).unzip();
+    let summary = Summary { cluster: plan.cluster, shards, taken_ms, indexes, histories };
     let mut writer = Writer::new(BufWriter::new(file), &summary)?;
     let bar = bytes_bar(plan.approximate_bytes, "backing up");
     let next_shard = &AtomicUsize::new(0);

@@ -241,7 +241,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("latest");
         let take = |taken_ms, chunk: Chunk| {
-            let summary = Summary { cluster: 1, shards: 1, taken_ms, indexes: vec![1] };
+            let summary =
+                Summary { cluster: 1, shards: 1, taken_ms, indexes: vec![1], histories: vec![0] };
             let mut writer = Writer::new(File::create(&path).unwrap(), &summary).unwrap();
             writer.add(&chunk.bytes).unwrap();
             writer.finish().unwrap();
@@ -258,7 +259,8 @@ mod tests {
     fn the_cells_of_a_large_locked_key_are_restored_in_bounded_waves() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("backup");
-        let summary = Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1] };
+        let summary =
+            Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1], histories: vec![0] };
         Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
         let (mut plan, file) = survey(&path).unwrap();
         let (header, value) = (header_cell(&Key::user(b"items")), Bytes::from(vec![7; 100_000]));

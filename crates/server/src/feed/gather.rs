@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::page::{Page, Progress};
-use super::{Cursor, Feed, GAP};
+use super::{Cursor, Feed, GAP, Place};
 use crate::node::{NodeCall, NodeState, PageRequest, Server, Wanted};
 
 /// About the most in one answer. Each node that is asked may add one log entry to it.
@@ -65,10 +65,10 @@ pub async fn gather(
 ) -> Result<Gathered, Reply> {
     let (began, node_state) = (Instant::now(), feed.server.node_state());
     let map = node_state.map.as_ref().expect("the gateway starts once there is a map");
-    let search = |(shard, after): (ShardId, Index)| {
+    let search = |(shard, after): (ShardId, Place)| {
         let through = until.and_then(|until| until.index(shard)).unwrap_or(Index::MAX);
         let wanted = Wanted { shard, after, through };
-        (after < through).then_some(Search {
+        (after.index < through).then_some(Search {
             wanted,
             asked: vec![],
             compacted_in: vec![],
@@ -76,7 +76,7 @@ pub async fn gather(
             is_ahead: false,
         })
     };
-    let mut searches: Vec<_> = cursor.shards().filter_map(search).collect();
+    let mut searches: Vec<_> = cursor.places().filter_map(search).collect();
     let (mut gathered, shards) = (Gathered::default(), searches.len());
     // A page may have no room for all shards, so none must always come last.
     searches.rotate_left(rand::random_range(0..=shards));
@@ -117,12 +117,13 @@ pub async fn gather(
         for (node, page, asked) in calls.join_all().await {
             for (at, mut search) in asked.into_iter().enumerate() {
                 match page.as_ref().map(|page| page.progress[at]) {
-                    Some(Progress::Reached { index, has_more }) => {
-                        cursor.advance(search.wanted.shard, index);
+                    Some(Progress::Reached { place, has_more }) => {
+                        cursor.advance(search.wanted.shard, place);
                         gathered.has_more |= has_more;
                         continue;
                     }
                     Some(Progress::Restored) => return Err(restored()),
+                    Some(Progress::OtherHistory) => return Err(rolled_back(search.wanted.shard)),
                     Some(Progress::Compacted) => {
                         search.compacted_in.extend(map.node(node).map(|node| node.region))
                     }
@@ -131,7 +132,7 @@ pub async fn gather(
                         // The others need then only confirm the cursor. Changes from them would
                         // keep it ahead of this region.
                         if keeps_up {
-                            search.wanted.through = search.wanted.after;
+                            search.wanted.through = search.wanted.after.index;
                         }
                     }
                     Some(Progress::Unable) => {}
@@ -188,6 +189,13 @@ fn fell_behind(feed: &Feed, shard: ShardId) -> Reply {
         "{GAP} this cursor has fallen behind the feed's retention: the next changes of shard \
          {shard} are no longer kept. {}. Start again from a new backup, or from now",
         feed.retention.describe()
+    ))
+}
+
+fn rolled_back(shard: ShardId) -> Reply {
+    Reply::error(format!(
+        "{GAP} this cursor is from another history of shard {shard}, so the cluster has gone back \
+         to an earlier copy of its disks. Start again from a new backup, or from now"
     ))
 }
 

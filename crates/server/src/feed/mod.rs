@@ -6,7 +6,7 @@
 //!   changes up to it.
 //! - `FEED SPLIT cursor n` answers n cursors, each for some of the shards.
 //!
-//! A [`Cursor`] is an index in each shard's log. Committed entries are the same on every replica,
+//! A [`Cursor`] is a place in each shard's log. Committed entries are the same on every replica,
 //! so any replica that still has them can serve any consumer, and the cluster remembers nothing
 //! about its consumers.
 //!
@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use cursor::{Cursor, GAP, beyond_the_log};
+pub use cursor::{Cursor, GAP, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
 pub use shared::Feed;
 use tokio::time::{Instant, sleep_until};

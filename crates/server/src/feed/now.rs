@@ -13,11 +13,11 @@ use onetrip_client::Client;
 use onetrip_commands::Reply;
 use onetrip_commands::changes::Pending;
 use onetrip_commands::transaction::AttemptId;
-use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::ids::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Cursor, Feed, beyond_the_log};
+use super::{Cursor, Feed, Place, beyond_the_log};
 use crate::node::{Answer, Question, Server, ask_all};
 
 /// Long enough for an election, and for the lock of a dead gateway to be released.
@@ -38,7 +38,7 @@ pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
         fence_all(server, &Vec::from_iter(0..client.map().shards())).await
     };
     match timeout(KEEP_TRYING, find).await {
-        Ok(indexes) => Ok(Cursor::new(client.map().cluster, indexes)),
+        Ok(places) => Ok(Cursor::new(client.map().cluster, places)),
         Err(_) => Err(Reply::error(
             "TRYAGAIN some shard has no leader, is overloaded, is being flushed or restored, or \
              does not hear this node; see `onetrip status`",
@@ -88,14 +88,15 @@ pub async fn check_is_within_log(
     };
     // Without a fence nothing is known, and the cursor stays where it is.
     let fences = timeout(CHECK_WITHIN, find).await.unwrap_or_default();
-    match shards.iter().zip(fences).find(|&(&shard, fence)| cursor.index(shard) >= Some(fence)) {
+    let is_beyond = |&(&shard, fence): &(_, Place)| cursor.index(shard) >= Some(fence.index);
+    match shards.iter().zip(fences).find(is_beyond) {
         Some((&shard, _)) => Err(Reply::error(beyond_the_log(shard))),
         None => Ok(()),
     }
 }
 
-/// The index of a committed fence in each of `shards`.
-async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Index> {
+/// The place of a committed fence in each of `shards`.
+async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Place> {
     let mut fences = BTreeMap::new();
     loop {
         let missing = shards.iter().copied().filter(|shard| !fences.contains_key(shard)).collect();
@@ -103,8 +104,8 @@ async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Index> {
             let Answer::Fences(committed) = answer else { continue };
             fences.extend(committed);
         }
-        if let Some(indexes) = shards.iter().map(|shard| fences.get(shard).copied()).collect() {
-            return indexes;
+        if let Some(places) = shards.iter().map(|shard| fences.get(shard).copied()).collect() {
+            return places;
         }
         sleep(TRY_EVERY).await;
     }

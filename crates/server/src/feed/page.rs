@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use onetrip_commands::changes::{self, Change};
 use onetrip_protocol::ids::Index;
+use onetrip_protocol::lineage::{self, Lineage};
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, Disk, LogPage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::Feed;
 use super::encode::{self, Position};
+use super::{Feed, Place};
 use crate::node::{PageRequest, Wanted};
 
 /// Each may be a read of its own, of all that the log was given with it.
@@ -46,8 +47,10 @@ impl Page {
 /// What a node could do for one shard.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Progress {
-    /// The page has all the changes through `index`.
-    Reached { index: Index, has_more: bool },
+    /// The page has all the changes through `place`.
+    Reached { place: Place, has_more: bool },
+    /// It has committed another entry where the cursor is.
+    OtherHistory,
     /// Its log begins later.
     Compacted,
     /// The next entry is part of a restore.
@@ -67,24 +70,28 @@ impl PageRequest {
     pub async fn answer(self, feed: &Feed) -> Page {
         let server = &feed.server;
         let share_bytes = (self.bytes / self.wanted.len().max(1)).max(1);
-        let ask =
-            |wanted: &Wanted| server.shards.recent_entries(wanted.shard, wanted.after, share_bytes);
+        let ask = |wanted: &Wanted| {
+            server.shards.recent_entries(wanted.shard, wanted.after.index, share_bytes)
+        };
         let asked: Vec<_> = self.wanted.iter().map(ask).collect();
         // All reads of the disk are under way before any is waited for.
         let (mut finding, budget) = (Vec::new(), Arc::new(DiskBudget::new(self.bytes)));
-        for (&wanted, recent) in self.wanted.iter().zip(asked) {
+        let mut lineages = vec![Lineage::default(); asked.len()];
+        for ((&wanted, recent), lineage) in self.wanted.iter().zip(asked).zip(&mut lineages) {
             let (done, found) = oneshot::channel::<Found>();
             finding.push(found);
             let Ok(recent) = recent.await else { continue };
-            if recent.committed < wanted.after {
+            *lineage = recent.lineage;
+            let after = wanted.after.index;
+            if recent.committed < after {
                 _ = done.send(Err(Progress::Behind { keeps_up: recent.keeps_up }));
                 continue;
             }
             let last = recent.committed.min(wanted.through);
-            if last <= wanted.after && last < wanted.through && !recent.keeps_up {
+            if last <= after && last < wanted.through && !recent.keeps_up {
                 continue;
             }
-            if last <= wanted.after || !recent.data.is_empty() {
+            if last <= after || !recent.data.is_empty() {
                 _ = done.send(Ok((recent.data, last)));
                 continue;
             }
@@ -101,24 +108,26 @@ impl PageRequest {
             found.push(finding.await.unwrap_or(Err(Progress::Unable)));
         }
         if found.iter().flatten().all(|(data, _)| data.is_empty()) {
-            return self.fill(found);
+            return self.fill(found, &lineages);
         }
         let (done, page) = oneshot::channel();
-        feed.threads.run(move |_| _ = done.send(self.fill(found)));
+        feed.threads.run(move |_| _ = done.send(self.fill(found, &lineages)));
         page.await.expect("a panic ends the process")
     }
 
-    fn fill(&self, found: Vec<Found>) -> Page {
+    fn fill(&self, found: Vec<Found>, lineages: &[Lineage]) -> Page {
         let data_bytes: usize =
             found.iter().flatten().flat_map(|(data, _)| data).map(Bytes::len).sum();
         let (mut out, mut count) = (Vec::with_capacity(data_bytes.min(self.bytes) * 5 / 4), 0);
-        let mut add_shard = |(&Wanted { shard, after, .. }, found): (&Wanted, Found)| {
+        let mut add_shard = |&Wanted { shard, after, .. }: &Wanted,
+                             found: Found,
+                             lineage: &Lineage| {
             let (entries, last) = match found {
                 Ok(found) => found,
                 Err(why_not) => return why_not,
             };
             let mut reached = after;
-            for (index, data) in (after + 1..=last).zip(entries) {
+            for (index, data) in (after.index + 1..=last).zip(entries) {
                 if out.len() >= self.bytes || count >= self.count {
                     break;
                 }
@@ -131,11 +140,18 @@ impl PageRequest {
                     out.truncate(start);
                     return Progress::Restored;
                 }
-                (count, reached) = (count + position.number as usize, index);
+                count += position.number as usize;
+                reached = Place { index, history: lineage::next_id(reached.history, index, &data) };
             }
-            Progress::Reached { index: reached, has_more: reached < last }
+            // A wrong id leads only to wrong ones, so this checks the cursor's own too.
+            if lineage.at(reached.index).is_some_and(|history| history != reached.history) {
+                return Progress::OtherHistory;
+            }
+            Progress::Reached { place: reached, has_more: reached.index < last }
         };
-        let progress = self.wanted.iter().zip(found).map(&mut add_shard).collect();
+        let shards = self.wanted.iter().zip(found).zip(lineages);
+        let progress =
+            shards.map(|((wanted, found), lineage)| add_shard(wanted, found, lineage)).collect();
         Page { progress, count, changes: out.into() }
     }
 }
@@ -163,8 +179,9 @@ impl DiskBudget {
 }
 
 fn read_disk(disk: &Disk, cells: CellsId, wanted: Wanted, last: Index, max_bytes: usize) -> Found {
-    let until = last.min(wanted.after + MOST_ENTRIES_FROM_DISK) + 1;
-    match disk.read_log((wanted.shard, cells), (wanted.after + 1, until), max_bytes as u64) {
+    let after = wanted.after.index;
+    let until = last.min(after + MOST_ENTRIES_FROM_DISK) + 1;
+    match disk.read_log((wanted.shard, cells), (after + 1, until), max_bytes as u64) {
         Ok(LogPage::Entries(entries)) => Ok((
             entries.iter().map(|entry| entry.data.slice_ref(entry::data_of(entry))).collect(),
             last,

@@ -8,6 +8,7 @@ use onetrip_protocol::node::Heartbeat;
 use serde::{Deserialize, Serialize};
 
 use super::report::{DigestReport, NodeReport};
+use crate::feed::Place;
 use crate::shards::{BackupAnswer, BackupQuestion, ReadPage};
 
 /// What nodes say to each other that is not about one shard.
@@ -58,7 +59,7 @@ pub enum Answer {
     Backup(BackupAnswer),
     /// Whether the node was waiting.
     TrustedDisk(bool),
-    Fences(Vec<(ShardId, Index)>),
+    Fences(Vec<(ShardId, Place)>),
     /// The shards whose logs the node has, and will keep.
     KeepsLog(Vec<ShardId>),
     Hashing(u64),
@@ -74,10 +75,10 @@ pub struct PageRequest {
     pub count: usize,
 }
 
-/// The entries of a shard after one index and through another.
+/// The entries of a shard after a place and through an index.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Wanted {
     pub shard: ShardId,
-    pub after: Index,
+    pub after: Place,
     pub through: Index,
 }

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::state::{STATE_CELL, State};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -14,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::Shards;
 use super::chunks::Chunk;
 use super::event::Event;
+use crate::feed::Place;
 
 const PAGE_BYTES: usize = 2 << 20;
 
@@ -27,8 +29,7 @@ pub struct Page {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConfirmedShard {
     pub shard: ShardId,
-    /// The index of its marker.
-    pub index: Index,
+    pub marker: Place,
     /// Roughly.
     pub bytes: u64,
 }
@@ -121,10 +122,11 @@ impl Shards {
     pub(super) fn confirmed_shards(&self, id: u64) -> Vec<ConfirmedShard> {
         let confirmed = self.host.backups.confirmed(id).into_iter();
         confirmed
-            .map(|(shard, index, cells)| ConfirmedShard {
-                shard,
-                index,
-                bytes: cells.approximate_bytes(),
+            .filter_map(|(shard, index, cells)| {
+                // A failure has raised the disk's alarm.
+                let state: State = codec::decode(&cells.get(STATE_CELL).ok()??).ok()?;
+                let marker = Place { index, history: state.lineage.at(index)? };
+                Some(ConfirmedShard { shard, marker, bytes: cells.approximate_bytes() })
             })
             .collect()
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
+use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::replica::{Replica, WarmId};
 use onetrip_storage::{CellsId, Progress, Staged};
 use tokio::sync::oneshot;
@@ -64,7 +65,7 @@ pub struct ClusterInfo {
 pub enum FeedQuery {
     RecentEntries { after: Index, max_bytes: usize, done: oneshot::Sender<RecentEntries> },
     LogFence(oneshot::Sender<Option<(Term, Index)>>),
-    Committed(oneshot::Sender<(Term, Index)>),
+    Committed(oneshot::Sender<(Term, Index, Lineage)>),
 }
 
 /// What a replica has in memory from some index on.
@@ -72,6 +73,7 @@ pub struct RecentEntries {
     /// The data of committed entries. None if the first is only on the disk.
     pub data: Vec<Bytes>,
     pub committed: Index,
+    pub lineage: Lineage,
     /// Names its log on the disk.
     pub cells: CellsId,
     /// If not, much more may be committed than it has.

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use onetrip_protocol::ids::{Index, ShardId, Term};
+use onetrip_protocol::lineage::Lineage;
 use onetrip_storage::Holds;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::event::{Event, FeedQuery, RecentEntries};
 use super::{FeedUse, Shards};
+use crate::feed::Place;
 
 /// Less than a poll waits for its answers.
 const COMMIT_WITHIN: Duration = Duration::from_secs(1);
@@ -32,21 +34,22 @@ impl Shards {
         self.ask(shard, FeedQuery::LogFence)
     }
 
-    fn committed(&self, shard: ShardId) -> oneshot::Receiver<(Term, Index)> {
+    fn committed(&self, shard: ShardId) -> oneshot::Receiver<(Term, Index, Lineage)> {
         self.ask(shard, FeedQuery::Committed)
     }
 
     /// Logs a fence in each of `shards` that this node leads, and returns those that it sees
     /// committed.
-    pub async fn log_fences(&self, shards: Vec<ShardId>) -> Vec<(ShardId, Index)> {
+    pub async fn log_fences(&self, shards: Vec<ShardId>) -> Vec<(ShardId, Place)> {
         let asked: Vec<_> =
             shards.into_iter().map(|shard| (shard, self.log_fence(shard))).collect();
         let (deadline, mut committed) = (Instant::now() + COMMIT_WITHIN, Vec::new());
         for (shard, logged) in asked {
             let Ok(Some((term, index))) = logged.await else { continue };
-            while let Ok((committed_term, committed_index)) = self.committed(shard).await {
+            while let Ok((committed_term, committed_index, lineage)) = self.committed(shard).await {
                 let is_committed = committed_term == term && committed_index >= index;
-                committed.extend(is_committed.then_some((shard, index)));
+                let history = lineage.at(index).filter(|_| is_committed);
+                committed.extend(history.map(|history| (shard, Place { index, history })));
                 if is_committed || committed_term > term || Instant::now() > deadline {
                     break;
                 }

@@ -114,12 +114,15 @@ impl HostedReplica {
             FeedQuery::RecentEntries { after, max_bytes, done } => {
                 let data = self.replica.committed_data(after, max_bytes);
                 let (cells, keeps_up) = (self.cells.id(), self.replica.keeps_up_with(after));
-                _ = done.send(RecentEntries { data, committed, cells, keeps_up });
+                let lineage = self.replica.lineage().clone();
+                _ = done.send(RecentEntries { data, committed, lineage, cells, keeps_up });
             }
             FeedQuery::LogFence(done) => {
                 _ = done.send(self.step(step, |replica, cx| replica.log_fence(cx)))
             }
-            FeedQuery::Committed(done) => _ = done.send((term, committed)),
+            FeedQuery::Committed(done) => {
+                _ = done.send((term, committed, self.replica.lineage().clone()))
+            }
         }
     }
 

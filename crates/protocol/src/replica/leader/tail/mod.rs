@@ -63,6 +63,8 @@ pub struct Tail {
     /// its index at once, so it must be closed before anything else is proposed.
     open: Builder,
     open_writes: usize,
+    /// Present until the first entry is closed, which begins with it.
+    nonce: Option<Op>,
     close_at_us: Option<u64>,
     /// Somebody waits for the open entry to commit, whether or not it has anything in it.
     is_awaited: bool,
@@ -94,6 +96,7 @@ impl Tail {
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,
+            nonce: Some(Op::Nonce(core.standing.boot)),
             close_at_us: None,
             is_awaited: false,
             has_ended: false,
@@ -259,6 +262,9 @@ impl Tail {
         if std::mem::take(&mut self.is_awaited) || self.open.bytes() > 0 {
             assert!(!self.has_ended, "two leaders would fill one index of one term");
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
+            if let Some(nonce) = self.nonce.take() {
+                self.open.begin_with(&nonce);
+            }
             let entry = core.raft.propose(self.open.finish());
             assert_eq!(
                 (entry.term, entry.index),
