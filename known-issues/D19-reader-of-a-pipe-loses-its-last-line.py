@@ -1,6 +1,6 @@
-"""A consumer behind a pipe dies after it has read a change and before it has used it.
+"""A consumer behind a pipe takes a run's last change, and dies without using it after the run has ended.
 
-A pipe carries no acknowledgement, so the cursor may pass that change.
+A pipe carries no acknowledgement, so the cursor passes that change.
 """
 import subprocess, sys, time
 from lab import BIN, Lab

@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use onetrip_lab::feed::{Change, Consumer, Copy, Held, read_store};
 use onetrip_lab::process::{binary, spawn_tied};
@@ -405,6 +405,34 @@ fn a_cursor_passes_no_change_that_a_dead_consumer_left_unused() {
     BufReader::new(tool.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
     assert!(!tool.wait().unwrap().success());
     assert_eq!(read(&cluster, node, &dying).len(), 3);
+}
+
+#[test]
+fn a_following_cursor_passes_a_change_only_once_the_consumer_has_come_back_for_more() {
+    let cluster = TestCluster::on("single-node");
+    let (node, dying) = (&cluster.names()[0], consumer(&cluster, "cursor"));
+    read(&cluster, node, &dying);
+    let saved = || fs::read_to_string(&dying.cursor).unwrap();
+    let mut command = Command::new(binary("onetrip").unwrap());
+    command.args(["feed", "--follow", "--at", &cluster.node(node).resp, "--cursor"]);
+    command.arg(&dying.cursor).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut tool = spawn_tied(command).unwrap();
+    let mut lines = BufReader::new(tool.stdout.take().unwrap()).lines();
+    let mut take = |value| {
+        assert!(cluster.insist(node, &["ONCE", value, "SET", "gold", value]).is_ok());
+        assert!(lines.next().unwrap().unwrap().contains(value));
+    };
+    take("used");
+    take("in hand");
+    eventually("the cursor has passed the first", || {
+        let page = cluster.insist(node, &["FEED", "READ", &saved()]);
+        (!page.to_string().contains("used")).then_some(())
+    });
+    // The tool has this long to save a wrong cursor.
+    std::thread::sleep(Duration::from_secs(1));
+    drop(lines);
+    assert!(!tool.wait().unwrap().success());
+    assert_eq!(by_key(&read(&cluster, node, &dying))["gold"], ["set in hand"]);
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn print(args: &Args) -> Result<()> {
             // A backup that cannot be gone on from is refused before any of it is printed.
             source.keep_trying(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
             contents::print(backup, &cursor, &mut out)?;
-            out.deliver().context(UNDELIVERED)?;
+            out.finish().context(UNDELIVERED)?;
             save(&args.cursor, &cursor)?;
             cursor
         }
@@ -109,7 +109,7 @@ fn print(args: &Args) -> Result<()> {
     }
     stop_on_signals();
     let outcome = print_from(&mut source, &mut cursor, end, &args.cursor, &mut out);
-    out.deliver().context(UNDELIVERED)?;
+    out.finish().context(UNDELIVERED)?;
     outcome.and(save(&args.cursor, &cursor))
 }
 
@@ -125,6 +125,8 @@ fn print_from(
     let mut options = vec!["BLOCK", BLOCK_MS];
     options.extend(until.iter().flat_map(|until| ["UNTIL", until]));
     let (mut saved, mut saved_at, mut moved_at) = (cursor.clone(), Instant::now(), Instant::now());
+    // Where the last page with changes began, if the reader may still be at work on that.
+    let mut in_hand = None;
     while !IS_TOLD_TO_STOP.load(Relaxed) {
         let (next, lines) =
             match source.keep_trying(|connection| connection.read_feed(cursor, &options)) {
@@ -132,6 +134,9 @@ fn print_from(
                 page => page?,
             };
         out.write_lines(&lines).context(UNDELIVERED)?;
+        if !lines.is_empty() && out.has_reader() {
+            in_hand = Some(cursor.clone());
+        }
         if std::mem::replace(cursor, next) != *cursor {
             moved_at = Instant::now();
         }
@@ -145,9 +150,13 @@ fn print_from(
             );
         }
         if saved != *cursor && saved_at.elapsed() >= SAVE_EVERY {
+            // A reader that has taken this page has come back from the one before.
             out.deliver().context(UNDELIVERED)?;
-            save(path, cursor)?;
-            (saved, saved_at) = (cursor.clone(), Instant::now());
+            let passed = in_hand.as_ref().unwrap_or(cursor);
+            if saved != *passed {
+                save(path, passed)?;
+                (saved, saved_at) = (passed.clone(), Instant::now());
+            }
         }
     }
     ensure!(end.is_none(), "stopped by a signal; run it again for the rest");

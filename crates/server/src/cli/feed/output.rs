@@ -12,10 +12,14 @@ use super::IS_TOLD_TO_STOP;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// After a signal, a reader that takes nothing for this long is left to get it again next time.
 const LAST_WAIT: Duration = Duration::from_secs(5);
+/// A reader that fails on the very last line usually does so within this.
+const LINGER: Duration = Duration::from_millis(250);
 
 pub struct Output {
     file: File,
     kind: Kind,
+    /// How long [`Output::finish`] has to watch the reader.
+    linger: Duration,
 }
 
 enum Kind {
@@ -41,7 +45,7 @@ impl Output {
         {
             folder.sync_all()?;
         }
-        Ok(Output { file, kind })
+        Ok(Output { file, kind, linger: Duration::ZERO })
     }
 
     /// Returns once all that was written is on the disk, or has been taken by a reader that is
@@ -52,6 +56,23 @@ impl Output {
             Kind::Queue(request) => self.wait_until_read(request),
             Kind::Other => Ok(()),
         }
+    }
+
+    /// Whether the lines go to another program, which may die with the last that it took in hand.
+    pub fn has_reader(&self) -> bool {
+        matches!(self.kind, Kind::Queue(_))
+    }
+
+    /// Delivers lines that no others may follow. The reader then cannot show that it has come back
+    /// for more, so the most that can be asked is that it stays a while.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.deliver()?;
+        let until = Instant::now() + std::mem::take(&mut self.linger);
+        while Instant::now() < until {
+            std::thread::sleep(LOOK_EVERY);
+            self.deliver()?;
+        }
+        Ok(())
     }
 
     fn wait_until_read(&self, request: libc::Ioctl) -> io::Result<()> {
@@ -86,6 +107,7 @@ impl Output {
         let Some((_, all_but_end)) = lines.split_last() else { return Ok(()) };
         let Kind::Queue(request) = self.kind else { return self.file.write_all(lines) };
         let last_line = all_but_end.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+        self.linger = LINGER;
         self.file.write_all(&lines[..last_line])?;
         self.wait_until_read(request)?;
         self.file.write_all(&lines[last_line..])
@@ -116,6 +138,21 @@ mod tests {
             drop(stay);
             outcome.is_ok()
         })
+    }
+
+    #[test]
+    fn the_last_line_is_not_delivered_to_a_reader_that_dies_soon_after_taking_it() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let mut output = Output::new(OwnedFd::from(writer).into()).unwrap();
+        output.write_lines(b"1\n").unwrap();
+        reader.read_exact(&mut [0; 2]).unwrap();
+        // However slow the machine is, the reader's end comes within this.
+        output.linger *= 1_000;
+        std::thread::spawn(move || {
+            std::thread::sleep(50 * LOOK_EVERY);
+            drop(reader);
+        });
+        assert!(output.finish().is_err());
     }
 
     #[test]
