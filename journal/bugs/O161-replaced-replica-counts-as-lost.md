@@ -5,36 +5,53 @@
 In the simulator, two of five nodes lost their disks and caught up, one after the other, while a
 third was cut off. The other two then came back on copies from before all that, which no peer could
 recognise. They and the third elected a leader of the old voters, and the logs split. Real peers
-would almost surely have recognised copies of that age.
+would almost surely have recognised copies of that age. A first fix left the same story open if the shard had
+moved off the two emptied nodes.
 
 ## The cause
 
 A node said that any replica of an earlier disk was lost, for ever. That counts towards everybody,
-even when the node's new replica is the very one that remembers.
+even when the region's new replica is the very one that remembers.
 
 ## The fix
 
-The node stays silent if its present replica of the shard knows that the lost one is no member, and
-while that replica has yet to be opened. A node whose shard has gone elsewhere has no such replica
-and still answers. That case is open: in the simulator the same story still splits the logs if both
-emptied nodes are also replaced, and the copies are made unrecognisable. With ordinary copies the
-peers set them aside, and nothing is lost. Answering only for shards that the node owns would close
-it, but a power cut while a shard leaves an emptied node would then need the operator.
+The answer to a candidate now passes through every node of the lost voter's region, and stops at one
+that holds a voter with a longer log than the candidate's (`replica/lost.rs`). So the region's
+present voter has its say, wherever it is. Each node adds the neighbours that its own map lists.
+
+The whole log is compared, since a new voter may hold the end of its joint configuration without
+knowing that it is committed. The rule stops no candidate that should win, because a voter with a
+longer log can campaign itself. Lists of records are still answered by the node alone: they go to a
+replica that has been elected, and so knows of every earlier replacement.
+
+These were tried or weighed first:
+
+- *Staying silent if the node's own replica has replaced the lost one* misses a shard that has moved.
+- *Letting only the shard's owner answer* left 21 of 308 random schedules unsettled, since a move
+  may still need the answer. It also misses a shard that is on its way back.
+- *Going by the neighbours' heartbeats* would make safety rest on how fresh those are.
+
+## What no rule can do
+
+Say that two nodes are emptied, and are then replaced while they hear nothing of it. A third is cut
+off all the while. The other two go back to copies from before, and the two successors fall silent.
+The five then hold and hear exactly what they would after a power cut that cost two disks, which
+must mend itself. So an emptied node counts towards the faulty minority for as long as it runs
+without having heard of its successor, and PROMISES.md says so.
 
 ## The test
 
-The scenario `replaced_replica_is_not_lost`, with the break `ReplacedCountsAsLost`.
+The scenarios `lost_replica_of_a_shard_that_has_moved_does_not_count` and
+`lost_replica_of_a_shard_on_its_way_back_does_not_count` split the logs under the break
+`MovedCountsAsLost`, and `replaced_replica_is_not_lost` does under `ReplacedCountsAsLost`.
+`power_cut_mends_itself_while_a_shard_leaves_an_emptied_node` shows that the answer is still given.
+The new rule also covers the story of `retired_replica_is_not_lost`, so the break
+`RetiredCountsAsLost` is now caught by `retired_replica_is_not_lost_whatever_its_map_says`.
 
 ## The cost
 
-None that we know of.
-
-## What is still open
-
-The test `lost_replica_of_a_shard_that_has_moved_does_not_count` shows the case of a shard that has
-gone elsewhere, and is expected to fail.
-
-A review tried letting only the shard's owner in the map answer. That mended the test, but 21 of 308
-random schedules then never settled. A node that no longer owns a shard cannot tell a move that has
-ended from one that still needs its answer. The rule would also miss a shard that is on its way
-back. A full fix needs the word of the region's present voter.
+If a shard needs everybody and one of its voters is lost, it also waits for the other nodes of that
+region, even for one that is drained but not yet removed, or was added and never started.
+`onetrip trust-disks` ends that wait, and the simulator's operator now does so if such a node is gone
+for good. The answer takes one hop for each node of the region. It has a new form, so `WIRE_VERSION`
+is 12. Requests cost nothing more.

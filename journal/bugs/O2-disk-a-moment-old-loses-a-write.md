@@ -53,7 +53,7 @@ age. It also restarts nodes during lasting outages. `onetrip-lab check` has the 
 | `WelcomeBeforeCommit` | `forgotten_vote_undoes_no_write` |
 | `RepeatVoteForDoubted` | `old_leader_does_not_win_its_term_again` |
 | `CountVotesForEarlierBoot` | `votes_for_an_earlier_boot_do_not_count` |
-| `RetiredCountsAsLost` | `retired_replica_is_not_lost` |
+| `RetiredCountsAsLost` | `retired_replica_is_not_lost_whatever_its_map_says` |
 | `DoubtedConfirmsReads` | `doubted_replica_confirms_no_read` |
 | `DoubtedRecords` | `doubted_witness_records_nothing` |
 | `RecordWithoutLeader` | `witness_records_only_under_a_leader` |

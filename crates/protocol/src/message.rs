@@ -459,15 +459,9 @@ pub enum PeerBody {
     Raft(#[serde(with = "crate::codec::proto")] raft::Message),
     /// A vote or a pre-vote, or a request for one.
     Ballot(Ballot),
-    /// From a node, in place of the vote or pre-vote of a replica whose disk it no longer has.
-    Lost {
-        /// The term that was asked for.
-        term: Term,
-        /// Whether a pre-vote was asked for.
-        is_pre_vote: bool,
-        /// The run of the candidate that asked.
-        boot: BootId,
-    },
+    /// In place of the vote or pre-vote of a replica whose disk is gone. It is addressed to each
+    /// node of that region in turn, and then to the candidate.
+    Lost(Box<LostVote>),
     /// From a replica that has restarted, again and again until it is sure of what it holds.
     Call {
         /// Its present run.
@@ -584,6 +578,27 @@ pub struct Ballot {
     /// In a vote, the run of the candidate that asked. In a request, the run of the receiver that
     /// the candidate had heard of when its campaign began.
     pub receiver: Option<BootId>,
+}
+
+/// A region's answer to a candidate that has asked its lost voter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostVote {
+    /// The voter that was asked.
+    pub lost: ReplicaId,
+    /// Who asked.
+    pub candidate: ReplicaId,
+    /// The run of the candidate that asked.
+    pub boot: BootId,
+    /// The term that was asked for.
+    pub term: Term,
+    /// Whether a pre-vote was asked for.
+    pub is_pre_vote: bool,
+    /// The term and the index of the candidate's last entry.
+    pub log_end: (Term, Index),
+    /// The nodes of the region that hold no voter with a longer log.
+    pub agreed: Vec<crate::ids::NodeId>,
+    /// The other nodes of the region that those know of.
+    pub awaited: Vec<crate::ids::NodeId>,
 }
 
 /// A part of the list of one witness's records.

@@ -213,6 +213,8 @@ breaks! {
     RetiredCountsAsLost,
     /// A node says that a replica is lost, though it holds the one that has replaced it.
     ReplacedCountsAsLost,
+    /// A node says that a replica is lost, without asking the other nodes of its region.
+    MovedCountsAsLost,
     /// A node leaves the note of a clean stop though a replica of it is doubted.
     DoubtedLeavesNote,
     /// That note counts although the log beside it is of another age.

@@ -5,7 +5,7 @@
 //! suffice. Pre-votes are counted alike, so that a candidate that cannot win disturbs nobody.
 //!
 //! A voter whose disk is gone would never answer, and a power cut that cost a disk would then stop
-//! the shard for good. So its node [says that it is lost](answer_for_lost), which counts towards
+//! the shard for good. So its region [says that it is lost](super::lost), which counts towards
 //! everybody but is no vote.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,8 +14,8 @@ use super::raft::{Message, MessageType, Role};
 use super::roll_call::Roll;
 use super::{Context, Core, Replica, vote_piggyback};
 use crate::ids::{ReplicaId, Term, majority};
-use crate::message::{Ballot, PeerBody, PeerMessage, Recipient, RecordPage};
-use crate::node::{BootId, DiskId};
+use crate::message::{Ballot, LostVote, PeerBody};
+use crate::node::BootId;
 use crate::sabotage::{Break, broken};
 
 /// The answers to our last round of requests for votes or pre-votes.
@@ -63,45 +63,11 @@ impl Tally {
     }
 }
 
-/// What a node answers, in place of a replica that it does not run, if that replica was created on
-/// another disk than the node's `disk`.
-///
-/// A replica that has merely retired is not lost, and stays silent: the one that replaced it may be
-/// the only one that remembers. For the same reason, nobody answers for a lost one that has been
-/// replaced. The node's `present` replica of the shard may know of that, so a host that has yet to
-/// open it must not answer.
-pub fn answer_for_lost(
-    disk: DiskId,
-    present: Option<&Replica>,
-    message: &PeerMessage,
-) -> Option<PeerMessage> {
-    let Recipient::Replica(lost) = message.to else { return None };
-    let is_replaced =
-        |it: &Replica| it.core.has_state() && !it.core.committed.members.contains(lost);
-    if present.is_some_and(|it| {
-        it.id() == lost || is_replaced(it) && !broken(Break::ReplacedCountsAsLost)
-    }) {
-        return None;
-    }
-    let body = match message.body {
-        _ if lost.is_of_disk(disk) && !broken(Break::RetiredCountsAsLost) => return None,
-        PeerBody::Ballot(Ballot { ref raft, sender, .. }) if is_request(raft) => {
-            PeerBody::Lost { term: raft.term, is_pre_vote: is_pre_vote(raft), boot: sender }
-        }
-        PeerBody::ListRecords { term, after, boot, .. } => {
-            let page = RecordPage { after, ids: Vec::new(), more: false, is_sure: false };
-            PeerBody::RecordIds { term, boot, page }
-        }
-        _ => return None,
-    };
-    Some(PeerMessage { from: lost, to: Recipient::Replica(message.from), body })
-}
-
-fn is_request(message: &Message) -> bool {
+pub(super) fn is_request(message: &Message) -> bool {
     matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
 }
 
-fn is_pre_vote(message: &Message) -> bool {
+pub(super) fn is_pre_vote(message: &Message) -> bool {
     use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse};
     matches!(message.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse)
 }
@@ -170,15 +136,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_lost(
-        &mut self,
-        cx: &mut Context,
-        from: ReplicaId,
-        term: Term,
-        is_pre_vote: bool,
-    ) {
-        if self.tally.is_open(&self.core, term, is_pre_vote) {
-            self.tally.lost.insert(from);
+    pub(super) fn handle_lost(&mut self, cx: &mut Context, vote: &LostVote) {
+        if vote.boot == self.core.standing.boot
+            && self.tally.is_open(&self.core, vote.term, vote.is_pre_vote)
+        {
+            self.tally.lost.insert(vote.lost);
             self.count_votes(cx);
         }
     }

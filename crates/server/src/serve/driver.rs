@@ -266,7 +266,13 @@ impl Driver {
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
             server.client().inspect(|client| client.avoid(new.unfit_nodes()));
-            server.shards.set_surroundings(new.geography.clone(), owners, new.health.clone());
+            let region_nodes = map.present_in(server.config.region());
+            server.shards.set_surroundings(
+                new.geography.clone(),
+                owners,
+                region_nodes,
+                new.health.clone(),
+            );
             let (was, is) = (old.health.of(server.id), new.health.of(server.id));
             if (was.condition, was.load) != (is.condition, is.load) {
                 tracing::info!(

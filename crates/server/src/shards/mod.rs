@@ -201,9 +201,11 @@ impl Shards {
         &self,
         geography: Geography,
         owners: Vec<Vec<NodeId>>,
+        region_nodes: Vec<NodeId>,
         health: Arc<Health>,
     ) {
-        let cluster = Arc::new(ClusterInfo { geography, owners: owners.into(), health });
+        let cluster =
+            Arc::new(ClusterInfo { geography, owners: owners.into(), region_nodes, health });
         self.tell_all(|| Event::ClusterInfo(cluster.clone()));
     }
 

@@ -12,7 +12,7 @@ use onetrip_commands::Executor;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
 use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Surroundings, answer_for_lost};
+use onetrip_protocol::replica::{Site, Surroundings};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
 
@@ -242,12 +242,16 @@ impl Worker {
                     .ok()
                     .filter(|message| message.from.node() == node)
                     .map(|message| {
-                        let present = hosted.as_ref().map(|hosted| hosted.replica());
+                        let site = Site {
+                            node: self.host.settings.node,
+                            disk: self.host.settings.disk,
+                            region_nodes: &self.cluster.region_nodes,
+                            replica: hosted.as_ref().map(|hosted| hosted.replica()),
+                        };
                         let is_on_disk =
                             || self.host.disk.replicas().iter().any(|it| it.0 == shard);
-                        if let Some(answer) =
-                            answer_for_lost(self.host.settings.disk, present, &message)
-                            && (present.is_some() || !is_on_disk())
+                        if let Some(answer) = site.answer_for_lost(&message)
+                            && (site.replica.is_some() || !is_on_disk())
                         {
                             self.outgoing.send_to_peer(shard, &answer);
                         } else if let Some(hosted) = hosted {

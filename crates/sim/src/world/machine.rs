@@ -64,6 +64,8 @@ pub struct Process {
     pub replicas: BTreeMap<ShardId, Hosted>,
     /// By shard.
     pub surroundings: Vec<Surroundings>,
+    /// See [`Site::region_nodes`](onetrip_protocol::replica::Site::region_nodes).
+    pub region_nodes: Vec<NodeId>,
     pub is_syncing: bool,
     /// Once it is asked to stop: when it does so even if it still leads.
     pub stop_by_us: Option<u64>,
@@ -122,6 +124,7 @@ impl Machine {
             ),
             replicas: BTreeMap::new(),
             surroundings: vec![Surroundings::default(); env.setup.shards.into()],
+            region_nodes: Vec::new(),
             is_syncing: false,
             stop_by_us: None,
             reports_until_us: 0,
@@ -342,8 +345,11 @@ impl Machine {
     }
 
     fn look_around(&mut self, now_us: u64) {
-        let Some(Process { node, surroundings, .. }) = &mut self.process else { return };
+        let Some(Process { node, surroundings, region_nodes, .. }) = &mut self.process else {
+            return;
+        };
         let Some(map) = node.map() else { return };
+        *region_nodes = map.present_in(self.region);
         let mut health = node.health(self.clock.read(now_us).mono_us);
         if now_us < self.unwilling_until_us {
             health.set_condition(self.id, Condition::Leaving);

@@ -137,7 +137,7 @@ impl Message {
                     | MessageType::MsgRequestVoteResponse => Kind::Voted,
                     _ => Kind::Heartbeat,
                 },
-                PeerBody::Lost { .. } => Kind::Voted,
+                PeerBody::Lost(_) => Kind::Voted,
                 PeerBody::Call { .. } => Kind::Call,
                 PeerBody::Welcome { .. } => Kind::Welcome,
                 PeerBody::Resume { .. } | PeerBody::Unchanged { .. } => Kind::Resume,

@@ -261,13 +261,20 @@ impl<'a> World<'a> {
             || (0..self.env.setup.shards).any(|shard| self.is_doubted_without_the_dead(node, shard))
     }
 
-    /// Its replica is doubted, a voter's node is gone for good, and no majority of the voters, or
-    /// of the old ones in a joint configuration, is sure.
+    /// Its replica is doubted, a node that must answer for a voter is gone for good, and no
+    /// majority of the voters, or of the old ones in a joint configuration, is sure.
     fn is_doubted_without_the_dead(&self, node: NodeId, shard: ShardId) -> bool {
         let machine = |id: &ReplicaId| &self.machines[usize::from(id.node())];
+        let is_held = |id: &ReplicaId| {
+            machine(id).disk.replicas.get(&shard).is_some_and(|files| files.id == *id)
+        };
         let is_sure = |id: &&ReplicaId| {
-            machine(id).disk.replicas.get(&shard).is_some_and(|files| files.id == **id)
-                && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
+            is_held(id) && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
+        };
+        // For a lost voter, every node of its region answers.
+        let is_unanswered = |id: &ReplicaId| {
+            let mut nodes = self.map.present_in(id.region()).into_iter().chain([id.node()]);
+            !is_held(id) && nodes.any(|node| self.machines[usize::from(node)].destroyed)
         };
         let lacks_majority = |half: &[ReplicaId]| {
             !half.is_empty() && half.iter().filter(is_sure).count() < majority(half.len())
@@ -275,7 +282,7 @@ impl<'a> World<'a> {
         let statuses = self.machines.iter().filter_map(|machine| machine.status(shard));
         self.machines[usize::from(node)].status(shard).is_some_and(|status| status.is_doubted)
             && statuses.max_by_key(|status| status.committed).is_some_and(|newest| {
-                newest.voters.iter().chain(&newest.outgoing).any(|id| machine(id).destroyed)
+                newest.voters.iter().chain(&newest.outgoing).any(is_unanswered)
                     && (lacks_majority(&newest.voters) || lacks_majority(&newest.outgoing))
             })
     }

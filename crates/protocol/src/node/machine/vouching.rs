@@ -66,7 +66,7 @@ impl Node {
             "{count} of its replicas have restarted, and take part only after an election by a \
              majority that has not, or by every region"
         );
-        Some(match self.names(|id, _| !self.is_up(id, now_us) && self.may_vote(id)) {
+        Some(match self.names(|id, _| !self.is_up(id, now_us)) {
             None => why,
             Some(names) => format!(
                 "{why}. If this lasts, the missing nodes are gone, and this disk was not restored \

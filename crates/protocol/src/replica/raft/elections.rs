@@ -5,7 +5,7 @@
 //! leader's message, during which it refuses its votes to others (4.2.3).
 
 use super::{EntryId, MAX_TIMEOUTS, Message, MessageType, Raft, Role};
-use crate::ids::{ReplicaId, Term};
+use crate::ids::{Index, ReplicaId, Term};
 use crate::sabotage::{Break, broken};
 
 impl Raft {
@@ -106,6 +106,11 @@ impl Raft {
         let mut ballots: Vec<_> = waiting.extract_if(.., |it| Raft::is_ballot(it)).collect();
         ballots.iter_mut().for_each(|ballot| self.add_log_end(ballot));
         ballots
+    }
+
+    /// The term and the index of our last entry, in the order by which logs are compared.
+    pub fn log_end(&self) -> (Term, Index) {
+        (self.node.raft.raft_log.last_term(), self.last_index())
     }
 
     /// Whether a candidate whose log ends as `request` says must be refused our vote for it.
