@@ -81,8 +81,5 @@ A review read the rules against their argument, and ran further schedules and sc
 [O160](O160-power-cut-and-a-cut-link-stop-a-shard.md),
 [O161](O161-replaced-replica-counts-as-lost.md) and [O162](O162-spared-node-is-refused-for-ever.md).
 
-One gap was only argued, and is open. A winner by everybody's votes welcomes at once, since every
-other candidate has given up. But "everybody" is its own configuration's voters, and in the middle
-of a replacement a candidate may be none of those. To do harm, that candidate must hold votes for a
-later term that old disks have forgotten, and its request to one more voter must be delayed until
-after their restart, the election and a commit.
+It also argued that a candidate in the middle of a replacement may be none of a winner's
+"everybody". That proved true, and is [O220](O220-forgotten-vote-elects-a-changing-voter.md).

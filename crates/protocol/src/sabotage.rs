@@ -197,6 +197,8 @@ breaks! {
     WelcomeInOldTerm,
     /// A leader that only a majority elected welcomes before it has committed anything.
     WelcomeBeforeCommit,
+    /// A voter in one half of a joint configuration leads the first term that it wins.
+    HalfVoterWinsOnce,
     /// A welcomed replica is sure before it has the barrier.
     SureOnceWelcomed,
     /// A doubted replica's vote counts towards a majority.

@@ -7,6 +7,10 @@
 //! A voter whose disk is gone would never answer, and a power cut that cost a disk would then stop
 //! the shard for good. So its region [says that it is lost](super::lost), which counts towards
 //! everybody but is no vote.
+//!
+//! A winner by everybody's votes takes it that all its rivals have given up. But a voter that is
+//! being replaced, or that replaces one, may be none of the winner's voters. Such a candidate
+//! must therefore win two terms in a row.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +32,8 @@ pub struct Tally {
     /// Each with whether its sender was sure.
     grants: BTreeMap<ReplicaId, (Message, bool)>,
     lost: BTreeSet<ReplicaId>,
+    /// A sure majority voted for us in the term before.
+    follows_a_win: bool,
 }
 
 impl Tally {
@@ -60,6 +66,22 @@ impl Tally {
             *id == core.id || self.grants.contains_key(id) || self.lost.contains(id)
         };
         members.voters.iter().chain(&members.outgoing).all(has_answered)
+    }
+
+    /// Whether a sure majority's votes give us only the right to ask for the next term.
+    ///
+    /// We are in just one half of a joint configuration. Some of the votes may have been forgotten
+    /// since, and the other half may have elected a leader for an earlier term without asking us.
+    /// That cannot be if a majority had voted in the term before ours when our campaign began: one
+    /// of them remembers, so any later winner by everybody's votes has at least our term.
+    fn must_win_again(&self, core: &Core) -> bool {
+        let members = &core.committed.members;
+        let is_in_one_half = !members.outgoing.is_empty()
+            && members.voters.contains(&core.id) != members.outgoing.contains(&core.id);
+        is_in_one_half
+            && !self.is_pre_vote
+            && !self.follows_a_win
+            && !broken(Break::HalfVoterWinsOnce)
     }
 }
 
@@ -149,6 +171,12 @@ impl Replica {
     fn count_votes(&mut self, cx: &mut Context) {
         let by_everybody = self.tally.has_everybody(&self.core);
         if !by_everybody && !self.tally.has_sure_majority(&self.core) {
+            return;
+        }
+        if !by_everybody && self.tally.must_win_again(&self.core) {
+            self.core.raft.campaign_again();
+            self.send_ballots(None);
+            self.tally.follows_a_win = true;
             return;
         }
         let Tally { is_pre_vote, roll, grants, .. } = std::mem::take(&mut self.tally);

@@ -40,8 +40,9 @@ struct Won {
 
 impl Won {
     /// A restarted replica may have forgotten a vote for a later term, which is still on its way.
-    /// If everybody voted for us, that candidate has given up. Otherwise it must first be denied a
-    /// majority, by one that commits our first entry without the restarted replicas.
+    /// If everybody voted for us, that candidate has given up, or is none of our voters and [must
+    /// win again](super::ballots). Otherwise it must first be denied a majority, by one that
+    /// commits our first entry without the restarted replicas.
     fn may_welcome(&self, core: &Core) -> bool {
         self.by_everybody || core.committed.term >= self.term || broken(Break::WelcomeBeforeCommit)
     }

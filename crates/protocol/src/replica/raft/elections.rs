@@ -66,8 +66,20 @@ impl Raft {
     /// Steps down and campaigns for the next term at once, as a transferee does in Raft (thesis,
     /// 3.10). It asks for no pre-votes, and voters do not wait for our lease to end.
     pub fn campaign_as_leader(&mut self) {
+        self.assert_leads();
         assert!(self.may_campaign_as_leader());
-        self.step_down();
+        self.campaign_at_once();
+    }
+
+    /// Gives up this candidacy, and campaigns for the next term in the same way. To Raft, the votes
+    /// were lost and the election has timed out (thesis, 3.4).
+    pub fn campaign_again(&mut self) {
+        assert_eq!(self.role(), Role::Candidate);
+        self.campaign_at_once();
+    }
+
+    fn campaign_at_once(&mut self) {
+        self.node.raft.become_follower(self.term(), raft_rs::INVALID_ID);
         let order = self.message_from(ReplicaId(self.node.raft.id), MessageType::MsgTimeoutNow);
         self.node.raft.step(order).expect("campaigning has no errors");
     }

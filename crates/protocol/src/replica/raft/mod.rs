@@ -24,6 +24,8 @@
 //!   message shows that one did.
 //! - [`Raft::take_ballots`], [`Raft::enter_term`]: In Raft, a restarted replica counts at once
 //!   (3.8). Here it is doubted until a later term has welcomed it.
+//! - [`Raft::campaign_again`]: In Raft, a candidate with a majority leads (3.4). Here one that is
+//!   in only one half of a joint configuration must win the next term too.
 //! - [`Raft::install_snapshot`]: In Raft, the leader sends a snapshot in messages (5.1). Here the
 //!   hosts stream it, and Raft learns only its position.
 //!
