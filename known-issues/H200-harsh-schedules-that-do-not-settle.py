@@ -1,11 +1,11 @@
-"""Three of the simulator's harshest schedules stop serving, though no answer in them is wrong.
+"""Some of the simulator's harshest schedules stop serving, though no answer in them is wrong.
 
 A change to the protocol gives a seed another schedule, so a pass here proves no fix.
 """
 import subprocess, sys
 from lab import BIN
 
-SEEDS = [5014159, 5021531, 5023136]
+SEEDS = [5021531, 5023136]
 
 def has_failed(seed):
     options = ["--forgetful", "--harsh", "--restless", "--seeds", "1", "--first", str(seed)]

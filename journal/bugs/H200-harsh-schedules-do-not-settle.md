@@ -12,13 +12,13 @@ or had only just finished, as in [H22](H22-four-schedules-never-settle.md). A re
 every region's list more often, so this has become commoner. Seed 5009698 is
 [O190](O190-disk-lost-long-ago-holds-up-a-restart.md): it passes without that condition.
 
-Three are not traced. In 5014159 two nodes never get past their start, and the shard has no leader.
-In 5021531 a slow recovery ends, and the next election begins another. In 5023136 writes time out
+Seed 5014159 was O190 too: two nodes waited at their start for a dead one that had been replaced.
+Two are not traced. In 5021531 a slow recovery ends, and the next election begins another. In 5023136 writes time out
 beside three hung disks of seven.
 
 Without `--harsh --restless`, three of the 75,000 schedules from 6000000 failed `Settles` too. In
-6029821 and 6066650 a restarted node waits while shards move beside a lost disk, which looks like
-O190. We did not trace 6061282.
+6029821 and 6066650 a restarted node waited while shards moved beside a lost disk. Both pass since
+the fix of O190. Seed 6061282 is [H221](H221-closed-session-drains-one-write-a-tick.md).
 
 ## The fix
 
@@ -26,5 +26,5 @@ None has been tried yet.
 
 ## The test
 
-`known-issues/H200-harsh-schedules-that-do-not-settle.py` replays those three, and is expected to
+`known-issues/H200-harsh-schedules-that-do-not-settle.py` replays those two, and is expected to
 fail.

@@ -44,7 +44,8 @@ without having heard of its successor, and PROMISES.md says so.
 The scenarios `lost_replica_of_a_shard_that_has_moved_does_not_count` and
 `lost_replica_of_a_shard_on_its_way_back_does_not_count` split the logs under the break
 `MovedCountsAsLost`, and `replaced_replica_is_not_lost` does under `ReplacedCountsAsLost`.
-`power_cut_mends_itself_while_a_shard_leaves_an_emptied_node` shows that the answer is still given.
+`power_cut_mends_itself_while_a_shard_leaves_an_emptied_node` shows that the answer is still given,
+and `a_power_cut_that_costs_a_disk_mends_itself_in_a_region_of_two_nodes` does with real processes.
 The new rule also covers the story of `retired_replica_is_not_lost`, so the break
 `RetiredCountsAsLost` is now caught by `retired_replica_is_not_lost_whatever_its_map_says`.
 

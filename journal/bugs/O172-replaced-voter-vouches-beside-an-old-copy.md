@@ -1,5 +1,9 @@
 # O172: a replaced voter vouched beside an old copy of its successor
 
+The fix below caused lasting waits, and is no longer needed.
+[O190](O190-disk-lost-long-ago-holds-up-a-restart.md) says why, and which scenarios have replaced
+its test.
+
 ## How it showed
 
 In five regions, a voter had been replaced while it was cut off. Its successor and a node of another

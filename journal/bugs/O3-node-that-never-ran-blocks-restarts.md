@@ -14,14 +14,14 @@ the shard's owner in the map answered too, and an added node owns shards from th
 
 An added node is awaited only once some node has heard it run (`is_missed` in
 `node/machine/vouching.rs`). It becomes a voter only by the consent of a majority, which has heard
-it by then, and every answer to a starting node carries what its sender has heard. While an owner is
-silent, every other node of its region that has ever run must answer in its place.
+it by then, and every answer to a starting node carries what its sender has heard.
 
-An added node that ran and then died is still awaited, since it may have become a voter.
+An added node that ran and then died was still awaited. Since
+[O190](O190-disk-lost-long-ago-holds-up-a-restart.md), the voter's answer is enough.
 
 ## The test
 
-`an_added_node_is_awaited_only_once_it_has_run` restarts two regions of three, and then all three.
+`an_added_node_that_is_no_voter_is_not_awaited` restarts two regions of three, and then all three.
 
 ## The cost
 

@@ -1,5 +1,9 @@
 # O95: a replaced voter vouched for an old disk
 
+The fix below caused lasting waits, and is no longer needed.
+[O190](O190-disk-lost-long-ago-holds-up-a-restart.md) says why, and which scenarios have replaced
+its test.
+
 ## How it showed
 
 A region's voter was replaced while it was away, and its successor was then to hand over to a third

@@ -60,6 +60,20 @@ fn a_power_cut_that_costs_a_disk_mends_itself() {
     cluster.assert_settles();
 }
 
+/// The answer for each lost voter passes through its neighbour, which has no replica of that shard.
+#[test]
+fn a_power_cut_that_costs_a_disk_mends_itself_in_a_region_of_two_nodes() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    assert!(cluster.insist("eu-1", &["ONCE", "1", "SET", "wallet", "100"]).is_ok());
+    cluster.apply(Fault::kill(cluster.names()));
+    cluster.apply(Fault::wipe(["us-east-1"]));
+    cluster.apply(Fault::start(cluster.names()));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(100));
+    cluster.assert_settles();
+}
+
 /// No leader gives up its term while the log is stalled, so the restarted node stays doubted.
 #[test]
 fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_trusted() {

@@ -67,11 +67,6 @@ impl Marks {
         self.0.get(&node).is_some_and(|marks| !marks.is_empty())
     }
 
-    /// Some node has heard that one run on another disk than this.
-    pub fn has_had_another_disk(&self, node: NodeId, disk: DiskId) -> bool {
-        self.0.get(&node).is_some_and(|marks| marks.iter().any(|mark| mark.disk != disk))
-    }
-
     /// Notes the report of a running peer that is not stale. True if that was news.
     pub fn note(&mut self, node: NodeId, boot: Boot, lsn: u64) -> bool {
         let marks = self.0.entry(node).or_default();

@@ -298,14 +298,7 @@ impl<'a> World<'a> {
                 .filter(|it| it.region != machine.region)
         };
         let lacks_voters = |shard: ShardId| {
-            let is_voter = |it: &Machine| it.status(shard).is_some_and(|status| status.is_voter);
-            let votes = |other: &&Machine| {
-                let owner =
-                    &self.machines[usize::from(map.owners(shard)[usize::from(other.region)])];
-                // Until the owner is a voter, a dead node of its region may be the true one.
-                let has_dead = others().any(|it| it.region == other.region && it.destroyed);
-                !owner.destroyed && is_voter(other) && (is_voter(owner) || !has_dead)
-            };
+            let votes = |it: &&Machine| it.status(shard).is_some_and(|status| status.is_voter);
             let voting: Regions = others().filter(votes).map(|other| other.region).collect();
             voting.len() <= self.env.setup.regions() / 2
         };

@@ -16,11 +16,14 @@
 //! A starting peer may be an old copy itself, so it counts only in the second way. Nodes that all
 //! restart while a region stays down must therefore wait for it: `f` of them and that region may
 //! have acknowledged a write by themselves, and nothing that the others hold would show it.
+//!
+//! An election needs the same regions, and knows exactly who the voters are. So where a move leaves
+//! that in doubt here, the node runs, and leaves the waiting to its replicas.
 
 use std::collections::BTreeSet;
 
 use super::Node;
-use crate::ids::{NodeId, Region, Regions, ShardId};
+use crate::ids::{NodeId, Regions, ShardId};
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Phase};
 use crate::node::map::{ClusterMap, MemberState};
@@ -131,13 +134,13 @@ impl Node {
         if shards.is_empty() {
             shards.insert(0);
         }
-        let others =
-            || Regions::all(self.regions()).iter().filter(|&region| region != self.settings.region);
         let needed = self.regions() / 2 + usize::from(!self.is_disk_as_left());
         let mut awaited = Regions::NONE;
         for shard in shards {
             let vouching = |counts: &dyn Fn(&Peer) -> bool| -> Regions {
-                others().filter(|&region| self.vouches(map, region, shard, counts)).collect()
+                let vouchers = map.present().filter(|node| self.vouches(node.id, shard, counts));
+                let regions = vouchers.map(|node| node.region);
+                regions.filter(|&region| region != self.settings.region).collect()
             };
             let running = vouching(&|peer| peer.phase == Phase::Running);
             if running.len() < needed {
@@ -153,36 +156,15 @@ impl Node {
     }
 
     /// Any answer vouches, since an objection stops this node at once. A voter that was replaced
-    /// while it was away still calls itself one, so only the shard's owner speaks for its region
-    /// alone. Until the owner is a voter, any node of the region may be the true one.
-    fn vouches(
-        &self,
-        map: &ClusterMap,
-        region: Region,
-        shard: ShardId,
-        counts: &dyn Fn(&Peer) -> bool,
-    ) -> bool {
-        let sound_voter = |id: NodeId| {
-            self.peers.get(&id).filter(|peer| {
-                peer.has_answered
-                    && peer.voter_of.contains(&shard)
-                    && self.record.marks.opinion(id, peer.boot) == Opinion::Vouch
-            })
-        };
-        let nodes = || map.present().filter(|node| node.region == region);
-        let owner = map.owners(shard)[usize::from(region)];
-        // The true voter may have been on a disk that was lost, or of which a starting node has
-        // only an old copy.
-        let is_accounted_for = |id: NodeId| match self.peers.get(&id).filter(|it| it.has_answered) {
-            Some(peer) if sound_voter(id).is_some() => counts(peer),
-            Some(peer) => {
-                counts(peer) && !self.record.marks.has_had_another_disk(id, peer.boot.disk)
-            }
-            None => !self.is_missed(id),
-        };
-        sound_voter(owner).is_some_and(counts)
-            || nodes().all(|node| is_accounted_for(node.id))
-                && nodes().any(|node| sound_voter(node.id).is_some())
+    /// while it was away still calls itself one, and so may let an old copy run. Ruling that out
+    /// would mean waiting for nodes that no election needs.
+    fn vouches(&self, node: NodeId, shard: ShardId, counts: &dyn Fn(&Peer) -> bool) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            peer.has_answered
+                && counts(peer)
+                && peer.voter_of.contains(&shard)
+                && self.record.marks.opinion(node, peer.boot) == Opinion::Vouch
+        })
     }
 
     fn is_missed(&self, node: NodeId) -> bool {

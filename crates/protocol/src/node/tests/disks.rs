@@ -122,70 +122,7 @@ fn a_restart_of_all_but_one_node_holds_up_only_the_nodes_that_share_its_shards()
 }
 
 #[test]
-fn a_voter_that_was_replaced_does_not_vouch_beside_an_owner_that_has_yet_to_join() {
-    let mut world = World::running(3, 1, 1);
-    let replace = |world: &mut World, old: &str, name: &str| {
-        let change =
-            MapChange::Replace { old: old.into(), name: name.into(), address: name.into() };
-        let map = world.node(0).map().unwrap().changed(&change).unwrap();
-        world.hosts.push(Host { region: 1, ..Host::default() });
-        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
-    };
-    // n3 becomes the voter while n1 is away, and is then to hand over to n4.
-    world.kill(1);
-    replace(&mut world, "n1", "n3");
-    world.start(3);
-    world.run_ms(10_000);
-    assert_eq!(world.joining(3), usize::from(SHARDS));
-    world.hosts[3].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
-    replace(&mut world, "n3", "n4");
-    world.run_ms(1000);
-
-    world.kill(0);
-    let copy = world.copy_then_write(2);
-    [2, 3].into_iter().for_each(|id| world.kill(id));
-    world.in_flight.clear();
-    [0, 1, 4].into_iter().for_each(|id| world.start(id));
-    world.run_ms(10_000);
-    assert!(!world.accepts(2, copy));
-    world.start(3);
-    world.run_ms(3000);
-    assert!(world.hosts[2].disk.has_lost_data);
-}
-
-#[test]
-fn a_voter_that_was_replaced_does_not_vouch_beside_a_successor_that_has_lost_its_data() {
-    for (is_voter, is_wiped) in [(true, false), (false, false), (true, true)] {
-        let mut world = World::running(5, 1, 1);
-        // n5 takes over from n1, whose replicas do not learn of it.
-        let change =
-            MapChange::Replace { old: "n1".into(), name: "n5".into(), address: "n5".into() };
-        let map = world.node(0).map().unwrap().changed(&change).unwrap();
-        world.hosts.push(Host { region: 1, ..Host::default() });
-        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
-        world.start(5);
-        world.run_ms(10_000);
-        world.hosts[5].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = is_voter);
-        world.run_ms(1000);
-        let successors_disk = if is_wiped { Disk::default() } else { world.hosts[5].disk.clone() };
-
-        world.cut = [0, 2, 5].into_iter().flat_map(|from| [1, 3, 4].map(|to| (from, to))).collect();
-        let copy = world.copy_then_write(2);
-        world.copy_then_write(5);
-        [0, 2, 5].into_iter().for_each(|id| world.kill(id));
-        world.in_flight.clear();
-        world.cut.clear();
-        world.restart_with(5, successors_disk);
-        assert!(!world.accepts(2, copy), "{is_voter} {is_wiped}");
-        world.start(0);
-        world.run_ms(3000);
-        assert!(world.hosts[2].disk.has_lost_data);
-        assert_eq!(world.hosts[5].disk.has_lost_data, !is_wiped);
-    }
-}
-
-#[test]
-fn an_added_node_is_awaited_only_once_it_has_run() {
+fn an_added_node_that_is_no_voter_is_not_awaited() {
     for (has_run, restarted) in [(false, 1..3), (false, 0..3), (true, 1..3), (true, 0..3)] {
         let mut world = World::running(3, 1, 1);
         let add = MapChange::Add { name: "new".into(), region: "r0".into(), address: "a:1".into() };
@@ -201,7 +138,7 @@ fn an_added_node_is_awaited_only_once_it_has_run() {
         world.in_flight.clear();
         restarted.for_each(|id| world.start(id));
         world.run_ms(3000);
-        assert_eq!([1, 2].map(|id| world.hosts[id].has_run), [!has_run; 2]);
+        assert!([1, 2].iter().all(|&id| world.hosts[id].has_run));
     }
 }
 
@@ -343,9 +280,7 @@ fn a_node_that_is_spared_is_not_refused_for_ever() {
     assert!((0..4).all(|id| world.node(id).stale_peers().count() == 0));
 }
 
-/// Known issue O190.
 #[test]
-#[should_panic(expected = "O190")]
 fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() {
     for was_wiped in [false, true] {
         let mut world = World::running(5, 2, 1);
@@ -364,7 +299,7 @@ fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() 
         for id in [2, 7] {
             world.start(id);
             world.run_ms(60_000);
-            assert!(world.hosts[id].has_run, "{}", if was_wiped { "O190" } else { "no lost disk" });
+            assert!(world.hosts[id].has_run, "{was_wiped}");
         }
     }
 }
