@@ -64,7 +64,11 @@ impl SessionCleanup {
                 }
                 ops.push(Op::CloseSession(missing.session));
             }
-            parked.wake(&blocker);
+            match blocker {
+                // A write that is refused is not logged, and so wakes none of those that follow it.
+                Blocker::Write(missing) => parked.wake_session(missing.session),
+                _ => parked.wake(&blocker),
+            }
         }
         if now.mono_us >= self.forget_at_us {
             // Forgetting a young session would move the horizon past others that are about to be

@@ -43,6 +43,19 @@ fn a_session_is_closed_when_a_write_has_long_waited_for_a_missing_one() {
 }
 
 #[test]
+fn a_closed_session_has_its_whole_pipeline_refused_at_once() {
+    let mut shard = Leading::serving();
+    let write = |seq| Request {
+        follows: [seq - 1].into_iter().collect(),
+        ..request(id(1, seq), "INCR gold")
+    };
+    (2..=20).for_each(|seq| _ = shard.write(write(seq)));
+    let timeout_us = shard.host.core.settings.hold_timeout_us;
+    maintain(&mut shard, timeout_us + 1);
+    assert_eq!(shard.step(|leader, core, cx| leader.work(core, cx)).len(), 19);
+}
+
+#[test]
 fn an_orphan_is_fetched_and_run_but_not_before_the_barrier_is_committed() {
     let (mut shard, orphan) = (Leading::elected(Host::new()), request(id(1, 1), "INCR gold"));
     let hear = |shard: &mut Leading, body| {

@@ -131,6 +131,14 @@ impl Parked {
         }
     }
 
+    /// Lets all that waits for any write of `session` run again.
+    pub fn wake_session(&mut self, session: SessionId) {
+        let write = |seq| Blocker::Write(RequestId { session, seq });
+        for (_, queue) in self.waiting.extract_if(write(0)..=write(Seq::MAX), |_, _| true) {
+            self.woken.extend(queue.ids);
+        }
+    }
+
     /// Lets the plain commands that have met a lock on `key` run again.
     pub fn wake_key(&mut self, key: &Key) {
         if !self.waiting.is_empty() {
