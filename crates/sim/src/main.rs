@@ -39,6 +39,12 @@ struct Arguments {
     /// Lets every schedule's crashes leave old copies of disks behind, not only some schedules'.
     #[arg(long, global = true)]
     forgetful: bool,
+    /// Holds single kinds of message back while voters and leaders change.
+    #[arg(long, global = true)]
+    meddling: bool,
+    /// Sends commands of many shapes under jumping dates, in place of the usual workload.
+    #[arg(long, global = true, conflicts_with = "flushes")]
+    assorted: bool,
 }
 
 #[derive(Subcommand)]
@@ -83,6 +89,9 @@ enum Command {
         /// How many random schedules to try for each.
         #[arg(long, default_value_t = 20_000)]
         seeds: u64,
+        /// Only a random schedule counts as having noticed.
+        #[arg(long)]
+        no_scenarios: bool,
     },
 }
 
@@ -91,8 +100,18 @@ fn main() -> ExitCode {
     let threads = arguments
         .threads
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let Arguments { hostile, restless, harsh, flushes, forgetful, .. } = arguments;
-    let options = Options { hostile, restless, harsh, flushes, forgetful, ..Options::default() };
+    let Arguments { hostile, restless, harsh, flushes, forgetful, meddling, assorted, .. } =
+        arguments;
+    let options = Options {
+        hostile,
+        restless,
+        harsh,
+        flushes,
+        forgetful,
+        meddling,
+        assorted,
+        ..Options::default()
+    };
     let passed = match arguments.command {
         Command::Run { seeds, first, max_failures } => {
             run(first, seeds, options, max_failures, threads)
@@ -102,7 +121,9 @@ fn main() -> ExitCode {
         Command::Scenario { files, accept, trace, rule } => {
             sabotage::switch_on(rule) && files.iter().all(|file| perform(file, accept, trace))
         }
-        Command::Breaks { rules, seeds } => sabotage::hunt(&rules, seeds, threads),
+        Command::Breaks { rules, seeds, no_scenarios } => {
+            sabotage::hunt(&rules, seeds, options, !no_scenarios, threads)
+        }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -16,7 +16,13 @@ pub fn switch_on(name: Option<String>) -> bool {
 }
 
 /// Prints a line for each break. True if all were caught.
-pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
+pub fn hunt(
+    names: &[String],
+    seeds: u64,
+    options: Options,
+    with_scenarios: bool,
+    threads: usize,
+) -> bool {
     let rules: Option<Vec<_>> = names.iter().map(|name| named(name)).collect();
     let Some(rules) = rules.map(|rules| if rules.is_empty() { Break::ALL.to_vec() } else { rules })
     else {
@@ -26,9 +32,11 @@ pub fn hunt(names: &[String], seeds: u64, threads: usize) -> bool {
         return false;
     }
     let mut missed = 0;
+    let by_scenarios =
+        if with_scenarios { by_scenarios(&rules, threads) } else { vec![None; rules.len()] };
     println!("{:<26}{:<32}in a scenario", "break", "in a random schedule");
-    for (&rule, by_scenario) in rules.iter().zip(by_scenarios(&rules, threads)) {
-        let catches = [by_schedule(rule, seeds, threads), by_scenario];
+    for (&rule, by_scenario) in rules.iter().zip(by_scenarios) {
+        let catches = [by_schedule(rule, seeds, options, threads), by_scenario];
         missed += usize::from(catches == [None, None]);
         let [schedule, scenario] = catches.map(|catch| catch.unwrap_or("-".into()));
         println!("{:<26}{schedule:<32}{scenario}", format!("{rule:?}"));
@@ -45,10 +53,10 @@ fn is_wrong_answer(violation: &Violation) -> bool {
     )
 }
 
-fn by_schedule(rule: Break, seeds: u64, threads: usize) -> Option<String> {
+fn by_schedule(rule: Break, seeds: u64, options: Options, threads: usize) -> Option<String> {
     let campaign = Campaign {
         seeds: 0..seeds,
-        options: Options::default(),
+        options,
         threads,
         prepare: &|| _ = set(Some(rule)),
         is_enough: &|findings: &Findings| findings.failures.values().any(is_wrong_answer),

@@ -119,7 +119,7 @@ impl Faults {
         );
     }
 
-    fn some(&mut self, world: &World) -> Hosts {
+    pub(super) fn some(&mut self, world: &World) -> Hosts {
         world.hosts().map(|(host, _)| host).filter(|_| self.dice.chance(0.5)).collect()
     }
 

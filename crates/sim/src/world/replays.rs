@@ -7,9 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onetrip_commands::Reply;
+use bytes::Bytes;
 use onetrip_commands::token::{Keep, TokenId};
 use onetrip_commands::transaction::{Step, is_ledger, without_locks};
+use onetrip_commands::{GARBAGE_INDEX, Reply};
 use onetrip_protocol::ids::{ClientId, Index, Regions, ReplicaId, RequestId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, CommitRule, FastPath, ToClient};
 use onetrip_protocol::replica::Run;
@@ -29,13 +30,17 @@ pub struct Replays {
     /// How far each term's log is committed, by the word of its leaders.
     committed: BTreeMap<(ShardId, Term), Index>,
     replays: Vec<(ShardId, Run)>,
+    /// Every run that was not a replay.
+    fresh_runs: Vec<Attempt>,
 }
 
 impl Replays {
     pub fn note_run(&mut self, shard: ShardId, run: Run) {
+        let attempt = (shard, run.request.id, run.view.version.term);
+        self.fresh_runs.extend(run.commit_rule.map(|_| attempt));
         match run.commit_rule {
             Some(commit_rule) if commit_rule.fast_path().is_some() => {
-                _ = self.first_runs.insert((shard, run.request.id, run.view.version.term), run)
+                _ = self.first_runs.insert(attempt, run)
             }
             Some(_) => {}
             None => self.replays.push((shard, run)),
@@ -60,6 +65,7 @@ impl Replays {
 
     /// Returns how many replays it has compared.
     pub fn check(&self) -> Result<u64, Violation> {
+        self.check_none_was_dropped()?;
         let mut compared = 0;
         // Replay puts a session's writes in the order of their numbers. The hostile client sends
         // them in any order without saying what each follows, and so spoils its own keys, which is
@@ -84,10 +90,12 @@ impl Replays {
                     !is_step && [first, replay].into_iter().any(writes_a_claimed_token);
                 let is_token_timer =
                     |effect: &_| matches!(Keep::of(effect), Some(Keep::Timed { .. }));
+                // How far the sweep has got with a key's garbage is lost with the sweep's steps.
+                let is_shared = |cell: &[u8]| is_ledger(cell) || cell[0] == GARBAGE_INDEX;
                 let own = |run: &Run| {
                     let mut effects = run.effects.clone();
                     effects.retain(|effect| {
-                        !(is_ledger(&effect.0) || is_claimed && is_token_timer(effect))
+                        !(is_shared(&effect.0) || is_claimed && is_token_timer(effect))
                     });
                     for (cell, value) in effects.iter_mut().filter(|_| !is_step) {
                         *value = without_locks(cell, value.take());
@@ -95,8 +103,12 @@ impl Replays {
                     effects
                 };
                 if first.reply != replay.reply || own(first) != own(replay) {
-                    let [first, replay] =
-                        [first, replay].map(|run| (Reply::decode(&run.reply), own(run)));
+                    let [first, replay] = [(first, replay), (replay, first)].map(|(run, other)| {
+                        let (mut effects, others) = (own(run), own(other));
+                        effects.retain(|effect| !others.contains(effect));
+                        let effects = effects.into_iter().map(|(cell, to)| (Bytes::from(cell), to));
+                        (Reply::decode(&run.reply), Vec::from_iter(effects))
+                    });
                     let detail =
                         format!("{id:?} in s{shard} gave {first:?}, and its replay {replay:?}");
                     return Err(Promise::ReplayAgrees.broken(detail));
@@ -104,6 +116,20 @@ impl Replays {
             }
         }
         Ok(compared)
+    }
+
+    /// A write that a recovery has dropped runs afresh when its client repeats it. That hides the
+    /// loss from the client, unless it had been told a reply or another write came between.
+    fn check_none_was_dropped(&self) -> Result<(), Violation> {
+        let is_honest = |(_, id, _): &&Attempt| id.session.client != intruder::CLIENT;
+        for &(shard, id, term) in self.fresh_runs.iter().filter(is_honest) {
+            let mut earlier = self.first_runs.range((shard, id, 0)..(shard, id, term));
+            if earlier.any(|(attempt, _)| self.could_be_acknowledged(*attempt)) {
+                let detail = format!("{id:?} in s{shard} was dropped, and ran anew in term {term}");
+                return Err(Promise::Durable.broken(detail));
+            }
+        }
+        Ok(())
     }
 
     /// The client's rule: enough witnesses of the leader's view and term, and the same for all that

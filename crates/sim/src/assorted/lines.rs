@@ -1,0 +1,102 @@
+//! Draws commands of many shapes on a few keys of each type.
+
+use crate::dice::Dice;
+
+const SHAPES: usize = 34;
+const TYPES: &[&str] = &["string", "hash", "set", "zset"];
+/// It depends on the time, on chance and on another key's deadline.
+const SCRIPT: &str = "local left = redis.call('PTTL', KEYS[1]) \
+    redis.call('SET', KEYS[2], left + math.random(100), 'PX', 300) \
+    return {left, redis.call('TIME')}";
+
+pub struct Lines {
+    dice: Dice,
+    pub tags: usize,
+    keys_per_type: usize,
+    /// That a key has another tag than its command's.
+    stray_chance: f64,
+    pub longest_ttl_ms: u64,
+    /// Whether collections outgrow their compact form, and strings a single cell.
+    is_large: bool,
+    shapes: Vec<(usize, u64)>,
+}
+
+impl Lines {
+    pub fn new(mut dice: Dice, may_be_large: bool) -> Lines {
+        Lines {
+            tags: dice.pick(&[1, 2, 4, 8, 16]),
+            keys_per_type: dice.pick(&[1, 1, 2, 4]),
+            stray_chance: dice.pick(&[0.0, 0.0, 0.02, 0.15]),
+            longest_ttl_ms: dice.pick(&[100, 600, 3_000]),
+            is_large: dice.chance(0.3) && may_be_large,
+            shapes: dice.swarm(&Vec::from_iter((0..SHAPES).map(|shape| (shape, 2)))),
+            dice,
+        }
+    }
+
+    /// Now and then it is of another type than the one asked for.
+    pub fn key(&mut self, tag: usize, of_type: &str) -> String {
+        let dice = &mut self.dice;
+        let tag = if dice.chance(self.stray_chance) { dice.below(self.tags) } else { tag };
+        let of_type = if dice.chance(0.05) { dice.pick(TYPES) } else { of_type };
+        format!("{{t{tag}}}{of_type}{}", dice.below(self.keys_per_type))
+    }
+
+    fn any_key(&mut self, tag: usize) -> String {
+        let of_type = self.dice.pick(TYPES);
+        self.key(tag, of_type)
+    }
+
+    pub fn draw(&mut self, tag: usize, now_ms: u64) -> Vec<String> {
+        let [string, string2, hash, set, set2, zset, zset2] =
+            ["string", "string", "hash", "set", "set", "zset", "zset"].map(|it| self.key(tag, it));
+        let (any, any2) = (self.any_key(tag), self.any_key(tag));
+        let (dice, scale) = (&mut self.dice, if self.is_large { 40 } else { 1 });
+        let digit = dice.below(10).to_string();
+        let value = digit.repeat(dice.pick(&[1, 1, 3, 8, 40, 200, 125 * scale]));
+        let (ttl, few) = (dice.spread(1..=self.longest_ttl_ms), dice.below(20));
+        let (first, count) = (dice.below(200), dice.pick(&[1, 3, 8, 4 * scale, 8 * scale]));
+        let many = |one: &dyn Fn(usize) -> String| {
+            Vec::from_iter((first..first + count).map(one)).join(" ")
+        };
+        let line = match dice.weighted(&self.shapes) {
+            0 => format!("SET {string} {value} GET"),
+            1 => format!("SET {string} {value} GET PX {ttl}"),
+            2 => format!("SET {string} {value} KEEPTTL"),
+            3 => format!("INCR {string}"),
+            4 => format!("APPEND {string} {value}"),
+            5 => format!("SETRANGE {string} {} x", few * 8 * scale),
+            6 => format!("GETEX {string} PX {ttl}"),
+            7 => format!("GETDEL {string}"),
+            8 => format!("MSETNX {string} {value} {string2} {value}"),
+            9 => format!("MGET {string} {string2}"),
+            10 => format!("HSET {hash} {}", many(&|n| format!("f{n} {digit}"))),
+            11 => format!("HDEL {hash} {}", many(&|n| format!("f{n}"))),
+            12 => format!("HINCRBY {hash} f{first} 1"),
+            13 => format!("HLEN {hash}"),
+            14 => format!("HGETALL {hash}"),
+            15 => format!("HRANDFIELD {hash} {few}"),
+            16 => format!("HSCAN {hash} 0 COUNT {}", few + 1),
+            17 => format!("SADD {set} {}", many(&|n| format!("m{n}"))),
+            18 => format!("SPOP {set} {few}"),
+            19 => format!("SMOVE {set} {set2} m{first}"),
+            20 => format!("SUNIONSTORE {set} {set} {set2}"),
+            21 => format!("SSCAN {set} 0 COUNT {}", few + 1),
+            22 => format!("ZADD {zset} {}", many(&|n| format!("{} m{n}", n * 7 % 13 + few))),
+            23 => format!("ZPOPMIN {zset} {few}"),
+            24 => format!("ZRANGESTORE {zset2} {zset} 0 {few}"),
+            25 => format!("PEXPIRE {any} {ttl}"),
+            26 => format!("PEXPIREAT {any} {}", now_ms + ttl - self.longest_ttl_ms / 8),
+            27 => format!("PERSIST {any}"),
+            28 => format!("PTTL {any}"),
+            29 => format!("DEL {any}"),
+            30 => format!("RENAME {any} {any2}"),
+            31 => format!("COPY {any} {any2} REPLACE"),
+            32 => {
+                format!("EXISTS {}", Vec::from_iter((0..12).map(|_| self.any_key(tag))).join(" "))
+            }
+            _ => return vec!["EVAL".into(), SCRIPT.into(), "2".into(), any, string],
+        };
+        line.split(' ').map(String::from).collect()
+    }
+}
