@@ -22,13 +22,17 @@ of ids, so this is the slow recovery of H9 in miniature.
 A leader now compares itself with the regions that are surely free, and leaves only for one that
 surely wins. With that change alone on b542b10, the first two seeds pass.
 
-The second cause is **not fixed**. It needs a witness to send several pages for one request.
+The second cause went with [H9](H9-no-key-is-served-during-a-fetch.md): pages and rounds of fetches
+now grow fourfold in each round trip, however small they begin.
 
 ## The test
 
 `gathered_leaders_come_to_rest_though_nodes_figures_differ_by_noise` follows the handoffs in 100,000
 random layouts. The old rule goes round for ever in case 27,265. It replaces a test of two cases of
 the old rule.
+
+`a_long_list_of_records_is_recovered_in_a_few_round_trips` is the scenario of the second cause, with
+1,200 records and pages of two.
 
 ## The cost
 
@@ -39,8 +43,3 @@ None.
 The new test passed even if leaders never gathered in the first of several equal regions, which the
 replaced one had checked. `gathered_leaders_stay_unless_an_earlier_region_surely_ties` checks that
 again.
-
-## What is still open
-
-The README's [known issues](../../README.md#known-issues) have what is left.
-`known-issues/slow/H9-H22-fetching-a-backlog-stops-the-shard.py` shows it, and is expected to fail.

@@ -1,4 +1,4 @@
-# H9: no key is served while a backlog is fetched (open)
+# H9: no key was served while a backlog was fetched
 
 ## How it showed
 
@@ -6,13 +6,29 @@ After a leader died with 458,000 writes in its witnesses alone, the shard answer
 
 ## The cause
 
-The new leader lists one page and fetches 4,096 records in each round trip, and serves nothing until
+The new leader listed one page and fetched 4,096 records in each round trip, and serves nothing until
 it has them all.
 
 ## The fix
 
-None has been tried yet.
+Each page of a list may be four times the last one, up to 2 MiB, and each round of fetches may ask
+for four times what the last one brought. The lists now give each record's length, so a round is
+bounded in bytes, by the window that a link keeps for one shard's log. A question that is repeated
+asks for the smallest page again. Fetches go by the recovery lane, where they cannot crowd out
+heartbeats, and the leader reads its own witness's list a page at a time.
+
+The reproducer's write now gets through after 4.4 s, the election included, on a crowded machine.
+
+We did not make the leader serve keys before it has every body. It would still have to wait for the
+lists, and they would have to name every key.
 
 ## The test
 
-`known-issues/slow/H9-H22-fetching-a-backlog-stops-the-shard.py` shows it, and is expected to fail.
+`a_backlog_is_fetched_in_few_round_trips_of_bounded_size` counts round trips and bytes, and
+`a_long_list_of_records_is_recovered_in_a_few_round_trips` goes by simulated time.
+
+## The cost
+
+`WIRE_VERSION` is 12. Until its replay begins, a leader keeps 16 bytes more for each listed record,
+and 32 more for each that it has yet to fetch. The wait still grows with the backlog: a round trip
+lists at most 65,536 records, or fetches 8 MiB of them, and less on a node with little memory.

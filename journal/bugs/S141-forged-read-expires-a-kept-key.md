@@ -17,8 +17,7 @@ It was replayed first, and by its date the key was overdue.
 A request that completed meets no overdue key in its replay. So a read that does meet one is dropped,
 and expires nothing. An honest client sends it again.
 
-A writer can still have a write replayed ahead of an acknowledged one in this way. It could as well
-overwrite the key, and `docs/security.md` says so.
+A writer could still do the same, until the fix of [S143](S143-a-write-with-two-bodies.md).
 
 ## The test
 

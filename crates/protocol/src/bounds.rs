@@ -17,12 +17,11 @@ pub struct Bounds {
     /// How far a chain of recovered requests on overlapping keys is traced, before settling for the
     /// first of all.
     pub max_descent: usize,
-    /// What an id is charged in a page of a witness's list.
+    /// What a record is charged in a page of a witness's list.
     pub listed_id_bytes: usize,
     /// Records that a new leader asks for in one message.
     pub ids_per_fetch: usize,
-    /// All of a node's shards may ask one holder at once, and its link drops what it has no room
-    /// for.
+    /// The messages of its first round, and the fewest of any other.
     pub fetches_per_round: usize,
     /// Requests that waited for a leader are taken in slices, so that the thread's shards keep up
     /// their heartbeats and the first answers leave before the last request has run.
@@ -56,7 +55,7 @@ impl Default for Bounds {
         Bounds {
             indexed_per_flush: 1024,
             max_descent: 16,
-            listed_id_bytes: 16,
+            listed_id_bytes: 32,
             ids_per_fetch: 256,
             fetches_per_round: 16,
             queued_per_flush: 128,

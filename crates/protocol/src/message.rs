@@ -16,12 +16,14 @@
 //! Any message may be lost, repeated or reordered. Each answer names its term, and answers of
 //! different terms are never added up.
 
+use std::hash::Hasher;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, CommandRef, Key};
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use crate::client::Role;
@@ -497,12 +499,14 @@ pub enum PeerBody {
         /// The new leader's term. The witness answers only once that is on its disk, so it accepts
         /// nothing more in an older one.
         term: Term,
-        /// The new leader's present run.
+        /// The new leader's present run. No client knows it, so it also salts the list's digests.
         boot: BootId,
         /// The term whose records are wanted.
         of_term: Term,
         /// The last id of the previous page, if there was one.
         after: Option<RequestId>,
+        /// How many records the page should have. The witness sets a least and a most.
+        wanted: usize,
     },
     /// The answer to `ListRecords`.
     RecordIds {
@@ -517,6 +521,8 @@ pub enum PeerBody {
     FetchRecords {
         /// The leader's term.
         term: Term,
+        /// The term in which they were recorded.
+        of_term: Term,
         /// Which requests.
         ids: Vec<RequestId>,
     },
@@ -606,12 +612,35 @@ pub struct LostVote {
 pub struct RecordPage {
     /// The question's `after`.
     pub after: Option<RequestId>,
-    /// The next ids, in order.
-    pub ids: Vec<RequestId>,
+    /// The next records, in the order of their ids.
+    pub records: Vec<ListedRecord>,
     /// Whether there may be another page.
     pub more: bool,
     /// If not, the witness may have forgotten records.
     pub is_sure: bool,
+}
+
+/// What a witness's list says of one record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedRecord {
+    /// The request's id.
+    pub id: RequestId,
+    /// The [`digest_keys`] of its keys. A hostile client may give each witness another request
+    /// under one id, and a witness keeps rivals only off the keys that it was given.
+    #[serde(with = "postcard::fixint::le")]
+    pub keys: u64,
+    /// The length of the encoded request.
+    pub bytes: u32,
+}
+
+/// Stands for a request's keys. Whoever does not know `salt` cannot find two lists with one digest.
+pub fn digest_keys(salt: BootId, keys: &[Key]) -> u64 {
+    let mut hasher = SipHasher13::new_with_keys(salt, 0);
+    for key in keys.iter().map(Key::as_bytes) {
+        hasher.write(&(key.len() as u64).to_le_bytes());
+        hasher.write(key);
+    }
+    hasher.finish()
 }
 
 /// Each lane has its own connection, so that bulk never delays the rest.
@@ -624,7 +653,7 @@ pub enum Lane {
     Control = 1,
     /// Log entries.
     Log = 2,
-    /// Witness records, forwarded requests and other shards' messages, on their way to a leader.
+    /// Witness records and the questions for them, forwarded requests and other shards' messages.
     Recovery = 3,
     /// Copies of a whole shard.
     Snapshot = 4,
@@ -637,6 +666,7 @@ impl PeerBody {
             PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
             PeerBody::PreVoteCatchUp(_) => Lane::Log,
             PeerBody::RecordIds { .. }
+            | PeerBody::FetchRecords { .. }
             | PeerBody::Records { .. }
             | PeerBody::Forwarded { .. }
             | PeerBody::FromShard(_)

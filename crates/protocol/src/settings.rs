@@ -92,6 +92,14 @@ impl ReplicaSettings {
         self.batch_bytes.max(400)
     }
 
+    /// How many records a witness lists in one page, if the leader has asked for `wanted`. All the
+    /// witnesses answer at once, and neither end may spend long on one message.
+    pub(crate) fn page_ids(&self, wanted: usize) -> usize {
+        let most_bytes = (self.in_flight_bytes / 2).clamp(FULL_MESSAGE_BYTES, 2 << 20);
+        let ids = |bytes| bytes / self.bounds.listed_id_bytes;
+        wanted.min(ids(most_bytes)).max(ids(self.page_bytes())).max(1)
+    }
+
     /// The usual settings for a cluster of so many regions.
     pub fn new(regions: usize) -> ReplicaSettings {
         ReplicaSettings {

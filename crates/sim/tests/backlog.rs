@@ -42,6 +42,23 @@ fn a_dead_gateways_backlog_in_the_witnesses_does_not_hold_up_the_barrier() {
     ));
 }
 
+/// A page or a round of fetches in each round trip would take minutes.
+#[test]
+fn a_long_list_of_records_is_recovered_in_a_few_round_trips() {
+    // The new leader must list them all, and fetch either none or all.
+    for lost in ["drop Append", "drop Append\ndrop Record to=n4"] {
+        let story = format!(
+            "cluster write_path=textbook batch_bytes=1 small_pages=yes give_up=5s\n\
+             {lost}\n{}wait 300ms\ncrash c1 n0\nheal\nelect n4\n\
+             c2 append late to k1199\nwait 5s\nend",
+            writes(1_200)
+        );
+        let text = tell(&story);
+        let said = text.lines().find(|line| line.starts_with("c2 append late to k1199 -> "));
+        assert!(said.is_some_and(|line| line.contains("length 2")), "{said:?}");
+    }
+}
+
 /// n1's bound is far below the leader's, as on a smaller machine. None of the backlog can go to its
 /// store before it has taken nearly all of it, since only then does the new leader's first entry
 /// commit.

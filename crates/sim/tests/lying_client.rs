@@ -5,6 +5,7 @@ use onetrip_commands::{Command, Executor, Key, Moment};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, Regions, RequestId, SessionId};
 use onetrip_protocol::message::{Execute, Request, ToReplica};
+use onetrip_protocol::replica::Counters;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{EPOCH_MS, Host, Message, World};
@@ -80,11 +81,11 @@ fn a_decision_behind_a_write_that_meets_its_own_lock_does_not_hold_up_recovery()
     assert!(status.counters.stalled_replays > 0 && status.serving);
 }
 
-/// Has the witnesses on these nodes record the write, which follows all before it in its session.
+/// Has the witnesses on these nodes record the write, which follows all but its session's first.
 fn record(world: &mut World, nodes: &[NodeId], (client, seq): (u64, u64), command: Command) {
     let shard = command.keys[0].shard(world.env.setup.shards);
     let id = RequestId { session: SessionId { client, born_ms: EPOCH_MS }, seq };
-    let follows = (1..seq).collect();
+    let follows = (2..seq).collect();
     let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
     let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
     for &node in nodes {
@@ -93,8 +94,9 @@ fn record(world: &mut World, nodes: &[NodeId], (client, seq): (u64, u64), comman
     }
 }
 
-#[test]
-fn a_read_with_two_bodies_does_not_keep_anothers_decision_from_being_replayed() {
+/// `give_read` has the witnesses record a read. A lock step and a decision on one of its keys then
+/// get their quorum, and the leader dies. Returns what the next one has counted.
+fn replay_decision_after(give_read: impl FnOnce(&mut World), nodes: &[NodeId]) -> Counters {
     let (setup, mut executor) = (Setup { shards: 2, ..Setup::calm(5) }, Executor::default());
     let id = |serial| AttemptId::new(b"x", EPOCH_MS, CLIENT, serial);
     let lock = |serial, name| {
@@ -105,25 +107,40 @@ fn a_read_with_two_bodies_does_not_keep_anothers_decision_from_being_replayed() 
     };
     let decide = Step::Decide { id: id(3), after: vec![], requests: vec![], carried: vec![] };
     let decide = decide.on(vec![Key::user(b"{x}free"), id(3).key().clone()], EPOCH_MS);
-    let (shard, mut stalls) = (id(1).key().shard(2), 0);
-    // The new leader takes the body that its own witness has, so each node is tried.
+    let shard = id(1).key().shard(2);
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    send_to_all(&mut world, 1, lock(1, "{a}held"), true);
+    world.run_until(5_600_000);
+    give_read(&mut world);
+    record(&mut world, nodes, (CLIENT - 1, 2), lock(2, "{x}free"));
+    record(&mut world, nodes, (CLIENT - 1, 3), decide);
+    world.run_until(5_900_000);
+    world.crash(world.leader(shard).unwrap().0);
+    world.run_until(20_000_000);
+    world.leader(shard).unwrap().1.counters
+}
+
+#[test]
+fn a_read_with_two_bodies_does_not_keep_anothers_decision_from_being_replayed() {
     for odd_one in 0..5 {
-        let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
-        let (reader, honest) = (CLIENT - 2, CLIENT - 1);
         let others = Vec::from_iter((0..5).filter(|&node| node != odd_one));
-        world.run_until(5_000_000);
-        send_to_all(&mut world, 1, lock(1, "{a}held"), true);
-        world.run_until(5_600_000);
-        record(&mut world, &[odd_one], (reader, 1), command(&["MGET", "{a}held", "{x}free"]));
-        record(&mut world, &others, (reader, 1), command(&["GET", "{x}other"]));
-        record(&mut world, &others, (honest, 1), lock(2, "{x}free"));
-        record(&mut world, &others, (honest, 2), decide.clone());
-        world.run_until(5_900_000);
-        world.crash(world.leader(shard).unwrap().0);
-        world.run_until(20_000_000);
-        let counters = world.leader(shard).unwrap().1.counters;
-        assert_eq!(counters.recovered_writes, 3, "node {odd_one} had the other body");
-        stalls += counters.stalled_replays;
+        let give_read = |world: &mut World| {
+            record(world, &[odd_one], (CLIENT - 2, 1), command(&["MGET", "{a}held", "{x}free"]));
+            record(world, &others, (CLIENT - 2, 1), command(&["GET", "{x}other"]));
+        };
+        let counters = replay_decision_after(give_read, &others);
+        // The read is replayed only if the odd witness has no say, and then with the others' body.
+        assert!(counters.recovered_writes >= 2, "node {odd_one} had the other body");
+        assert_eq!(counters.stalled_replays, 0, "node {odd_one} had the other body");
     }
-    assert!(stalls > 0);
+}
+
+/// Only a request of the same session can have a quorum beside the steps on their key.
+#[test]
+fn a_read_that_stalls_does_not_keep_a_decision_from_being_replayed() {
+    let (all, read) = ([0, 1, 2, 3, 4], command(&["MGET", "{a}held", "{x}free"]));
+    let counters = replay_decision_after(|world| record(world, &all, (CLIENT - 1, 1), read), &all);
+    assert!(counters.stalled_replays > 0);
+    assert_eq!(counters.recovered_writes, 3);
 }

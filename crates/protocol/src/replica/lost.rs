@@ -51,7 +51,7 @@ impl Site<'_> {
             (Recipient::Replica(lost), &PeerBody::ListRecords { term, after, boot, .. })
                 if self.has_lost(lost) =>
             {
-                let page = RecordPage { after, ids: Vec::new(), more: false, is_sure: false };
+                let page = RecordPage { after, records: Vec::new(), more: false, is_sure: false };
                 let body = PeerBody::RecordIds { term, boot, page };
                 Some(PeerMessage { from: lost, to: Recipient::Replica(message.from), body })
             }

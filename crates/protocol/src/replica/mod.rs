@@ -53,10 +53,11 @@ use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
 use crate::codec;
 use crate::entry::Marker;
-use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
+use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
 use crate::message::{
-    ClientBody, PeerBody, PeerMessage, Recipient, Request, ToClient, ToReplica, View,
+    ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, Request, ToClient, ToReplica, View,
 };
+use crate::node::BootId;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::State;
@@ -129,6 +130,18 @@ impl Core {
     /// Whether it has forgotten nothing that matters, even if it started on an old disk.
     fn is_sure(&self) -> bool {
         self.standing.is_sure(&self.committed)
+    }
+
+    /// A page of the list of our witness's records of `term`, for the leader whose run is `boot`.
+    fn list_records(
+        &self,
+        term: Term,
+        after: Option<RequestId>,
+        wanted: usize,
+        boot: BootId,
+    ) -> RecordPage {
+        let (records, more) = self.witness.list(term, after, self.settings.page_ids(wanted), boot);
+        RecordPage { after, records, more, is_sure: self.is_sure() }
     }
 
     fn report(&self, cx: &mut Context, milestone: Milestone) {
@@ -305,7 +318,7 @@ impl Replica {
             return;
         }
         let is_hasty =
-            broken(Break::AcceptRepeatBeforeSync) && !core.witness.bodies(&[id], 1).is_empty();
+            broken(Break::AcceptRepeatBeforeSync) && core.witness.body_of_term(term, id).is_some();
         match core.witness.record(term, id, request.keys(), bytes) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;

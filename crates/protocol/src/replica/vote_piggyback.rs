@@ -31,7 +31,7 @@ pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
     let is_certain = request.log_term == of_term || broken(Break::AskEarlyForCommittedBarrier);
     let (term, boot) = (request.term, core.standing.boot);
     (request.msg_type == MessageType::MsgRequestVote && is_certain && !broken(Break::SkipBarrier))
-        .then_some(PeerBody::ListRecords { term, boot, of_term, after: None })
+        .then_some(PeerBody::ListRecords { term, boot, of_term, after: None, wanted: 0 })
 }
 
 impl VotePiggyback {

@@ -57,6 +57,20 @@ pub fn attack(world: &mut World, dice: &mut Dice) {
     }
 }
 
+/// Gives the witness on `odd` a deletion of `key`, and the others one of another key, under
+/// an id that is replayed before any honest client's.
+pub fn record_two_bodies(world: &mut World, key: &str, odd: NodeId) {
+    let id = RequestId { session: SessionId { client: 0, born_ms: EPOCH_MS }, seq: 1 };
+    for node in 0..world.machines.len() as NodeId {
+        let words = ["DEL", if node == odd { key } else { "evil" }];
+        let command = Command::parse(&words, Moment::default()).expect("it is well formed");
+        let follows = Default::default();
+        let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
+        let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
+        world.env.send(Host::of_client(0), Host::Node(node), Message::Request(0, 0, write));
+    }
+}
+
 /// Sends what a node's door would let in of a [`forger`]'s commands, in a session that works.
 fn send_forged_steps(world: &mut World, dice: &mut Dice) {
     let (now_us, shards) = (world.env.now_us, world.env.setup.shards);

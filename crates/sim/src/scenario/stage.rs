@@ -11,6 +11,7 @@ use super::calls::Calls;
 use super::words::Words;
 use crate::check::Violation;
 use crate::ending::settle_and_check;
+use crate::faults::intruder;
 use crate::setup::Setup;
 use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
 
@@ -52,6 +53,11 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("in_flight_bytes", _) => setup.replica.in_flight_bytes = words.number(value) as usize,
             ("swept_per_step", _) => {
                 setup.replica.bounds.swept_per_step = words.number(value) as usize
+            }
+            ("small_pages", "yes") => {
+                let bounds = &mut setup.replica.bounds;
+                (bounds.listed_id_bytes, bounds.ids_per_fetch, bounds.fetches_per_round) =
+                    (200, 2, 2);
             }
             ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
             ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
@@ -167,6 +173,10 @@ impl<'a> Stage<'a> {
                     words.host(host),
                     if error.starts_with('-') { -error_ms } else { error_ms },
                 );
+            }
+            "forge" => {
+                let (key, _at, node) = (words.word(), words.word(), words.word());
+                intruder::record_two_bodies(&mut self.world, key, words.node(node));
             }
             "status" => self.print_status(),
             "end" => self.end()?,

@@ -163,10 +163,9 @@ fn a_forged_read_does_not_expire_a_key_that_an_acknowledged_write_kept() {
     assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
 }
 
-/// Known issue S143. The forged write adds nothing, so the gold is 100 in either order.
+/// The forged write adds nothing, so the gold is 100 in either order.
 #[test]
-#[should_panic(expected = "S143")]
 fn a_forged_write_is_not_replayed_ahead_of_an_acknowledged_one() {
     let golds = golds_beside(&["INCRBY", "0"]);
-    assert!(golds.iter().all(|it| *it == Reply::bulk("100")), "S143: {golds:?}");
+    assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
 }

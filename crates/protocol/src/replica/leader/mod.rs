@@ -106,7 +106,7 @@ impl Leader {
         } else {
             core.counters.elections_won += 1;
             core.report(cx, Milestone::Elected { last_index: epoch.first_index });
-            Recovery::begin(core, cx, state)
+            Recovery::begin(core, cx, state).map(Box::new)
         };
         let barrier = shard.tail.open_index(core);
         let mut leader = Leader {
@@ -289,11 +289,12 @@ impl Leader {
     /// Does one bounded slice of the work that is waiting.
     pub fn work(&mut self, core: &mut Core, cx: &mut Context) {
         self.knows_date = cx.now.knows_date();
-        if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.is_done()
-        {
-            core.report(cx, Milestone::Fetched);
-            self.phase = Phase::Replaying(Box::new(Replay::new(recovery.take_backlog(core))));
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.list_own_records(core, cx, self.shard.tail.state());
+            if recovery.is_done() {
+                core.report(cx, Milestone::Fetched);
+                self.phase = Phase::Replaying(Box::new(Replay::new(recovery.take_backlog(core))));
+            }
         }
         self.pipeline(core, cx).resume();
         if let Phase::Replaying(replay) = &self.phase

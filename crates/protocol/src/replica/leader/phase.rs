@@ -16,7 +16,7 @@ use crate::sabotage::{Break, broken};
 /// The stages of a leader's life, in their order.
 pub enum Phase {
     /// It asks the witnesses for their records. Requests wait.
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     /// It replays those records. Requests run in between, by the ordered path only.
     Replaying(Box<Replay>),
     /// It has logged its barrier in this entry. The fast path opens when that is committed.
@@ -79,7 +79,7 @@ impl Phase {
     /// Whether recovery can go on without waiting for anything.
     pub fn has_work(&self, core: &Core) -> bool {
         match self {
-            Phase::Recovering(recovery) => recovery.is_done(),
+            Phase::Recovering(recovery) => recovery.has_work(),
             Phase::Replaying(replay) => replay.has_work(core),
             Phase::Serving { .. } | Phase::HandedOff(_) => false,
         }

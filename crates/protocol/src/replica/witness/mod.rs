@@ -27,7 +27,8 @@ use self::pool::{Pool, Record};
 use super::Damaged;
 use crate::codec;
 use crate::ids::{Now, RequestId, Term};
-use crate::message::Request;
+use crate::message::{ListedRecord, Request, digest_keys};
+use crate::node::BootId;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::State;
@@ -35,6 +36,10 @@ use crate::state::State;
 /// What a record is charged beyond its body, for its place in the maps.
 const RECORD_OVERHEAD: usize = 128;
 const ORPHANS_PER_OFFER: usize = 256;
+/// A page of the list ends once so many bytes of keys have been digested, which takes some 20 ms.
+const KEY_BYTES_PER_PAGE: usize = 16 << 20;
+/// What a key is charged there beyond its length.
+const KEY_OVERHEAD: usize = 64;
 /// What the open batch keeps of the room that a burst has given it.
 const KEPT_BATCH_BYTES: usize = 64 << 10;
 
@@ -151,7 +156,7 @@ impl Witness {
             if !broken(Break::EvictWhenFull) {
                 return Err(Refusal::Full);
             }
-            self.list(term, None, 1).0.into_iter().for_each(|id| self.drop_request(id));
+            self.list(term, None, 1, 0).0.into_iter().for_each(|it| self.drop_request(it.id));
         }
         codec::encode_into(&(term, body.len()), &mut self.unsaved);
         self.unsaved.extend_from_slice(body);
@@ -237,18 +242,24 @@ impl Witness {
         }
     }
 
-    /// A page of the ids recorded in `term`, synced or not, and whether there may be more.
+    /// A page of the records of `term`, synced or not, and whether there may be more.
     pub fn list(
         &self,
         term: Term,
         after: Option<RequestId>,
         limit: usize,
-    ) -> (Vec<RequestId>, bool) {
-        let limit = limit.max(1);
-        let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after));
-        let ids: Vec<_> = records.map(|(id, _)| id).take(limit).collect();
-        let more = ids.len() == limit;
-        (ids, more)
+        salt: BootId,
+    ) -> (Vec<ListedRecord>, bool) {
+        let (mut page, mut key_bytes) = (Vec::new(), 0);
+        for (id, record) in self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after)) {
+            let (keys, bytes) = (record.keys(&self.arena), self.arena.get(record.body).len());
+            page.push(ListedRecord { id, keys: digest_keys(salt, &keys), bytes: bytes as u32 });
+            key_bytes += keys.iter().map(|key| KEY_OVERHEAD + key.as_bytes().len()).sum::<usize>();
+            if page.len() >= limit || key_bytes >= KEY_BYTES_PER_PAGE {
+                return (page, true);
+            }
+        }
+        (page, false)
     }
 
     /// The encoded request, if it was recorded in `term`.
@@ -256,15 +267,15 @@ impl Witness {
         self.pools.get(&term)?.get(id).map(|record| self.arena.get(record.body))
     }
 
-    /// Those of `ids` that we hold, until `max_bytes` is reached.
-    pub fn bodies(&self, ids: &[RequestId], max_bytes: usize) -> Vec<Bytes> {
+    /// Those of `ids` that were recorded in `term`, until `max_bytes` is reached.
+    pub fn bodies(&self, term: Term, ids: &[RequestId], max_bytes: usize) -> Vec<Bytes> {
         let mut bytes = 0;
         let fits = |body: &&[u8]| {
             let had_room = bytes < max_bytes;
             bytes += body.len();
             had_room
         };
-        let body = |&id| self.pools.keys().find_map(|&term| self.body_of_term(term, id));
+        let body = |&id| self.body_of_term(term, id);
         ids.iter().filter_map(body).take_while(fits).map(Bytes::copy_from_slice).collect()
     }
 

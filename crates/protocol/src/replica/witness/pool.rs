@@ -42,7 +42,7 @@ impl Record {
         Record { body, batch, hashes: None }
     }
 
-    fn keys(&self, arena: &Arena) -> Vec<Key> {
+    pub fn keys(&self, arena: &Arena) -> Vec<Key> {
         let request = codec::decode::<Request<CommandRef>>(arena.get(self.body));
         request.expect("it was decoded before it was recorded").command.keys
     }

@@ -27,10 +27,11 @@ pub fn fetch(
 ) -> Vec<Bytes> {
     ids.retain(|&id| tail.state().is_new(id));
     if !ids.is_empty() && super::may_run(core, cx.now, phase, tail) {
+        let term = core.term();
         if from == core.id {
-            return core.witness.bodies(&ids, core.settings.page_bytes());
+            return core.witness.bodies(term, &ids, core.settings.page_bytes());
         }
-        core.tell_peer(cx, from, PeerBody::FetchRecords { term: core.term(), ids });
+        core.tell_peer(cx, from, PeerBody::FetchRecords { term, of_term: term, ids });
     }
     Vec::new()
 }

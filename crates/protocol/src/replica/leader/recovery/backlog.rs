@@ -23,19 +23,16 @@ use crate::sabotage::{Break, broken};
 #[derive(Default)]
 pub struct Bodies {
     pub of_term: Term,
-    /// Those that our own witness lacks.
+    /// Those that our own witness has not listed.
     pub fetched: BTreeMap<RequestId, Bytes>,
 }
 
 impl Bodies {
-    /// What was sent as we were elected is in our own term's records, and in the others' older
-    /// ones. Our record of a term before `of_term` will not do: it goes once the inherited barrier
+    /// Our record of a term before `of_term` will not do: it goes once the inherited barrier
     /// commits.
-    pub fn get<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
-        let own = [self.of_term, core.term()]
-            .into_iter()
-            .find_map(|term| core.witness.body_of_term(term, id));
-        own.or_else(|| self.fetched.get(&id).map(|body| &body[..]))
+    fn get<'a>(&'a self, core: &'a Core, id: RequestId) -> Option<&'a [u8]> {
+        let fetched = self.fetched.get(&id).map(|body| &body[..]);
+        fetched.or_else(|| core.witness.body_of_term(self.of_term, id))
     }
 
     fn request(&self, core: &Core, id: RequestId) -> Option<Request> {

@@ -9,17 +9,22 @@
 //! counts as held by those who list it and by any minority more, as if those had been silent.
 //!
 //! The witnesses first send the ids of their records, which are small. Most of those are in our log
-//! or our own witness already, so only the rest have their bodies fetched.
+//! or our own witness already, so only the rest have their bodies [fetched](super::fetching).
+//! A list's pages grow as long as they get through, so that a long one takes few round trips.
+//!
+//! With each id comes a digest of the record's keys. An honest client gives every witness the same
+//! request, so an id that has two digests is a forger's, to whom we owe nothing. Counting all its
+//! holders could let it pass for a write with a quorum, ahead of a completed one on its keys.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use super::backlog::{Backlog, Bodies};
-use crate::bounds::Bounds;
+use super::fetching::{Fetching, GROWTH, Held};
 use crate::codec;
-use crate::ids::{Now, Region, Regions, ReplicaId, RequestId, majority};
-use crate::message::{PeerBody, RecordPage};
+use crate::ids::{Region, Regions, ReplicaId, RequestId, majority};
+use crate::message::{ListedRecord, PeerBody, RecordPage};
 use crate::replica::leader::shard::HomeSet;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
@@ -29,8 +34,8 @@ use crate::state::State;
 pub struct Recovery {
     /// By region: whom we ask.
     voters: Vec<ReplicaId>,
-    /// Who holds each request that is not in our log. It counts only for those in `answered`.
-    holders: BTreeMap<RequestId, Regions>,
+    /// Each request that is not in our log. Of its holders, only those in `answered` count.
+    held: BTreeMap<RequestId, Held>,
     /// The voters whose whole list we have.
     answered: Regions,
     /// Those that were not sure when they sent some page of their list.
@@ -39,16 +44,17 @@ pub struct Recovery {
     forgetful: usize,
     /// By region: the last id of its list so far.
     listed_to: Vec<Option<RequestId>>,
+    /// How many records the next page of our own list should have, if one is due.
+    own_wanted: Option<usize>,
     /// They outlast a restart of the listing.
     bodies: Bodies,
     step: Step,
     retry_at_us: u64,
 }
 
-#[derive(PartialEq)]
 enum Step {
     Listing,
-    Fetching { awaited: usize, progressed: bool },
+    Fetching(Fetching),
     Done,
 }
 
@@ -75,11 +81,12 @@ impl Recovery {
         let of_term = if broken(Break::SkipBarrier) { core.term() - 1 } else { state.barrier_term };
         let mut recovery = Recovery {
             voters: witnesses_to_ask(core, state),
-            holders: BTreeMap::new(),
+            held: BTreeMap::new(),
             answered: Regions::NONE,
             doubted: Regions::NONE,
             forgetful: 0,
             listed_to: Vec::new(),
+            own_wanted: None,
             bodies: Bodies { of_term, ..Bodies::default() },
             step: Step::Listing,
             retry_at_us: 0,
@@ -90,7 +97,12 @@ impl Recovery {
 
     /// Whether we have the body of every request that may have completed.
     pub fn is_done(&self) -> bool {
-        self.step == Step::Done
+        matches!(self.step, Step::Done)
+    }
+
+    /// Whether it can go on without waiting for a witness.
+    pub fn has_work(&self) -> bool {
+        self.is_done() || self.own_wanted.is_some()
     }
 
     /// Takes out what was found. A witness that has not answered may hold any request, so it
@@ -98,11 +110,10 @@ impl Recovery {
     pub fn take_backlog(&mut self, core: &Core) -> Backlog {
         assert!(self.is_done(), "a request whose body is missing may have completed");
         let silent = Regions::all(core.settings.regions).without(self.answered);
-        if !broken(Break::SilenceIsAbsence) {
-            self.holders.values_mut().for_each(|holders| *holders = holders.union(silent));
-        }
+        let silent = if broken(Break::SilenceIsAbsence) { Regions::NONE } else { silent };
+        let held = std::mem::take(&mut self.held).into_iter();
         Backlog::new(
-            std::mem::take(&mut self.holders),
+            held.map(|(id, held)| (id, held.holders.union(silent))).collect(),
             self.forgetful,
             std::mem::take(&mut self.bodies),
             core.settings.bounds,
@@ -110,7 +121,7 @@ impl Recovery {
     }
 
     fn restart(&mut self, core: &Core, cx: &mut Context, state: &State) {
-        self.holders.clear();
+        self.held.clear();
         (self.answered, self.doubted, self.step) = (Regions::NONE, Regions::NONE, Step::Listing);
         self.listed_to = vec![None; self.voters.len()];
         self.ask_for_lists(core, cx, state);
@@ -120,20 +131,28 @@ impl Recovery {
     fn ask_for_lists(&mut self, core: &Core, cx: &mut Context, state: &State) {
         let sure = self.answered.without(self.doubted);
         for &voter in self.voters.iter().filter(|&&v| v != core.id && !sure.contains(v.region())) {
-            self.ask_for_list(core, cx, voter);
+            self.ask_for_list(core, cx, voter, 0);
         }
         self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us / 2;
         if !sure.contains(core.id.region()) {
-            let (ids, _) = core.witness.list(self.bodies.of_term, None, usize::MAX);
-            let page = RecordPage { after: None, ids, more: false, is_sure: core.is_sure() };
-            self.handle_list(core, cx, state, core.id, page);
+            self.own_wanted.get_or_insert(0);
+            self.list_own_records(core, cx, state);
         }
     }
 
-    fn ask_for_list(&self, core: &Core, cx: &mut Context, voter: ReplicaId) {
+    fn ask_for_list(&self, core: &Core, cx: &mut Context, voter: ReplicaId, wanted: usize) {
         let after = self.listed_to[usize::from(voter.region())];
         let (term, boot, of_term) = (core.term(), core.standing.boot, self.bodies.of_term);
-        core.tell_peer(cx, voter, PeerBody::ListRecords { term, boot, of_term, after });
+        core.tell_peer(cx, voter, PeerBody::ListRecords { term, boot, of_term, after, wanted });
+    }
+
+    /// Takes the next page of our own witness's list. All at once, a long one would hold up the
+    /// heartbeats.
+    pub fn list_own_records(&mut self, core: &Core, cx: &mut Context, state: &State) {
+        let Some(wanted) = self.own_wanted.take() else { return };
+        let after = self.listed_to[usize::from(core.id.region())];
+        let page = core.list_records(self.bodies.of_term, after, wanted, core.standing.boot);
+        self.handle_list(core, cx, state, core.id, page);
     }
 
     /// Takes one page of a witness's list. With enough whole lists, it begins to fetch.
@@ -143,11 +162,11 @@ impl Recovery {
         cx: &mut Context,
         state: &State,
         from: ReplicaId,
-        RecordPage { after, ids, more, is_sure }: RecordPage,
+        RecordPage { after, records, more, is_sure }: RecordPage,
     ) {
         let region = from.region();
         let it = Regions::NONE.with(region);
-        if self.step != Step::Listing
+        if !matches!(self.step, Step::Listing)
             || !self.voters.contains(&from)
             || self.listed_to[usize::from(region)] != after
             || self.answered.contains(region) && !(is_sure && self.doubted.contains(region))
@@ -159,13 +178,17 @@ impl Recovery {
         } else if after.is_none() {
             (self.answered, self.doubted) = (self.answered.without(it), self.doubted.without(it));
         }
-        self.listed_to[usize::from(region)] = ids.last().copied().filter(|_| more);
-        for id in ids.into_iter().filter(|&id| state.is_new(id)) {
-            let holders = self.holders.entry(id).or_default();
-            *holders = holders.with(region);
+        self.listed_to[usize::from(region)] = records.last().map(|it| it.id).filter(|_| more);
+        for &ListedRecord { id, keys, bytes } in records.iter().filter(|it| state.is_new(it.id)) {
+            let held = self.held.entry(id).or_insert(Held { keys, ..Held::default() });
+            held.is_forged |= held.keys != keys && !broken(Break::RecordsMatchByIdAlone);
+            (held.holders, held.bytes) = (held.holders.with(region), held.bytes.max(bytes));
         }
-        if more {
-            return self.ask_for_list(core, cx, from);
+        let wanted = GROWTH * records.len();
+        match more {
+            true if from == core.id => return self.own_wanted = Some(wanted),
+            true => return self.ask_for_list(core, cx, from, wanted),
+            false => {}
         }
         self.answered = self.answered.with(region);
         let (sure, regions) = (self.answered.without(self.doubted), self.voters.len());
@@ -187,82 +210,74 @@ impl Recovery {
         let quorums: Vec<_> =
             homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
         let silent = Regions::all(state.voters.len()).without(answered);
-        self.holders.retain(|_, holders| {
-            holders.iter().any(|region| answered.contains(region))
+        self.held.retain(|_, &mut Held { holders, is_forged, .. }| {
+            !is_forged
+                && holders.iter().any(|region| answered.contains(region))
                 && (quorums.iter().any(|it| it.shortfall(holders.union(silent)) <= forgetful)
                     || broken(Break::ReplayAnyRecord))
         });
-        let missing =
-            self.holders.keys().filter(|&&id| self.bodies.get(core, id).is_none()).count();
-        core.report(cx, Milestone::Listed { records: self.holders.len(), missing });
+        // What was fetched after an earlier listing may be another request under the same id.
+        self.bodies
+            .fetched
+            .retain(|id, body| self.held.get(id).is_none_or(|held| held.is(core, body)));
+        let is_listed_here =
+            |held: &Held| self.voters.contains(&core.id) && held.holders.contains(core.id.region());
+        let missing: BTreeMap<_, _> = (self.held.iter())
+            .filter(|(id, held)| !is_listed_here(held) && !self.bodies.fetched.contains_key(id))
+            .map(|(&id, &held)| (id, held))
+            .collect();
+        core.report(cx, Milestone::Listed { records: self.held.len(), missing: missing.len() });
+        let witnesses = answered.iter().map(|region| self.voters[usize::from(region)]).collect();
+        (self.step, self.own_wanted) =
+            (Step::Fetching(Fetching::new(core, cx, witnesses, missing)), None);
         self.fetch(core, cx);
     }
 
-    /// Asks for the next round of missing bodies, each from its nearest holder.
     fn fetch(&mut self, core: &Core, cx: &mut Context) {
-        let nearest_first = {
-            let mut regions: Vec<_> = self.answered.iter().collect();
-            regions
-                .sort_by_key(|&region| cx.surroundings.geography.rtt_us(core.id.region(), region));
-            regions
-        };
-        let Bounds { ids_per_fetch, fetches_per_round, .. } = core.settings.bounds;
-        let mut wanted = vec![Vec::new(); self.voters.len()];
-        let missing = self.holders.iter().filter(|(id, _)| self.bodies.get(core, **id).is_none());
-        for (&id, holders) in missing.take(ids_per_fetch * fetches_per_round) {
-            let holder = nearest_first.iter().find(|&&region| holders.contains(region));
-            wanted[usize::from(*holder.expect("only answered holders were kept"))].push(id);
+        let Step::Fetching(fetching) = &mut self.step else { return };
+        fetching.begin_round(core, cx, &mut self.bodies);
+        if fetching.is_done() {
+            self.step = Step::Done;
         }
-        let mut awaited = 0;
-        for (&voter, ids) in self.voters.iter().zip(&wanted) {
-            for ids in ids.chunks(ids_per_fetch) {
-                core.tell_peer(
-                    cx,
-                    voter,
-                    PeerBody::FetchRecords { term: core.term(), ids: ids.to_vec() },
-                );
-                awaited += 1;
-            }
-        }
-        self.step =
-            if awaited == 0 { Step::Done } else { Step::Fetching { awaited, progressed: false } };
-        self.wait_for_bodies(core, cx.now);
+        self.wait_for_bodies(core, cx);
     }
 
-    fn wait_for_bodies(&mut self, core: &Core, now: Now) {
-        self.retry_at_us = now.mono_us + core.settings.election_timeout_us;
+    fn wait_for_bodies(&mut self, core: &Core, cx: &Context) {
+        self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us;
     }
 
     /// Takes the answer to one fetch.
     pub fn handle_bodies(&mut self, core: &Core, cx: &mut Context, bodies: Vec<Bytes>) {
-        // Late bodies are kept too: if answers are slower than the timeout, they are all the
-        // progress made.
-        let known = self.bodies.fetched.len();
-        for body in bodies {
-            if let Ok((id, _)) = codec::decode_prefix::<RequestId>(&body) {
-                self.bodies.fetched.insert(id, body);
+        match &mut self.step {
+            // Late bodies are kept too: if answers are slower than the timeout, they are all the
+            // progress made.
+            Step::Listing => {
+                self.bodies.fetched.extend(bodies.into_iter().filter_map(|body| {
+                    Some((codec::decode_prefix::<RequestId>(&body).ok()?.0, body))
+                }))
             }
-        }
-        let Step::Fetching { awaited, progressed } = &mut self.step else { return };
-        *awaited = awaited.saturating_sub(1);
-        *progressed |= self.bodies.fetched.len() > known;
-        match (*awaited, *progressed) {
-            (0, true) => self.fetch(core, cx),
-            (_, true) => self.wait_for_bodies(core, cx.now),
-            _ => {}
+            Step::Fetching(fetching) => {
+                let is_progress = fetching.take(core, bodies, &mut self.bodies);
+                if fetching.is_round_over() {
+                    self.fetch(core, cx);
+                } else if is_progress {
+                    self.wait_for_bodies(core, cx);
+                }
+            }
+            Step::Done => {}
         }
     }
 
     /// Asks again for what is overdue.
     pub fn tick(&mut self, core: &Core, cx: &mut Context, state: &State) {
-        match self.step {
+        match &self.step {
             _ if cx.now.mono_us < self.retry_at_us => {}
             Step::Listing => self.ask_for_lists(core, cx, state),
-            Step::Fetching { .. } if broken(Break::SkipMissingBody) => self.step = Step::Done,
-            Step::Fetching { progressed: true, .. } => self.fetch(core, cx),
+            Step::Fetching(_) if broken(Break::SkipMissingBody) => self.step = Step::Done,
+            Step::Fetching(fetching) if fetching.has_progressed() => self.fetch(core, cx),
             // A holder may have died. Its record may be a completed write, so it cannot be skipped,
             // but then every other majority has a holder too.
-            Step::Fetching { .. } => self.restart(core, cx, state),
+            Step::Fetching(_) => self.restart(core, cx, state),
             Step::Done => {}
         }
     }

@@ -318,8 +318,7 @@ fn run_again(
                 shard.log_write(core, cx, request, watermarks, output);
                 return Replayed::Logged;
             }
-            // So this one did not complete. Its user may have given each witness another read under
-            // one id, and a write that keeps the key alive may be yet to be replayed.
+            // So this one did not complete, and a mere read is not worth an expiry.
             Some(Outcome::Overdue(_)) if command.read_only => return Replayed::Dropped,
             Some(Outcome::Overdue(key)) => {
                 if shard.expire(core, cx, &key, &command.keys, now_ms).is_err() {

@@ -2,9 +2,13 @@ use onetrip_commands::Reply;
 
 use crate::codec;
 use crate::ids::Region;
-use crate::message::{CommitRule, PeerBody, RecordPage, Request};
+use crate::message::{
+    CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage, Request, digest_keys,
+};
 use crate::replica::leader::Leader;
-use crate::replica::leader::testing::{Answer, Host, Leading, TERM, id, request, voter};
+use crate::replica::leader::phase::Phase;
+use crate::replica::leader::testing::{Answer, Host, Leading, TERM, command, id, request, voter};
+use crate::settings::ReplicaSettings;
 
 /// A new leader whose log ends with the last term's barrier, and whose own witness holds nothing.
 fn elected() -> Leading {
@@ -18,8 +22,13 @@ fn hear(shard: &mut Leading, from: Region, body: PeerBody) -> Vec<Answer> {
 }
 
 fn list(held: &[&Request]) -> PeerBody {
-    let ids = held.iter().map(|request| request.id).collect();
-    let page = RecordPage { after: None, ids, more: false, is_sure: true };
+    let listed = |request: &&Request| ListedRecord {
+        id: request.id,
+        keys: digest_keys(0, request.keys()),
+        bytes: request.encode().len() as u32,
+    };
+    let records = held.iter().map(listed).collect();
+    let page = RecordPage { after: None, records, more: false, is_sure: true };
     PeerBody::RecordIds { term: TERM, boot: 0, page }
 }
 
@@ -53,6 +62,81 @@ fn a_write_is_dropped_with_the_one_that_it_follows() {
     hear(&mut shard, 2, list(&[&second]));
     hear(&mut shard, 1, bodies(&[&second]));
     assert_eq!(shard.read("GET gold"), [(Reply::Nil, CommitRule::Ordered)]);
+}
+
+#[test]
+fn a_write_that_is_listed_with_different_keys_is_not_replayed() {
+    let mut shard = elected();
+    let [gold, other] = ["SET gold 10", "SET other 10"].map(|line| request(id(1, 1), line));
+    hear(&mut shard, 1, list(&[&gold]));
+    hear(&mut shard, 2, list(&[&other]));
+    assert_eq!(shard.read("GET gold"), [(Reply::Nil, CommitRule::Ordered)]);
+}
+
+#[test]
+fn only_a_body_with_the_listed_keys_is_replayed() {
+    let mut shard = elected();
+    let [gold, other] = ["SET gold 10", "SET other 10"].map(|line| request(id(1, 1), line));
+    // The other body comes as a record of the new term, as a late answer, and as the answer.
+    assert!(shard.host.core.witness.record(TERM, gold.id, gold.keys(), &gold.encode()).is_ok());
+    hear(&mut shard, 3, bodies(&[&gold]));
+    hear(&mut shard, 1, list(&[&other]));
+    hear(&mut shard, 2, list(&[&other]));
+    hear(&mut shard, 1, bodies(&[&gold]));
+    assert_eq!(shard.read("GET gold"), []);
+    assert_eq!(hear(&mut shard, 1, bodies(&[&other])), [(Reply::Nil, CommitRule::Ordered)]);
+    assert_eq!(shard.read("GET other")[0].0, Reply::bulk("10"));
+}
+
+/// Nodes of different builds must agree, or they would take every completed write for a forgery.
+#[test]
+fn the_digest_of_keys_is_fixed_by_the_salt() {
+    let digest = |salt| digest_keys(salt, &command("DEL a b").keys);
+    assert_eq!(digest(1), 11_457_131_783_740_001_170);
+    assert_ne!(digest(1), digest(2));
+}
+
+/// Lets a new leader recover `count` writes of `line` that only two other witnesses hold. Returns
+/// how many round trips that took, and the most bytes that one of them brought.
+fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
+    let (mut shard, mut holder, mut write) = (elected(), Host::new().core, request(id(1, 1), line));
+    for seq in 1..=count {
+        write.id.seq = seq;
+        assert!(holder.witness.record(TERM - 1, write.id, write.keys(), &write.encode()).is_ok());
+    }
+    let (mut round_trips, mut most_bytes) = (0, 0);
+    while matches!(shard.leader.phase, Phase::Recovering(_)) {
+        let (questions, mut bytes) = (std::mem::take(&mut shard.host.out.to_peers), 0);
+        assert!(!questions.is_empty());
+        for PeerMessage { to, body, .. } in questions.into_iter().filter(|it| it.to.node() <= 2) {
+            let answer = match body {
+                PeerBody::ListRecords { term, boot, of_term, after, wanted } => {
+                    let page = holder.list_records(of_term, after, wanted, boot);
+                    PeerBody::RecordIds { term, boot, page }
+                }
+                PeerBody::FetchRecords { term, of_term, ids } => {
+                    let requests =
+                        holder.witness.bodies(of_term, &ids, holder.settings.page_bytes());
+                    PeerBody::Records { term, requests }
+                }
+                _ => continue,
+            };
+            bytes += codec::encode(&answer).len();
+            hear(&mut shard, to.node() as Region, answer);
+        }
+        (round_trips, most_bytes) = (round_trips + 1, most_bytes.max(bytes));
+    }
+    (round_trips, most_bytes)
+}
+
+#[test]
+fn a_backlog_is_fetched_in_few_round_trips_of_bounded_size() {
+    let window_bytes = ReplicaSettings::new(5).in_flight_bytes;
+    let (round_trips, bytes) = round_trips_to_recover(150_000, "INCR gold");
+    assert!(round_trips <= 12 && bytes < window_bytes * 9 / 8, "{round_trips}, {bytes}");
+    // The first round's messages are allowed whatever the window.
+    let (round_trips, bytes) = round_trips_to_recover(2_000, &format!("SET k {:010000}", 0));
+    assert!(round_trips <= 6 && bytes < 16 * 270_000 + 16 * 10_000, "{round_trips}, {bytes}");
 }
 
 /// A leader that has recovered `count` pipelined copies of `line` behind the write of a megabyte,
