@@ -14,8 +14,8 @@ attempt's locks with no changes, even though its real decision was staged.
 
 Only the request that an attempt already has as its decision, or a copy of it, can end it. A user
 can no longer scan the ledger, and a read-only one cannot send a decision
-([S1](S1-read-only-user-writes.md)). A writer can still release any lock whose id it learns, as it
-can overwrite any key.
+([S1](S1-read-only-user-writes.md)). A writer could still release any lock whose id it
+learned, until the fix of [S230](S230-writer-releases-anothers-lock.md).
 
 ## The test
 

@@ -52,9 +52,15 @@ pub fn forge<T: DeserializeOwned>(parts: &impl Serialize) -> T {
     codec::decode(&codec::encode(parts)).expect("the parts are those of the type")
 }
 
-/// A few commands, each with the name of its kind. Each one's keys are sorted and in one shard.
-pub fn commands(dice: &mut Dice, now_ms: u64, shards: u16) -> Vec<(&'static str, Command)> {
-    let forger = &mut Forger { dice, now_ms, shards };
+/// A few commands of `client`'s, each with the name of its kind. Each one's keys are sorted and in
+/// one shard.
+pub fn commands(
+    dice: &mut Dice,
+    client: u64,
+    now_ms: u64,
+    shards: u16,
+) -> Vec<(&'static str, Command)> {
+    let forger = &mut Forger { dice, client, now_ms, shards };
     let mut commands = match forger.dice.below(3) {
         0 => vec![forger.plain(), forger.plain(), forger.plain()],
         _ => forger.transaction(),
@@ -73,6 +79,7 @@ type Field = (&'static [u8], Option<Vec<u8>>);
 
 struct Forger<'a> {
     dice: &'a mut Dice,
+    client: u64,
     now_ms: u64,
     shards: u16,
 }
@@ -117,7 +124,7 @@ impl Forger<'_> {
     fn id(&mut self) -> AttemptId {
         let born_ms = self.dice.weighted(&[(self.now_ms / 500 * 500, 20), (0, 1), (u64::MAX, 1)]);
         let tag = Key::user(self.dice.pick(&NAMES).as_bytes());
-        let id = AttemptId::new(tag.tag(), born_ms, 0, self.dice.between(0..=5));
+        let id = AttemptId::new(tag.tag(), born_ms, self.client, self.dice.between(0..=5));
         if self.dice.chance(0.03) { forge(&self.key()) } else { id }
     }
 

@@ -83,7 +83,7 @@ fn no_forged_step_locks_a_key_for_good_or_spoils_a_backup() {
     for seed in 0..5_000 {
         eprintln!("seed {seed}");
         let (dice, mut store) = (&mut Dice::new(seed), Store { cells: BTreeMap::new(), executor });
-        for (_, command) in (0..12).flat_map(|_| forger::commands(dice, EPOCH_MS, 4)) {
+        for (_, command) in (0..12).flat_map(|_| forger::commands(dice, 0, EPOCH_MS, 4)) {
             _ = command.screen().map(|()| store.run(&command));
         }
         store.halfway();

@@ -4,6 +4,7 @@
 //! The cluster's own gateways have checked their users already, and skip this.
 
 use onetrip_commands::Command;
+use onetrip_commands::transaction::Step;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, Seq, SessionId, ShardId};
 use onetrip_protocol::message::{Request, ToReplica};
@@ -19,15 +20,17 @@ const MAX_NUMBER: u64 = 1 << 56;
 const FORWARDED: &str = "a request that claims to be forwarded";
 
 impl Access {
-    /// Whether this level may run `command`, or else what is wrong with it.
+    /// Whether `client`, at this level, may run `command`, or else what is wrong with it.
     ///
     /// A user's command must be on [the list](Command::screen), which has no write that claims to
-    /// be a read.
-    pub fn allows(self, command: &Command) -> Result<(), &'static str> {
+    /// be a read. Nor may it be a step of another client's transaction, which it could tear.
+    pub fn allows(self, client: ClientId, command: &Command) -> Result<(), &'static str> {
         if self < Access::ReadWrite && !command.read_only {
             Err("a write by a read-only user")
         } else if self < Access::Member {
-            command.screen()
+            command.screen()?;
+            let is_own = Step::names_only_attempts_of(command, client);
+            is_own.then_some(()).ok_or("a step of another client's transaction")
         } else {
             Ok(())
         }
@@ -98,7 +101,7 @@ impl Validator {
         require(follows.len() <= keys.len(), "more writes to follow than keys")?;
         require(keys.is_sorted_by(|left, right| left < right), "keys out of order")?;
         require(keys.iter().all(|key| key.shard(self.shards) == shard), "a key of another shard")?;
-        self.access.allows(command).map_err(Error::Forbidden)
+        self.access.allows(self.client, command).map_err(Error::Forbidden)
     }
 }
 

@@ -175,7 +175,8 @@ impl Shards {
         ticket: u64,
     ) {
         // The nodes would hang up on us, and we would send it again for ever.
-        if let Err(what) = self.links.network.access().allows(&command) {
+        let network = &self.links.network;
+        if let Err(what) = network.access().allows(network.client_id(), &command) {
             return recipient
                 .complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
         }

@@ -98,6 +98,19 @@ impl Step {
         matches!(body(command), Some([tag::SCAN_LEDGER | tag::READ..=tag::UNASSISTED, ..]))
     }
 
+    /// Whether every attempt that a [screened](Command::screen) command names was begun by
+    /// `client`. An attempt's id is no secret: a lock that is in the way gives it away.
+    pub fn names_only_attempts_of(command: &Command, client: u64) -> bool {
+        let is_own = |record: &Key| AttemptId::is_key_of(record, client);
+        match body(command) {
+            Some([tag::LOCK | tag::RELEASE, rest @ ..]) => {
+                postcard::from_bytes::<AttemptId>(rest).is_ok_and(|id| is_own(id.key()))
+            }
+            // Any other step has its attempts' records among its keys.
+            _ => command.keys.iter().filter(|key| super::is_record(key)).all(is_own),
+        }
+    }
+
     /// `None` unless the command is a lock or a decision. One that claims to be a read is neither,
     /// since it will not be run.
     pub fn heading(command: &Command) -> Option<Heading> {

@@ -96,6 +96,12 @@ impl AttemptId {
             && key.as_bytes().len() == key.tag_range().end + ATTEMPT_NAME_BYTES
     }
 
+    /// Whether `record` is that of an attempt which `client` began.
+    fn is_key_of(record: &Key, client: u64) -> bool {
+        AttemptId::is_valid_key(record)
+            && record.as_bytes()[record.tag_range().end + 6..].starts_with(&client.to_be_bytes())
+    }
+
     fn born_ms(&self) -> u64 {
         self.name().iter().take(6).fold(0, |ms, &byte| ms << 8 | u64::from(byte))
     }

@@ -76,7 +76,8 @@ fn send_forged_steps(world: &mut World, dice: &mut Dice) {
     let (now_us, shards) = (world.env.now_us, world.env.setup.shards);
     let now_ms = EPOCH_MS + now_us / 1000;
     let session = SessionId { client: CLIENT, born_ms: now_ms / 2000 * 2000 + 2 };
-    let commands = Vec::from_iter((0..3).flat_map(|_| forger::commands(dice, now_ms, shards)));
+    let commands =
+        Vec::from_iter((0..3).flat_map(|_| forger::commands(dice, CLIENT, now_ms, shards)));
     for (seq, (_, command)) in (100 * now_us + 1..).zip(commands) {
         let Some(key) = command.keys.first().filter(|_| command.screen().is_ok()) else { continue };
         let (shard, follows, view) = (key.shard(shards), Default::default(), Default::default());

@@ -67,22 +67,30 @@ fn envelop(sender: &mut Sender, command: onetrip_commands::Command, dice: &mut D
 /// Goes on until each kind that the user may send has been run, and each other kind refused.
 async fn fuzz(cluster: &TestCluster, user: &str, access: Access, allowed: &[&str]) {
     let (mut client, dice) = (Hostile::connect(cluster, user), &mut Dice::new(1));
-    let nodes = cluster.cluster().unwrap().nodes;
+    let (mut outcast, nodes) = (Sender::new(user), cluster.cluster().unwrap().nodes);
     let (mut sent, mut run, mut refused) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
     for round in 1.. {
         let mut refusals = 0;
-        let commands = (0..40).flat_map(|_| forger::commands(dice, moment().now_ms, SHARDS));
-        for (kind, mut command) in Vec::from_iter(commands) {
+        // What is to be refused goes in another client's name, and must not be refused for that.
+        let (own_id, now_ms) = (client.sender.session.client, moment().now_ms);
+        let draw = |dice: &mut Dice, client| {
+            Vec::from_iter((0..40).flat_map(|_| forger::commands(dice, client, now_ms, SHARDS)))
+        };
+        let twins = draw(&mut dice.clone(), outcast.session.client);
+        for ((kind, mut command), (_, mut twin)) in draw(dice, own_id).into_iter().zip(twins) {
             command.read_only |= access == Access::ReadOnly && dice.chance(0.8);
-            let shard = shard_of(&command);
-            if access.allows(&command).is_ok() {
+            twin.read_only = command.read_only;
+            if access.allows(own_id, &command).is_ok() {
+                let shard = shard_of(&command);
                 let message = envelop(&mut client.sender, command, dice);
                 client.send(shard, &message);
                 sent.insert(client.sender.seq, kind);
-            } else if refused.insert(kind) || refusals < REFUSALS_A_ROUND {
-                let (mut sender, node) = (Sender::new(user), &nodes[dice.below(nodes.len())]);
-                let message = envelop(&mut sender, command, dice);
-                sender.assert_refused_by(&node.peer, shard, &message).await;
+            } else if access.allows(outcast.session.client, &twin).is_err()
+                && (refused.insert(kind) || refusals < REFUSALS_A_ROUND)
+            {
+                let (shard, node) = (shard_of(&twin), &nodes[dice.below(nodes.len())]);
+                let message = envelop(&mut outcast, twin, dice);
+                outcast.assert_refused_by(&node.peer, shard, &message).await;
                 refusals += 1;
             }
         }
