@@ -29,7 +29,9 @@ now grow fourfold in each round trip, however small they begin.
 
 `gathered_leaders_come_to_rest_though_nodes_figures_differ_by_noise` follows the handoffs in 100,000
 random layouts. The old rule goes round for ever in case 27,265. It replaces a test of two cases of
-the old rule.
+the old rule. `a_leader_on_the_edge_of_the_free_regions_is_not_passed_back_and_forth` plays the two
+seeds' layouts in the simulator, each with 100 draws of the jitter. By the old rule the lead goes
+back and forth in 12 of each.
 
 `a_long_list_of_records_is_recovered_in_a_few_round_trips` is the scenario of the second cause, with
 1,200 records and pages of two.

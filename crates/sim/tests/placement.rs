@@ -95,6 +95,44 @@ fn leaders_spread_over_the_free_regions_under_load_and_gather_after_it() {
     });
 }
 
+/// In each layout one region lies on the edge of the free ones, and jitter makes the nodes' figures
+/// for it differ.
+#[test]
+fn a_leader_on_the_edge_of_the_free_regions_is_not_passed_back_and_forth() {
+    let layouts = [
+        [
+            [0, 1, 8, 5, 18, 8, 9],
+            [1, 0, 15, 15, 15, 15, 15],
+            [8, 15, 0, 13, 10, 8, 2],
+            [5, 15, 13, 0, 19, 11, 14],
+            [18, 15, 10, 19, 0, 7, 2],
+            [8, 15, 8, 11, 7, 0, 5],
+            [9, 15, 2, 14, 2, 5, 0],
+        ],
+        [
+            [0, 1, 10, 11, 8, 18, 20],
+            [1, 0, 14, 3, 6, 18, 20],
+            [10, 14, 0, 18, 14, 13, 6],
+            [11, 3, 18, 0, 15, 19, 19],
+            [8, 6, 14, 15, 0, 11, 19],
+            [18, 18, 13, 19, 11, 0, 18],
+            [20, 20, 6, 19, 19, 18, 0],
+        ],
+    ];
+    for (layout, seed) in (0..2).flat_map(|layout| (0..100).map(move |seed| (layout, seed))) {
+        let mut setup = Setup { rtt_ms: layouts[layout].map(Vec::from).into(), ..Setup::calm(7) };
+        (setup.weather.jitter_us, setup.replica.placement_delay_us) = (300, 200_000);
+        let mut executor = Executor::default();
+        let mut world = World::new(&setup, Dice::new(seed), &mut executor, false);
+        let mut leaders = Vec::from_iter((0..200).filter_map(|step| {
+            world.run_until(step * SECOND_US / 10);
+            Some(world.leader(0)?.0)
+        }));
+        leaders.dedup();
+        assert!((1..=3).contains(&leaders.len()), "layout {layout}, seed {seed}: {leaders:?}");
+    }
+}
+
 #[test]
 fn amid_trades_leaders_stay_together_until_a_node_is_full() {
     with_cluster(|world| {
