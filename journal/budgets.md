@@ -28,8 +28,7 @@ the limit times a logarithm, so there is now a hard stop at twice the limit.
 
 A session's replies are kept until its client says that it has had them, and every apply batch
 rewrites the state that holds them. After 1,000 pipelined reads of 16 kB, a node wrote 72 MB in 3 s
-of near silence (`a_pipeline_that_has_ended_is_not_written_again_and_again`, and
-`crates/sim/tests/small_state.rs`).
+of near silence. `crates/sim/tests/small_state.rs` has the tests.
 
 - **A cell for every reply.** Simple, but two more store operations for every write. Not built.
 - **Apply batch only the sessions that changed.** That bounds the disk's work but not memory, and

@@ -258,7 +258,7 @@ rations that never run out, it failed 11 runs of 11, where the original failed 0
   for 3 s, and apply batches are now up to 8 s apart, so it has missed that bug since they were spaced
   out. Watching twenty times as long caught it, but with 24 MB written by a healthy node and 53 by a
   broken one, which is too close for a crowded machine. `crates/sim/tests/small_state.rs` does catch
-  it. **The test with real processes still needs to be replaced.**
+  it. The test with real processes has since been [replaced](bugs/T2-test-missed-rewritten-replies.md).
 
 ## Two failures while the fixes after b542b10 were being written
 

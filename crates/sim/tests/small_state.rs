@@ -1,13 +1,13 @@
 //! The state that every apply batch rewrites stays small, whatever native clients do.
 
-use onetrip_commands::{Command, Executor, Moment};
+use onetrip_commands::{Command, Executor, Moment, Reply};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Regions, RequestId, SessionId};
 use onetrip_protocol::message::{Execute, Read, Request, ToReplica};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{EPOCH_MS, Host, Message, World};
+use onetrip_sim::world::{EPOCH_MS, Host, Message, Notice, World};
 
 const CLIENT: u64 = 15;
 const SECOND_US: u64 = 1_000_000;
@@ -55,6 +55,39 @@ fn replies_of_a_client_that_vanished_leave_the_state_and_at_last_the_store() {
     let (state_bytes, stored_bytes) = sizes_after(30 * SECOND_US, story);
     assert!(state_bytes < 200 && stored_bytes > 10_000_000, "{state_bytes} and {stored_bytes}");
     assert_eq!(sizes_after(330 * SECOND_US, story).1, 0);
+}
+
+/// The pipeline's client sends nothing more, so it never says that it has had the last replies.
+#[test]
+fn apply_batches_do_not_rewrite_the_replies_of_a_pipeline_that_has_ended() {
+    let (setup, mut executor) = (Setup::calm(3), Executor::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    // Sends so many copies of a command at once, and gives the largest state stored meanwhile.
+    let call = |world: &mut World, gateway, count, words: &[&str]| {
+        let command = Command::parse(words, Moment::default()).unwrap();
+        (0..count).for_each(|ticket| world.submit(gateway, 0, command.clone(), ticket));
+        let (mut answers, mut state_bytes) = (0, 0);
+        while answers < count {
+            world.run_until(world.env.now_us + 10_000);
+            for notice in std::mem::take(&mut world.env.notices) {
+                let Notice::Answered(_, result) = notice else { continue };
+                assert!(!Reply::decode(&result.unwrap().reply).is_error());
+                answers += 1;
+            }
+            let cells = world.machines[0].disk.replicas[&0].contents();
+            state_bytes = state_bytes.max(cells.get(STATE_CELL).unwrap().len());
+        }
+        state_bytes
+    };
+    world.run_until(5 * SECOND_US);
+    call(&mut world, 1, 1, &["SET", "v", &"x".repeat(16_000)]);
+    call(&mut world, 1, 1_000, &["GET", "v"]);
+    let sizes = Vec::from_iter((0..200).map(|_| call(&mut world, 0, 1, &["INCR", "n"])));
+
+    // A session may keep a megabyte there until it is idle, of the 16 that its replies take.
+    let (most_bytes, last_bytes) = (*sizes.iter().max().unwrap(), sizes[199]);
+    assert!((500_000..1_100_000).contains(&most_bytes), "{most_bytes}");
+    assert!(last_bytes < 1_000, "{last_bytes}");
 }
 
 #[test]

@@ -90,25 +90,6 @@ fn replies_for_a_closed_connection_take_no_memory() {
 }
 
 #[test]
-fn a_pipeline_that_has_ended_is_not_written_again_and_again() {
-    let cluster =
-        Cluster::start("three-regions", |options| patient(options).set("memory_mb", 2048));
-    let (mut wire, mut other) =
-        (Wire::open(&cluster.node(1).resp), Wire::open(&cluster.node(0).resp));
-    assert_eq!(wire.call(&["SET", "v", &"x".repeat(16_000)]).text, "+OK");
-    wire.expect(&[("GET v", "$x"); 1000]);
-    drop(wire);
-    // Twelve apply batches' time. The log and the store may each still be writing the 16 MB once.
-    let before = process_counter(&cluster, "io", "wchar");
-    for _ in 0..30 {
-        other.expect(&[("INCR n", ":")]);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
-    let written_mb = (process_counter(&cluster, "io", "wchar") - before) >> 20;
-    assert!(written_mb < 40, "{written_mb} MB were written");
-}
-
-#[test]
 fn a_pipeline_of_large_writes_is_answered_in_full() {
     let cluster = Cluster::start_in(&folder_that_cannot_stall(), "three-regions", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
