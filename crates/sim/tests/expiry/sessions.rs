@@ -42,3 +42,30 @@ fn sessions_do_not_pile_up_after_the_whole_clusters_date_was_a_year_ahead() {
         });
     }
 }
+
+#[test]
+fn one_refusal_tells_a_client_a_date_that_the_horizon_stays_behind() {
+    const MINUTE_MS: i64 = 60_000;
+    let mut setup = Setup::calm(3);
+    (setup.client.rotate_idle_us, setup.replica.session_ttl_ms) = (100_000, 1_500);
+    in_cluster(setup, |world| {
+        let is_acknowledged = |world: &mut World, gateway: usize| {
+            send(world, gateway, 0, "INCR k");
+            outcome(world, 0, 5_000).is_some_and(|result| result.is_ok())
+        };
+        for error_ms in [120 * MINUTE_MS, 0] {
+            (0..3).for_each(|node| world.set_date_error(Host::Node(node), error_ms));
+            assert!(is_acknowledged(world, 2));
+        }
+        // By the shard's date each of these sessions is old, so it is soon forgotten, and the
+        // horizon leaps past its birth.
+        let mut refusals = [0; 2];
+        for step in 1..10 {
+            world.set_date_error(Host::Gateway(1), step * 10 * MINUTE_MS);
+            refusals[1] += usize::from(!is_acknowledged(world, 1));
+            wait(world, 3_500);
+            refusals[0] += usize::from(!is_acknowledged(world, 0));
+        }
+        assert_eq!(refusals, [1, 1]);
+    });
+}

@@ -110,12 +110,13 @@ impl Pipeline<'_, '_> {
         self.core.counters.repeated_writes += 1;
         self.throttles.costly.note_reply(&settings.bounds, result.reply_bytes(), now);
         // The client will date its next session by the horizon that we name, and the horizon goes
-        // on moving. So we name the time that the clock which set it had reached, or our own time
-        // if that is later, which leaves the new session its whole life.
+        // on moving. So we name the time that the clock which set it had reached, or the date by
+        // which we judge sessions if that is later. That leaves the new session its whole life.
         if let WriteResult::SessionExpired { horizon_ms }
         | WriteResult::OriginExpired { horizon_ms } = &mut result
         {
-            *horizon_ms = horizon_ms.saturating_add(settings.session_ttl_ms).max(now.wall_ms);
+            let date_ms = self.shard.tail.session_date_ms(now);
+            *horizon_ms = horizon_ms.saturating_add(settings.session_ttl_ms).max(date_ms);
         }
         let mut position = self.after_all_logged(id.session.client);
         if broken(Break::RepeatIsFast) {
