@@ -2,12 +2,13 @@
 //!
 //! Nobody waits for those, but they share links, disks and cores with requests that players do wait
 //! for. The follower always gets twice what the log grows by, so it catches up in about as long as
-//! it was away, whatever the load. It gets more only while its confirmations come as quickly as
-//! they ever did. That extra rate rises by steps and is halved when they are late, as a background
-//! transfer's is (LEDBAT, RFC 6817).
+//! it was away. If the load ends first, it still gets what the log has grown by on average since it
+//! fell behind. It gets more only while its confirmations come as quickly as they ever did. That
+//! extra rate rises by steps and is halved when they are late, as a background transfer's is
+//! (LEDBAT, RFC 6817).
 
 use crate::ids::Now;
-use crate::settings::{ReplicaSettings, TICK_US};
+use crate::settings::{FULL_MESSAGE_BYTES, ReplicaSettings, TICK_US};
 
 /// A confirmation that takes this much longer than the quickest one has waited in somebody's way.
 const LATE_US: u64 = 5_000;
@@ -23,8 +24,10 @@ pub struct CatchUpRate {
     credit_bytes: i64,
     /// The time, and the log's total of appended bytes, when the credit was last raised.
     credited: (u64, u64),
+    /// The same when the extra rate was last adjusted, and when the follower last lacked nothing.
+    adjusted: (u64, u64),
+    caught_up: (u64, u64),
     extra_steps: u64,
-    adjust_at_us: u64,
     quickest_us: u64,
     /// Since the last adjustment: the quickest confirmation, and whether the rate held anything
     /// back.
@@ -42,24 +45,44 @@ impl CatchUpRate {
         CatchUpRate {
             credit_bytes: 1,
             credited: (now.mono_us, appended_bytes),
+            adjusted: (now.mono_us, appended_bytes),
+            caught_up: (now.mono_us, appended_bytes),
             extra_steps: 1,
-            adjust_at_us: now.mono_us,
             quickest_us: u64::MAX,
             recent_us: None,
             was_limiting: false,
         }
     }
 
-    /// Notes that a message was confirmed this long after it was sent.
-    pub fn note_confirmed(&mut self, delay_us: u64) {
+    /// Notes that a message of this size was confirmed this long after it was sent.
+    pub fn note_confirmed(&mut self, delay_us: u64, bytes: usize) {
         self.quickest_us = self.quickest_us.min(delay_us);
+        // One large entry takes longer than a small message with nothing in its way.
+        let oversize = (bytes / FULL_MESSAGE_BYTES).saturating_sub(1) as u64;
+        let delay_us = delay_us.saturating_sub(oversize * LATE_US);
         self.recent_us = Some(self.recent_us.map_or(delay_us, |recent_us| recent_us.min(delay_us)));
+    }
+
+    /// Notes that the follower has been sent the whole log, as of the last call of `earn`.
+    pub fn note_caught_up(&mut self) {
+        self.caught_up = self.credited;
+    }
+
+    /// What the log's growth since the last adjustment has earned too little, beside its average.
+    fn shortfall_bytes(&self, now: Now, appended_bytes: u64) -> u64 {
+        let since = |(then_us, bytes): (u64, u64)| (now.mono_us - then_us, appended_bytes - bytes);
+        let (behind_us, grown_bytes) = since(self.caught_up);
+        let (step_us, step_bytes) = since(self.adjusted);
+        let average_bytes = grown_bytes * step_us.min(2 * TICK_US) / behind_us.max(step_us);
+        average_bytes.saturating_sub(2 * step_bytes)
     }
 
     /// Adds what time and the log's growth have earned.
     pub fn earn(&mut self, settings: &ReplicaSettings, now: Now, appended_bytes: u64) {
-        if now.mono_us >= self.adjust_at_us {
-            self.adjust_at_us = now.mono_us + TICK_US;
+        let mut shortfall_bytes = 0;
+        if now.mono_us >= self.adjusted.0 + TICK_US {
+            shortfall_bytes = self.shortfall_bytes(now, appended_bytes);
+            self.adjusted = (now.mono_us, appended_bytes);
             self.extra_steps = match (self.recent_us.take(), std::mem::take(&mut self.was_limiting))
             {
                 (Some(delay_us), _) if delay_us > self.quickest_us + LATE_US => {
@@ -74,7 +97,7 @@ impl CatchUpRate {
         let (then_us, appended_then) =
             std::mem::replace(&mut self.credited, (now.mono_us, appended_bytes));
         let extra_bytes = extra_a_tick * (now.mono_us - then_us).min(TICK_US) / TICK_US;
-        let earned_bytes = 2 * (appended_bytes - appended_then) + extra_bytes;
+        let earned_bytes = 2 * (appended_bytes - appended_then) + shortfall_bytes + extra_bytes;
         // Little is saved up, so that no burst follows a pause.
         let cap_bytes = most_bytes.max(earned_bytes) as i64;
         self.credit_bytes = (self.credit_bytes + earned_bytes as i64).min(cap_bytes);
@@ -103,7 +126,7 @@ mod tests {
         let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
         let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
         for ms in 0..10_000 {
-            rate.note_confirmed(delay_us(ms));
+            rate.note_confirmed(delay_us(ms), MESSAGE_BYTES);
             rate.earn(&settings, at(ms), ms * growth);
             while rate.allows_more() {
                 rate.spend(MESSAGE_BYTES);
@@ -122,15 +145,16 @@ mod tests {
         assert!(last_second(0, |_| 70_000) > 20_000_000);
     }
 
-    /// Known issue H131. A large message takes longer than a small one on an idle link too.
+    /// A large message takes longer than a small one on an idle link too.
     #[test]
-    #[should_panic(expected = "H131")]
     fn large_entries_catch_up_once_the_load_has_ended() {
         let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
         let (mut rate, mut sent, mut due_ms) = (CatchUpRate::new(at(0), 0), 0, Vec::new());
-        rate.note_confirmed(150_000);
+        rate.note_confirmed(150_000, 100);
         for ms in 0..20_000_u64 {
-            due_ms.extract_if(.., |due| *due == ms).for_each(|_| rate.note_confirmed(160_000));
+            due_ms
+                .extract_if(.., |due| *due == ms)
+                .for_each(|_| rate.note_confirmed(160_000, 2 << 20));
             rate.earn(&settings, at(ms), 0);
             while rate.allows_more() {
                 rate.spend(2 << 20);
@@ -138,6 +162,24 @@ mod tests {
                 sent += 2;
             }
         }
-        assert!(sent >= 64, "H131: {sent} MiB were sent in 20 s");
+        assert!(sent >= 64, "{sent} MiB were sent in 20 s");
+    }
+
+    /// The follower takes only a tenth of a load that lasts 10 s, and always confirms late.
+    #[test]
+    fn a_backlog_is_sent_in_about_the_time_that_it_took_to_grow() {
+        const GROWTH: u64 = 20_000;
+        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
+        rate.note_confirmed(70_000, 100);
+        for ms in 0..27_000 {
+            rate.note_confirmed(90_000, MESSAGE_BYTES);
+            rate.earn(&settings, at(ms), ms.min(10_000) * GROWTH);
+            while (ms > 10_000 || sent < ms * GROWTH / 10) && rate.allows_more() {
+                rate.spend(MESSAGE_BYTES);
+                sent += MESSAGE_BYTES as u64;
+            }
+        }
+        assert!(sent >= 10_000 * GROWTH, "{sent} bytes were sent");
     }
 }

@@ -103,7 +103,7 @@ impl Window {
         while let Some((_, bytes, sent_us)) =
             self.in_flight.pop_front_if(|(last, ..)| *last <= matched)
         {
-            self.catch_up.note_confirmed(now.mono_us - sent_us);
+            self.catch_up.note_confirmed(now.mono_us - sent_us, bytes);
             self.confirmed_at_us = Some(now.mono_us);
             self.bytes -= bytes;
             self.drained_bytes = (self.drained_bytes + bytes).min(FULL_MESSAGE_BYTES);
@@ -142,6 +142,7 @@ impl Window {
         }
         if next > raft.last_index() {
             self.drained_bytes = 0;
+            self.catch_up.note_caught_up();
         }
         // If the last messages were lost, only another can draw the rejection that tells us so.
         let may_be_lost =
