@@ -1,19 +1,33 @@
-# H111: large batches keep the log over `log_mb` (open)
+# H111: large batches kept the log over `log_mb`
 
 ## How it showed
 
-After a burst of large writes, the log's files stayed at 86 to 130 MB with `log_mb = 64`. The same
-happens at b542b10.
+After a burst of large writes, the log's files stayed at 86 to 185 MB with `log_mb = 64`. The same
+happened at b542b10.
 
 ## The cause
 
-By reading, the bound counts files, and a file that ends with a large batch is longer than its
-share.
+raft-engine takes every file to be a thirty-second of the bound, but closes one only after the batch
+that fills it. So files of up to 17 MB counted as 2 MB, both while in use and while they waited to be
+reused. Our own estimate of what is still needed took a shard's entries to be alike in size, so many
+small ones that were kept could hide that large ones had gone.
 
 ## The fix
 
-None has been tried yet.
+`storage/src/log/space.rs` counts the files' real lengths, and purges go by those. raft-engine would
+reuse a fixed number of files, so its reuse is off and we do our own: a purged file is renamed to
+`.spare`, and spares are deleted while all the files take over nine eighths of the bound. A start
+deletes them all. The estimate keeps each entry's size.
 
 ## The test
 
-`known-issues/H111-large-batches-keep-the-log-over-its-bound.py` shows it, and is expected to fail.
+`files_that_end_with_large_batches_come_back_within_the_bound`. `a_purged_file_is_reused` shows that
+reuse still happens, and the power cuts of `storage/tests/faults` cover it.
+
+Entries are needed until the store's next flush, which may be a minute away. Until then the files
+may be larger, as [the guide](../../docs/configuration.md) says.
+
+## The cost
+
+One more rename for each file, off the path of writes, and four bytes of memory for each entry of
+the log.

@@ -21,7 +21,7 @@ const STEP_BYTES: u64 = 1 << 20;
 const PAUSE_FACTOR: u32 = 9;
 /// unless this much is waiting: space matters more than speed.
 const HURRY_BYTES: u64 = 1 << 30;
-const LARGE_KINDS: [&str; 4] = ["sst", "blob", "raftlog", "rewrite"];
+const LARGE_KINDS: [&str; 5] = ["sst", "blob", "raftlog", "rewrite", "spare"];
 
 /// Watches one folder. Whatever fails here only means that a file's space is freed all at once.
 pub fn start(dir: PathBuf) -> BackgroundThread {

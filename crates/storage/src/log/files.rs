@@ -22,6 +22,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::{Appender, DirectFile};
 use super::format::{self, FileName};
+use super::space::Space;
 use super::watermarks::LengthWatermarks;
 use crate::alarm::Alarm;
 use crate::{StorageError, folder};
@@ -33,14 +34,16 @@ pub struct Files {
     /// The files that were found, until raft-engine has opened them too.
     unopened: RwLock<Vec<PathBuf>>,
     lengths: Arc<LengthWatermarks>,
+    space: Arc<Space>,
     alarm: Arc<Alarm>,
 }
 
 impl Files {
-    pub fn scan(dir: &Path, alarm: Arc<Alarm>) -> io::Result<Files> {
+    pub fn scan(dir: &Path, space: Arc<Space>, alarm: Arc<Alarm>) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
         let mut paths =
             fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.iter().filter(|path| Space::is_spare(path)).try_for_each(fs::remove_file)?;
         paths.retain(|path| FileName::of(path).is_some());
         let newest_of = |is_wanted| paths.iter().filter(|it| is_appended_to(it) == is_wanted).max();
         let newest: Vec<_> = [true, false].into_iter().filter_map(newest_of).cloned().collect();
@@ -56,11 +59,14 @@ impl Files {
         paths.iter().try_for_each(|path| lengths.check(path))?;
         paths.iter().try_for_each(|path| format::check_header(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
-        Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, alarm })
+        for path in &paths {
+            space.note_length(path, path.metadata()?.len());
+        }
+        Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, space, alarm })
     }
 
-    /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. Those
-    /// that waited to be reused lie there, if a later one was deleted.
+    /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. A power
+    /// cut can bring purged files back there.
     pub fn ignored(&self) -> Vec<PathBuf> {
         let found = self.unopened.read();
         let names: BTreeSet<_> = found.iter().filter_map(|path| FileName::of(path)).collect();
@@ -88,7 +94,7 @@ impl Files {
         }
     }
 
-    /// raft-engine would carry on after a failed rename, so the alarm is raised here.
+    /// raft-engine might carry on after this has failed, so the alarm is raised here.
     fn sync_folder(&self) -> io::Result<()> {
         folder::sync_dir(&self.dir).inspect_err(|error| {
             self.alarm.raise(StorageError::io(&format!("fsync of {}", self.dir.display()), error));
@@ -105,6 +111,7 @@ impl Files {
             may_be_torn,
             holds_copies: !is_appended_to(path),
             lengths: self.lengths.clone(),
+            space: self.space.clone(),
             alarm: self.alarm.clone(),
         })
     }
@@ -141,11 +148,14 @@ impl FileSystem for Files {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         self.check_all_were_opened()?;
+        if is_appended_to(path.as_ref()) {
+            self.space.reuse_as(path.as_ref());
+        }
         let file = self.handle(
             path.as_ref(),
             File::options().read(true).write(true).create(true).truncate(false),
         )?;
-        // raft-engine does this for all but the first file of each queue.
+        // raft-engine does this only after it has written the header, and not for a first file.
         self.sync_folder()?;
         Ok(file)
     }
@@ -159,10 +169,9 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        fs::remove_file(path)
+        self.space.retire(path.as_ref())
     }
 
-    /// The file is about to be overwritten, so a power cut must not give it back its old name.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
         fs::rename(from, to)?;
         self.sync_folder()
@@ -175,6 +184,7 @@ impl FileSystem for Files {
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<FileWriter> {
         let length = handle.file_size()? as u64;
+        handle.space.note_length(&handle.path, length);
         // A file that was found on opening is appended to. Any other is new, or reused from its
         // start.
         let whole_blocks = if handle.may_be_torn { Appender::block_start(length) } else { 0 };
@@ -201,6 +211,7 @@ pub struct LogFile {
     may_be_torn: bool,
     holds_copies: bool,
     lengths: Arc<LengthWatermarks>,
+    space: Arc<Space>,
     alarm: Arc<Alarm>,
 }
 
@@ -373,12 +384,17 @@ impl Drop for FileWriter {
 impl WriteExt for FileWriter {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.length = self.seek(SeekFrom::Start(offset as u64))?;
-        self.cursor.handle.file.set_len(self.length)
+        let handle = &self.cursor.handle;
+        handle.space.note_length(&handle.path, self.length);
+        handle.file.set_len(self.length)
     }
 
     /// Grows the file in steps, so that most fsyncs have no new length to save.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        posix_fallocate(self.cursor.handle.file.as_raw_fd(), offset as i64, size as i64)?;
+        let handle = &self.cursor.handle;
+        // The write follows even if this fails.
+        handle.space.note_length(&handle.path, (offset + size) as u64);
+        posix_fallocate(handle.file.as_raw_fd(), offset as i64, size as i64)?;
         self.length = (offset + size) as u64;
         Ok(())
     }
@@ -389,8 +405,8 @@ mod tests {
     use super::*;
 
     fn files_in(dir: &Path) -> Files {
-        Files::scan(dir, Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}")))))
-            .unwrap()
+        let alarm = Alarm::new(dir.into(), Arc::new(|error| panic!("{error}")));
+        Files::scan(dir, Arc::new(Space::new(0)), Arc::new(alarm)).unwrap()
     }
 
     #[test]

@@ -26,6 +26,10 @@ impl FileName {
         let digits = path.file_stem()?.to_str().filter(|digits| digits.len() == 16)?;
         Some(FileName { queue: queue as u64, number: digits.parse().ok()? })
     }
+
+    pub fn holds_copies(&self) -> bool {
+        self.queue == 1
+    }
 }
 
 /// The version is followed by an alignment, which is always zero and has no checksum. raft-engine

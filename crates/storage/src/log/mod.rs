@@ -9,6 +9,7 @@
 //! - [`history`]: entries that no replica needs, kept for the change feed.
 //! - [`prefetch`]: reads them back for all replicas at once, at a start.
 //! - [`purging`]: frees old files.
+//! - [`space`]: counts the bytes of the files, and keeps spare ones.
 //! - [`engine`]: reading from raft-engine.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
 //! - [`format`]: the names and headers of its files.
@@ -25,10 +26,10 @@ mod purging;
 mod reader;
 mod segments;
 mod shared;
+mod space;
 mod watermarks;
 mod writer;
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -49,6 +50,7 @@ use self::reader::{Fetchers, Reader};
 pub(crate) use self::shared::Change;
 pub use self::shared::ShardSave;
 use self::shared::{Shared, Synced};
+use self::space::Space;
 use self::watermarks::LsnWatermark;
 use self::writer::Writer;
 use crate::alarm::Alarm;
@@ -80,7 +82,10 @@ impl Log {
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
     ) -> Result<Log, StorageError> {
-        let files = Files::scan(dir, alarm.clone()).map_err(raft_engine::Error::Io)?;
+        let file_bytes = settings.log_bytes / purging::FILES;
+        let space = Arc::new(Space::new(file_bytes));
+        let files =
+            Files::scan(dir, space.clone(), alarm.clone()).map_err(raft_engine::Error::Io)?;
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }
@@ -90,8 +95,11 @@ impl Log {
         let config = Config {
             dir: dir.to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(settings.log_bytes / purging::FILES),
-            purge_threshold: ReadableSize(purging::engine_threshold(settings.log_bytes)),
+            target_file_size: ReadableSize(file_bytes),
+            // We decide when to purge, and which files to reuse.
+            purge_threshold: ReadableSize(file_bytes),
+            enable_log_recycle: false,
+            purge_rewrite_threshold: Some(ReadableSize(2 * file_bytes)),
             recovery_threads: 2,
             ..Config::default()
         };
@@ -100,11 +108,12 @@ impl Log {
         watermark.check(catalog.lsn())?;
         catalog.drop_unnamed(&engine)?;
         // Only now is it certain that the gap is no damage.
-        ignored.iter().try_for_each(fs::remove_file).map_err(raft_engine::Error::Io)?;
+        ignored.iter().try_for_each(|path| space.retire(path)).map_err(raft_engine::Error::Io)?;
 
         let unused_cells = catalog.unused_cells();
         let shared = Arc::new(Shared {
             engine,
+            space,
             queue: Mutex::default(),
             has_work: Condvar::new(),
             has_room: Condvar::new(),
@@ -122,7 +131,7 @@ impl Log {
         let writer = Some(writer.expect("the system can start a thread"));
         let settings = settings.clone();
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
-            purging::run(&purged.engine, &settings, &purged.totals, &purged.alarm, sleeper)
+            purging::run(&purged, &settings, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
         Ok(Log { fetchers, prefetched, shared, unused_cells, writer, _purging })
@@ -215,7 +224,7 @@ impl Log {
 
     pub fn report(&self, stats: &mut DiskStats) {
         self.shared.counters.report(stats);
-        stats.log_bytes = self.shared.engine.get_used_size() as u64;
+        stats.log_bytes = self.shared.space.used_bytes();
     }
 
     /// Committed entries of the replica that has these cells, from `from` and short of `until`.

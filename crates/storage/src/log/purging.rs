@@ -9,16 +9,15 @@
 //! The bound that we promise is on all the files in use, copies included: once the entries that are
 //! still needed take under a tenth of it, the log comes back within it, with no further writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use raft_engine::internals::LogQueue;
+use onetrip_protocol::replica::raft::Entry;
 
-use super::engine::Engine;
-use crate::DiskSettings;
-use crate::alarm::Alarm;
+use super::shared::Shared;
 use crate::background::Sleeper;
+use crate::{DiskSettings, StorageError};
 
 /// The bound is this many files.
 pub const FILES: u64 = 32;
@@ -41,14 +40,15 @@ impl Totals {
     }
 }
 
-/// The writer's estimate of what each group holds.
+/// The size of each group's entries, oldest first, as far back as the writer knows them.
 #[derive(Default)]
-pub struct GroupSizes(BTreeMap<u64, u64>);
+pub struct GroupSizes(BTreeMap<u64, VecDeque<u32>>);
 
 impl GroupSizes {
-    pub fn append(&mut self, totals: &Totals, group: u64, bytes: u64) {
-        *self.0.entry(group).or_default() += bytes;
-        totals.appended_bytes.fetch_add(bytes, Relaxed);
+    pub fn append(&mut self, totals: &Totals, group: u64, entries: &[Entry]) {
+        let sizes = entries.iter().map(|entry| entry.data.len() as u32);
+        totals.appended_bytes.fetch_add(sizes.clone().map(u64::from).sum(), Relaxed);
+        self.0.entry(group).or_default().extend(sizes);
     }
 
     /// Shares `bytes` out among groups that were found on opening, each listed with its number of
@@ -56,22 +56,16 @@ impl GroupSizes {
     pub fn inherit(&mut self, totals: &Totals, groups: &[(u64, u64)], bytes: u64) {
         let entry_bytes = bytes / groups.iter().map(|(_, entries)| entries).sum::<u64>().max(1);
         for &(group, entries) in groups {
-            *self.0.entry(group).or_default() += entries * entry_bytes;
+            self.0.insert(group, vec![entry_bytes as u32; entries as usize].into());
             totals.inherited_bytes.fetch_add(entries * entry_bytes, Relaxed);
         }
     }
 
-    /// Of the `held` entries of `group`, only `kept` remain. They are taken to be alike in size.
-    pub fn release(
-        &mut self,
-        totals: &Totals,
-        group: u64,
-        (kept, held): (u64, u64),
-        is_in_vain: bool,
-    ) {
-        let Some(bytes) = self.0.get_mut(&group) else { return };
-        let kept_bytes = (u128::from(*bytes) * u128::from(kept) / u128::from(held.max(1))) as u64;
-        let released_bytes = std::mem::replace(bytes, kept_bytes) - kept_bytes;
+    /// Only the newest `kept` entries of `group` remain.
+    pub fn release(&mut self, totals: &Totals, group: u64, kept: u64, is_in_vain: bool) {
+        let Some(sizes) = self.0.get_mut(&group) else { return };
+        let released = sizes.len().saturating_sub(kept as usize);
+        let released_bytes = sizes.drain(..released).map(u64::from).sum();
         totals.released_bytes.fetch_add(released_bytes, Relaxed);
         totals
             .released_in_vain_bytes
@@ -82,19 +76,13 @@ impl GroupSizes {
     }
 }
 
-/// raft-engine ignores a purge until the files that are appended to exceed this. It does not count
-/// the copies, so they are left a quarter of the bound.
-pub fn engine_threshold(most_bytes: u64) -> u64 {
-    most_bytes / 4 * 3
-}
-
-/// Keeps the copies within their quarter.
+/// Keeps the copies within a quarter of the bound.
 ///
 /// raft-engine rewrites them once 60% are dead, but it counts entries. A few thousand small live
 /// ones would keep gigabytes of large dead ones.
 #[derive(Default)]
 struct Copies {
-    /// How many files the last rewrite left, and until when they are taken to be live.
+    /// How many bytes the last rewrite left, and until when they are taken to be live.
     left: Option<(u64, Instant)>,
 }
 
@@ -103,34 +91,28 @@ impl Copies {
     /// whether it still is.
     const PAUSE_FACTOR: u32 = 100;
 
-    fn rewrite_if_too_many(&mut self, engine: &Engine) {
-        let files = || {
-            let (first, last) = engine.file_span(LogQueue::Rewrite);
-            last - first + 1
-        };
+    fn rewrite_if_too_large(&mut self, Shared { engine, space, .. }: &Shared, most_bytes: u64) {
         let began = Instant::now();
-        let live = self.left.filter(|(_, until)| began < *until).map_or(0, |(files, _)| files);
-        if files() > (FILES / 4).max(2 * live) {
+        let live = self.left.filter(|(_, until)| began < *until).map_or(0, |(bytes, _)| bytes);
+        if space.copies_bytes() > most_bytes.max(2 * live) {
             // It panics on an error: see `StorageError::of_panic`.
             engine.purge_manager().must_rewrite_rewrite_queue();
-            self.left = Some((files(), Instant::now() + began.elapsed() * Self::PAUSE_FACTOR));
+            let until = Instant::now() + began.elapsed() * Self::PAUSE_FACTOR;
+            self.left = Some((space.copies_bytes(), until));
         }
     }
 }
 
 /// Purges while the log is over its bound. That can take long, so it has a thread of its own.
-pub fn run(
-    engine: &Engine,
-    settings: &DiskSettings,
-    totals: &Totals,
-    alarm: &Alarm,
-    sleeper: &Sleeper,
-) -> Option<()> {
+pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Option<()> {
+    let (Shared { engine, space, totals, alarm, .. }, most_bytes) = (shared, settings.log_bytes);
     let (mut released_by_last_purge, mut copies) = (0, Copies::default());
     loop {
+        let failed = |error| alarm.raise(StorageError::io("deleting a spare log file", &error));
+        space.trim_spares(most_bytes / 8 * 9).map_err(failed).ok()?;
         sleeper.sleep(settings.purge_every)?;
-        let used_bytes = engine.get_used_size() as u64;
-        if used_bytes <= settings.log_bytes {
+        let used_bytes = space.used_bytes();
+        if used_bytes <= most_bytes {
             continue;
         }
         let (in_vain, released) =
@@ -143,8 +125,11 @@ pub fn run(
         // in a row. Giving up a quarter takes every busy group out of that fifth.
         if is_mostly_dead || released.saturating_sub(released_by_last_purge) >= live / 3 {
             released_by_last_purge = released;
-            engine.purge_expired_files().map_err(|error| alarm.raise(error)).ok()?;
-            copies.rewrite_if_too_many(engine);
+            // If it is the copies that are over their part, a purge would only add to them.
+            if used_bytes.saturating_sub(space.copies_bytes()) > most_bytes / 4 * 3 {
+                engine.purge_expired_files().map_err(|error| alarm.raise(error)).ok()?;
+            }
+            copies.rewrite_if_too_large(shared, most_bytes / 4);
         }
     }
 }

@@ -11,6 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use super::engine::Engine;
 use super::history::Holds;
 use super::purging;
+use super::space::Space;
 use crate::CellsId;
 use crate::alarm::Alarm;
 use crate::stats::SyncCounters;
@@ -57,6 +58,7 @@ pub struct Queue {
 
 pub struct Shared {
     pub engine: Engine,
+    pub space: Arc<Space>,
     pub queue: Mutex<Queue>,
     pub has_work: Condvar,
     pub has_room: Condvar,

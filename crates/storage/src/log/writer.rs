@@ -214,7 +214,7 @@ impl Writer {
         self.catalog.set_replica(&mut self.batch, shard, record);
         for (group, command) in deletions {
             if command == Command::Clean {
-                self.sizes.release(&self.shared.totals, group, (0, 0), false);
+                self.sizes.release(&self.shared.totals, group, 0, false);
             }
             self.batch.add_command(group, command);
         }
@@ -253,11 +253,7 @@ impl Writer {
             assert_eq!(first.index, span.next, "a group is only ever appended to");
         }
         span.next = last.index + 1;
-        self.sizes.append(
-            &self.shared.totals,
-            group,
-            entries.iter().map(|entry| entry.data.len() as u64).sum(),
-        );
+        self.sizes.append(&self.shared.totals, group, entries);
         Ok(self.batch.add_entries::<RaftEntry>(group, entries)?)
     }
 
@@ -270,11 +266,7 @@ impl Writer {
                 .flat_map(|record| record.entries.iter().collect::<Vec<_>>())
                 .map(|(group, span)| (group, span.next - span.first))
                 .collect();
-            self.sizes.inherit(
-                &self.shared.totals,
-                &groups,
-                self.shared.engine.get_used_size() as u64,
-            );
+            self.sizes.inherit(&self.shared.totals, &groups, self.shared.space.used_bytes());
         }
         self.history.holds = holds;
         for shard in self.history.needless_below.keys().copied().collect::<Vec<_>>() {
@@ -288,7 +280,7 @@ impl Writer {
 
     fn drop_backfill(&mut self, cells: CellsId) {
         if self.history.backfills.remove(&cells).is_some() {
-            self.sizes.release(&self.shared.totals, entry_group(cells), (0, 0), false);
+            self.sizes.release(&self.shared.totals, entry_group(cells), 0, false);
             self.batch.add_command(entry_group(cells), Command::Clean);
         }
     }
@@ -309,12 +301,7 @@ impl Writer {
     ) -> Option<Deletion> {
         let index = below.clamp(span.first, span.next);
 
-        self.sizes.release(
-            &self.shared.totals,
-            group,
-            (span.next - index, span.next - span.first),
-            is_in_vain,
-        );
+        self.sizes.release(&self.shared.totals, group, span.next - index, is_in_vain);
         (mem::replace(&mut span.first, index) < index)
             .then_some((group, Command::Compact { index }))
     }

@@ -142,3 +142,42 @@ fn many_small_copies_that_are_live_do_not_keep_large_dead_ones() {
         turn_the_log_over(&disk, dir.path());
     }
 }
+
+#[test]
+fn files_that_end_with_large_batches_come_back_within_the_bound() {
+    const LOG_BYTES: u64 = 4 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open_with_bound(dir.path(), LOG_BYTES).unwrap();
+    found(&disk, BUSY);
+    // Each is eight times as large as a file is meant to be.
+    for index in 1..=20 {
+        let entries = vec![Entry { index, data: vec![7; 1 << 20].into(), ..Entry::default() }];
+        save(&disk, BUSY, Save { entries, ..Save::default() });
+    }
+    // Many entries stay, but few bytes.
+    save(&disk, BUSY, Save { entries: entries(21..=220, 0), ..Save::default() });
+    save(&disk, BUSY, Save { compact_log_below: Some(21), ..Save::default() });
+    let (began, log) = (Instant::now(), dir.path().join("log"));
+    let files = || fs::read_dir(&log).unwrap().filter_map(|file| file.ok()?.metadata().ok());
+    while let bytes = files().map(|file| file.len()).sum::<u64>()
+        && bytes > LOG_BYTES / 8 * 9 + (64 << 10)
+    {
+        assert!(began.elapsed() < Duration::from_secs(60), "the files still take {bytes} bytes");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_purged_file_is_reused() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open_with_bound(dir.path(), 4 << 20).unwrap();
+    found(&disk, BUSY);
+    // The handles keep new files from getting the same numbers.
+    let inode = |file: &fs::File| std::os::unix::fs::MetadataExt::ino(&file.metadata().unwrap());
+    let mut names = std::collections::BTreeMap::new();
+    write_until(&disk, || {
+        let path = log_files(dir.path(), "raftlog").pop().unwrap();
+        let file = fs::File::open(&path).unwrap();
+        names.entry(inode(&file)).or_insert((path.clone(), file)).0 != path
+    });
+}
