@@ -32,5 +32,5 @@ A block of very many short words reaches the budget sooner, and its connection i
 The reproducer passes, and so did floods of `SCRIPT EXISTS`, `ONETRIP STATUS` and failed logins
 behind large requests. The review found S92 and S94.
 
-One thing is left. With `memory_mb = 256` and 16 shards, a read-only user's deep pipelines of reads
-with replies of 1 to 4 MB take the node to about 290 MB.
+One thing was left, and became S95. With `memory_mb = 256` and 16 shards, a read-only user's deep pipelines of reads
+with replies of 1 to 4 MB took the node to about 290 MB.

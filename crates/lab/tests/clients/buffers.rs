@@ -20,6 +20,14 @@ fn small_node() -> Cluster {
     })
 }
 
+/// Adds the read-only users `reader` and `other`.
+fn with_readers(options: UpOptions) -> UpOptions {
+    let hash = String::from(PasswordHash::of(b"reads"));
+    let user = |name| format!("{{ name = '{name}', access = 'read-only', password_hash = '{hash}' }}");
+    let users = format!("[{}, {}]", user("reader"), user("other"));
+    UpOptions { password: Some("secret".into()), ..options.set("users", users) }
+}
+
 fn peak_mb(cluster: &Cluster) -> u64 {
     process_counter(cluster, "status", "VmHWM") >> 10
 }
@@ -104,6 +112,30 @@ fn replies_that_wait_for_an_earlier_one_stay_small() {
     cluster.fault(Fault::Heal).unwrap();
     assert_eq!(waiting[0].read().unwrap().text, ":1");
     assert_eq!(waiting[0].read().unwrap().items.len(), 15_998);
+}
+
+/// A connection that asks for more than its buffers may hold is closed, and a new one goes on.
+#[test]
+fn pipelined_long_reads_stay_within_the_memory() {
+    let cluster = Cluster::start("single-node", |options| {
+        let options = options.set("memory_mb", 256).set("shards", 16).set("workers", 2);
+        with_readers(options.set("io_threads", 2).set("request_timeout_ms", 50_000))
+    });
+    let (address, value) = (cluster.node(0).resp, "x".repeat(1_000_000));
+    let (mut writer, mut reads) = (Wire::open(&address), b"AUTH reader reads\r\n".to_vec());
+    writer.expect(&[("AUTH secret", "+OK")]);
+    (0..16).for_each(|key| assert_eq!(writer.call(&["SET", &key.to_string(), &value]).text, "+OK"));
+    (0..300).for_each(|key| encode(&mut reads, &["GET", &(key % 16).to_string()]));
+    let read = || {
+        let mut tcp = TcpStream::connect(&address).unwrap();
+        tcp.write_all(&[&reads[..], b"QUIT\r\n"].concat()).unwrap();
+        _ = std::io::copy(&mut tcp, &mut std::io::sink());
+    };
+    std::thread::scope(|scope| {
+        (0..16).for_each(|_| _ = scope.spawn(|| (0..2).for_each(|_| read())));
+    });
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+    eprintln!("PEAK {}", peak_mb(&cluster));
 }
 
 #[test]

@@ -6,7 +6,21 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const DEFAULT_PURGE_DELAY_MS: libc::c_long = 1000;
 
 pub fn fit_to(memory_bytes: usize) {
-    if memory_bytes < 4 * GIB { save_memory() } else { keep_freed_memory() }
+    if memory_bytes < 4 * GIB {
+        save_memory()
+    } else {
+        keep_freed_memory()
+    }
+    if memory_bytes < GIB {
+        return_freed_memory_at_once();
+    }
+}
+
+/// Large replies come and go at hundreds of megabytes a second, and what one leaves seldom fits the
+/// next. Kept for a second, that is more than a small budget has to spare.
+fn return_freed_memory_at_once() {
+    // SAFETY: it only sets a number.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, 0) };
 }
 
 /// Huge pages and an arena for each thread are faster, but waste 100 MB on an idle node and
@@ -31,7 +45,11 @@ fn keep_freed_memory() {
 /// its caches do.
 pub fn return_freed_memory() {
     // SAFETY: it only sets a number, which other threads find to be the old one or the new.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, DEFAULT_PURGE_DELAY_MS) };
+    unsafe {
+        if libmimalloc_sys::mi_option_get(PURGE_DELAY) < 0 {
+            libmimalloc_sys::mi_option_set(PURGE_DELAY, DEFAULT_PURGE_DELAY_MS);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -10,6 +10,9 @@
 //! spare, and so keep the overload going. Within that quarter the caches therefore shrink only
 //! slowly, which is enough for what comes to stay, such as tokens.
 //!
+//! Bursts do not shrink with the budget, so a small node keeps more than a quarter for them, and
+//! the smallest lend nothing.
+//!
 //! The default ceiling assumes that the machine is ours, but other programs may share it, and so
 //! may nodes that no config mentions. So the caches also leave that last quarter available on the
 //! machine, whoever has taken the rest.
@@ -23,6 +26,8 @@ const SLOW_PARTS: usize = 64;
 /// And one in this many of what it has beyond the ceiling. Freed memory stays in the process for a
 /// second or two, so if each revision took back the whole excess, it would be paid several times.
 const QUICK_PARTS: usize = 4;
+/// What one burst of large requests and replies may take, with the allocator's slack.
+const LEAST_BURST_BYTES: usize = 384 << 20;
 
 /// How large each leader's cache may be.
 pub struct CacheBudget {
@@ -58,7 +63,7 @@ impl CacheBudget {
     /// Divides the memory anew. Says whether the process is larger than it should stay.
     pub fn revise(&self, now: &MemoryUse) -> bool {
         let reserve_bytes = self.ceiling_bytes / 4;
-        let usual_bytes = self.ceiling_bytes - reserve_bytes;
+        let usual_bytes = self.ceiling_bytes.saturating_sub(reserve_bytes.max(LEAST_BURST_BYTES));
         let available_bytes = now.available_bytes.unwrap_or(usize::MAX);
         let excess = |most_bytes, least_available_bytes: usize| {
             let lacking_bytes = least_available_bytes.saturating_sub(available_bytes);
@@ -151,12 +156,26 @@ mod tests {
 
     #[test]
     fn caches_stop_growing_though_swapping_keeps_the_process_small() {
-        let (budget, mut cache_bytes) = (CacheBudget::new(2000, 200), 0);
+        let (budget, mut cache_bytes) = (CacheBudget::new(2000 * MB, 200 * MB), 0);
         for _ in 0..10 {
-            budget.revise(&MemoryUse { process_bytes: 1000, cache_bytes, ..MemoryUse::default() });
+            budget.revise(&MemoryUse {
+                process_bytes: 1000 * MB,
+                cache_bytes,
+                ..MemoryUse::default()
+            });
             cache_bytes = budget.per_leader_bytes();
         }
-        assert_eq!(cache_bytes, 1500);
+        assert_eq!(cache_bytes, 1500 * MB);
+    }
+
+    #[test]
+    fn a_small_node_keeps_room_for_a_burst() {
+        let cache_mb = |ceiling_mb: usize| {
+            let budget = CacheBudget::new(ceiling_mb * MB, 20 * MB);
+            budget.revise(&MemoryUse { process_bytes: 40 * MB, ..MemoryUse::default() });
+            budget.per_leader_bytes() / MB
+        };
+        assert_eq!([256, 512, 1024].map(cache_mb), [20, 88, 600]);
     }
 
     #[test]
