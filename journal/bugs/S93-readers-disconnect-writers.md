@@ -16,9 +16,9 @@ Connections that may write have a budget of their own.
 
 ## The test
 
-`readers_who_fill_their_buffers_have_no_writer_disconnected`.
+`readers_who_fill_their_buffers_have_no_other_user_disconnected`.
 
 ## The cost
 
 If writers and readers both fill their budgets, the node holds twice as much as before. One
-read-only user can still have another disconnected.
+read-only user could still have another disconnected: see S260.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use onetrip_transport::{BufferShare, Socket, UnauthenticatedPermit};
+use onetrip_transport::{Access, BufferShare, Socket, UnauthenticatedPermit};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
@@ -61,8 +61,8 @@ pub struct Connection {
     output: Vec<u8>,
     written: usize,
     share: BufferShare,
-    /// Whether `share` is of the writers' budget.
-    is_writer: bool,
+    /// The login that `share` is for.
+    login: (Option<Access>, Option<usize>),
     /// Set until it has logged in.
     permit: Option<UnauthenticatedPermit>,
     /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
@@ -91,8 +91,8 @@ impl Connection {
             users_limiter: limiters.users,
             session,
             ticket: Ticket::default(),
-            share: shared.readers_buffers.share(),
-            is_writer: false,
+            share: shared.buffers.share(None, None),
+            login: (None, None),
             permit,
             shared,
             socket,
@@ -312,10 +312,9 @@ impl Connection {
     }
 
     fn account(&mut self) -> io::Result<()> {
-        if self.is_writer != self.session.may_write() {
-            self.is_writer = !self.is_writer;
-            let Shared { writers_buffers, readers_buffers, .. } = &*self.shared;
-            self.share = if self.is_writer { writers_buffers } else { readers_buffers }.share();
+        let login @ (access, user) = self.session.login();
+        if std::mem::replace(&mut self.login, login) != login {
+            self.share = self.shared.buffers.share(access, user);
         }
         let held = self.input.bytes.len()
             + self.parser.held_bytes()

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use onetrip_client::Client;
 use onetrip_transport::{
-    BufferBudget, IoPool, Security, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit,
+    BufferBudgets, IoPool, Security, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit,
     accept_next,
 };
 use tokio::net::{TcpListener, TcpStream};
@@ -47,8 +47,11 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client,
-            writers_buffers: BufferBudget::new(limits.buffer_bytes),
-            readers_buffers: BufferBudget::frugal(limits.readers_buffer_bytes),
+            buffers: BufferBudgets::new(
+                &security.users,
+                limits.buffer_bytes,
+                limits.readers_buffer_bytes,
+            ),
             limits,
             security,
             admin,

@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_client::Client;
 use onetrip_commands::Reply;
-use onetrip_transport::{BoxFuture, BufferBudget, Security};
+use onetrip_transport::{BoxFuture, BufferBudgets, Security};
 
 use crate::cursors::Cursors;
 use crate::directory::Directory;
@@ -83,9 +83,7 @@ pub(crate) struct Shared {
     pub errors: ErrorCounts,
     pub started: Instant,
     pub draining: AtomicBool,
-    pub writers_buffers: Arc<BufferBudget>,
-    /// Apart, so that those who may not write cannot have a writer disconnected.
-    pub readers_buffers: Arc<BufferBudget>,
+    pub buffers: BufferBudgets,
     pub connections: AtomicUsize,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,

@@ -17,10 +17,11 @@ use onetrip_protocol::message::Lane;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
+use crate::budget::BufferBudget;
 use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
 use crate::turns::Flow;
-use crate::{BufferBudget, Error, Frame, Link, Stream};
+use crate::{Error, Frame, Link, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;

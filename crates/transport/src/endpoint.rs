@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 
 use crate::dial::Route;
 use crate::{
-    Addressee, Batch, BufferBudget, ClientKey, Dialer, Error, Frame, IoPool, Link, LinkEvents,
+    Addressee, Batch, BufferBudgets, ClientKey, Dialer, Error, Frame, IoPool, Link, LinkEvents,
     NODE_CHANNEL, NodeIdentity, Refusal, Security, Stream, TrafficReport,
 };
 
@@ -95,7 +95,7 @@ pub(crate) struct Shared {
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
     pub dialer: Dialer,
-    pub client_buffers: Arc<BufferBudget>,
+    pub client_buffers: BufferBudgets,
     pub pool: IoPool,
     pub handler: OnceLock<Arc<dyn Handler>>,
     peers: RwLock<HashMap<NodeId, (Peer, [Link; PEER_LANES.len()])>>,
@@ -129,6 +129,7 @@ impl Endpoint {
         let NodeIdentity { cluster, node, region, boot } = identity;
         let mut dialer = Dialer::for_node(cluster, Some((node, boot)), region, &security);
         dialer.queue_bytes = queue_bytes;
+        let buffer_bytes = (4 * queue_bytes).max(MIN_CLIENT_BUFFER_BYTES);
         Endpoint(Arc::new(Shared {
             identity,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
@@ -138,7 +139,7 @@ impl Endpoint {
             once_ttl_ms: AtomicU64::new(0),
             refused: RwLock::default(),
             dialer,
-            client_buffers: BufferBudget::new((4 * queue_bytes).max(MIN_CLIENT_BUFFER_BYTES)),
+            client_buffers: BufferBudgets::new(&security.users, buffer_bytes, buffer_bytes),
             security,
             pool,
             handler: OnceLock::new(),

@@ -39,7 +39,7 @@ mod turns;
 mod unauthenticated;
 mod validate;
 
-pub use budget::{BufferBudget, BufferShare, SocketLimits};
+pub use budget::{BufferBudgets, BufferShare, SocketLimits};
 pub use dial::{Dialer, LinkEvents};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};

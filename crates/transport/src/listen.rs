@@ -34,7 +34,7 @@ enum Purpose {
     Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
     Snapshot { node: NodeId, boot: u64 },
     Pair { node: NodeId, client: ClientId, joins: bool },
-    Client(ClientId, Access),
+    Client { client: ClientId, access: Access, user: Option<usize> },
     Call(Access),
 }
 
@@ -44,7 +44,7 @@ impl Purpose {
             Purpose::Peer { .. } | Purpose::Snapshot { .. } | Purpose::Pair { .. } => {
                 Access::Member
             }
-            Purpose::Client(_, access) | Purpose::Call(access) => access,
+            Purpose::Client { access, .. } | Purpose::Call(access) => access,
         }
     }
 }
@@ -155,6 +155,10 @@ async fn admit(
     if let Some(expected) = hello.target.filter(|&node| node != own.node) {
         return Err(Refusal::OtherNode { expected, found: own.node });
     }
+    let user = match &hello.credentials {
+        Credentials::User { name, .. } => security.users.number_of(name.as_bytes()),
+        _ => None,
+    };
     let (node, access) = match hello.credentials {
         Credentials::Member { node, secret } if security.is_member(certified, secret.as_ref()) => {
             (node, Access::Member)
@@ -188,7 +192,9 @@ async fn admit(
         {
             Err(Refusal::TooManyClients)
         }
-        (Some(Lane::Client), _, Some(key)) => Ok(Purpose::Client(key.id(), access)),
+        (Some(Lane::Client), _, Some(key)) => {
+            Ok(Purpose::Client { client: key.id(), access, user })
+        }
         (Some(Lane::Client), _, None) => Err(Refusal::WrongLane),
         (Some(Lane::Snapshot), Some((node, boot)), _) => Ok(Purpose::Snapshot { node, boot }),
         (Some(lane), Some((node, boot)), _) => {
@@ -254,10 +260,10 @@ async fn serve(
             };
             pair.run(thread, stream).await
         }
-        Purpose::Client(client, access) => {
+        Purpose::Client { client, access, user } => {
             if access < Access::Member {
                 stream.limit = MAX_USER_FRAME_BYTES;
-                stream.share = Some(endpoint.0.client_buffers.share());
+                stream.share = Some(endpoint.0.client_buffers.share(Some(access), user));
             }
             let link = Link::new(endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());

@@ -55,7 +55,7 @@ impl Session {
         password: Bytes,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
-        let shared = self.shared.clone();
+        let (shared, number) = (self.shared.clone(), self.shared.security.users.number_of(&user));
         let check = async move {
             let access = shared.security.users.login(&user, &password).await;
             if access.is_none() {
@@ -63,10 +63,10 @@ impl Session {
             }
             access
         };
-        self.after(check, |session, access| {
+        self.after(check, move |session, access| {
             let wrong =
                 || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
-            session.access = Some(access.ok_or_else(wrong)?);
+            (session.access, session.user) = (Some(access.ok_or_else(wrong)?), number);
             then(session)
         })
     }
@@ -158,7 +158,7 @@ impl Session {
 
     pub(super) fn reset(&mut self) -> Reply {
         (self.block, self.name, self.version) = (None, None, Version::Resp2);
-        self.access = self.shared.security.users.anonymous();
+        (self.access, self.user) = (self.shared.security.users.anonymous(), None);
         self.watches.take();
         Reply::Status(Bytes::from_static(b"RESET"))
     }

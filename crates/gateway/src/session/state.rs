@@ -40,6 +40,8 @@ pub struct Session {
     pub(super) version: Version,
     /// `None` until it has logged in.
     pub(super) access: Option<Access>,
+    /// The number of the user who has logged in, if there are users.
+    pub(super) user: Option<usize>,
     pub(super) name: Option<Bytes>,
     /// Set between MULTI and EXEC.
     pub(super) block: Option<Block>,
@@ -63,6 +65,7 @@ impl Session {
             stream: StreamId::fresh(),
             replies: Replies::new(thread),
             version: Version::Resp2,
+            user: None,
             name: None,
             block: None,
             watches: Watches::default(),
@@ -108,8 +111,8 @@ impl Session {
         self.access.is_some()
     }
 
-    pub fn may_write(&self) -> bool {
-        self.access >= Some(Access::ReadWrite)
+    pub fn login(&self) -> (Option<Access>, Option<usize>) {
+        (self.access, self.user)
     }
 
     pub fn request_limit(&self) -> RequestLimit {

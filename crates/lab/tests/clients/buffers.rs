@@ -23,7 +23,8 @@ fn small_node() -> Cluster {
 /// Adds the read-only users `reader` and `other`.
 fn with_readers(options: UpOptions) -> UpOptions {
     let hash = String::from(PasswordHash::of(b"reads"));
-    let user = |name| format!("{{ name = '{name}', access = 'read-only', password_hash = '{hash}' }}");
+    let user =
+        |name| format!("{{ name = '{name}', access = 'read-only', password_hash = '{hash}' }}");
     let users = format!("[{}, {}]", user("reader"), user("other"));
     UpOptions { password: Some("secret".into()), ..options.set("users", users) }
 }
@@ -135,7 +136,6 @@ fn pipelined_long_reads_stay_within_the_memory() {
         (0..16).for_each(|_| _ = scope.spawn(|| (0..2).for_each(|_| read())));
     });
     assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
-    eprintln!("PEAK {}", peak_mb(&cluster));
 }
 
 #[test]
@@ -220,12 +220,9 @@ fn a_scan_is_not_copied_for_each_shard_with_words_that_are_too_long() {
 }
 
 #[test]
-fn readers_who_fill_their_buffers_have_no_writer_disconnected() {
-    let hash = String::from(PasswordHash::of(b"reads"));
-    let users = format!("[{{ name = 'reader', access = 'read-only', password_hash = '{hash}' }}]");
-    let cluster = Cluster::start("single-node", |options| UpOptions {
-        password: Some("secret".into()),
-        ..options.set("memory_mb", 512).set("request_timeout_ms", 50_000).set("users", users)
+fn readers_who_fill_their_buffers_have_no_other_user_disconnected() {
+    let cluster = Cluster::start("single-node", |options| {
+        with_readers(options.set("memory_mb", 512).set("request_timeout_ms", 50_000))
     });
     let (address, value) = (cluster.node(0).resp, "x".repeat(limits::VALUE_BYTES));
     let mut unfinished = b"MULTI\r\n".to_vec();
@@ -241,4 +238,8 @@ fn readers_who_fill_their_buffers_have_no_writer_disconnected() {
     let mut writer = Wire::open(&address);
     writer.expect(&[("AUTH secret", "+OK")]);
     assert_eq!(writer.call(&["SET", "save", &value]).text, "+OK");
+    let mut other = Wire::open(&address);
+    other.expect(&[("AUTH other reads", "+OK"), ("MULTI", "+OK")]);
+    other.call(&["ECHO", &value]);
+    assert!(is_open(&mut other), "another reader was disconnected");
 }

@@ -128,12 +128,22 @@ impl Users {
         self.0.is_empty().then_some(Access::Admin)
     }
 
+    /// The user's place in the list.
+    pub fn number_of(&self, name: &[u8]) -> Option<usize> {
+        self.0.iter().position(|account| account.user.name.as_bytes() == name)
+    }
+
+    /// What each user may do, in the order of the list.
+    pub(crate) fn accesses(&self) -> impl Iterator<Item = Access> {
+        self.0.iter().map(|account| account.user.access)
+    }
+
     /// What the user may do, or `None` if the name or the password is wrong.
     pub async fn login(&self, name: &[u8], password: &[u8]) -> Option<Access> {
         if self.0.is_empty() {
             return self.anonymous();
         }
-        let account = self.0.iter().find(|account| account.user.name.as_bytes() == name)?;
+        let account = &self.0[self.number_of(name)?];
         let hash = &account.user.password_hash;
         let fast = digest::digest(&digest::SHA256, &[hash.salt.as_bytes(), password].concat());
         if account.known.get().is_none() {

@@ -32,11 +32,20 @@ fn frame(payload: &[u8]) -> Vec<u8> {
 
 /// An anonymous native client that has been welcomed.
 async fn client(node: &TestNode) -> tokio::net::TcpStream {
+    client_with(node, &[2]).await
+}
+
+/// The same for a user whose password is its name.
+async fn user(node: &TestNode, name: &str) -> tokio::net::TcpStream {
+    client_with(node, &codec::encode(&(1u8, name, name))).await
+}
+
+async fn client_with(node: &TestNode, credentials: &[u8]) -> tokio::net::TcpStream {
     let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
     let preamble =
         Preamble { version: WIRE_VERSION, lane: Lane::Client as u8, region: None }.encode();
-    // No cluster, no target, anonymous, with a client's key, and joining no pair.
-    let hello = [&[0, 0, 2, 1], &rand::random::<[u8; 16]>()[..], &[0]].concat();
+    // No cluster, no target, the credentials, a client's key, and joining no pair.
+    let hello = [&[0, 0], credentials, &[1], &rand::random::<[u8; 16]>()[..], &[0]].concat();
     tcp.write_all(&[&preamble[..], &frame(&hello)].concat()).await.unwrap();
     let mut answer = [0; 9];
     tcp.read_exact(&mut answer).await.unwrap();
@@ -58,6 +67,24 @@ async fn native_clients_share_one_budget_for_their_buffers() {
     }
     let cut_off = tokio::time::timeout(std::time::Duration::from_secs(30), hogs.join_next());
     cut_off.await.expect("the node holds 360 MiB of unfinished frames");
+}
+
+#[tokio::test]
+async fn readers_who_fill_their_buffers_have_no_writer_disconnected() {
+    let node = TestNode::start(0, crate::refusals::with_users());
+    let unfinished = &frame(&vec![0; 16 << 20])[..15 << 20];
+    let mut hogs = tokio::task::JoinSet::new();
+    for _ in 0..160 {
+        let mut hog = user(&node, "reader").await;
+        _ = hog.write_all(&unfinished[..2 << 20]).await;
+        hogs.spawn(
+            async move { while hog.read(&mut [0; 1024]).await.is_ok_and(|read| read > 0) {} },
+        );
+    }
+    let cut_off = tokio::time::timeout(std::time::Duration::from_secs(30), hogs.join_next());
+    cut_off.await.expect("the readers' budget was not used up");
+    // This is more than the kernel takes from a connection that the node has stopped reading.
+    user(&node, "writer").await.write_all(unfinished).await.expect("the writer was cut off");
 }
 
 #[tokio::test]

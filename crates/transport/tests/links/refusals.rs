@@ -10,7 +10,7 @@ use crate::harness::*;
 const ADMIN_LANE: u8 = 5;
 
 /// Each user's password is its name.
-fn with_users() -> Security {
+pub fn with_users() -> Security {
     let user = |(name, access): (&str, _)| User {
         name: name.into(),
         access,
