@@ -65,8 +65,8 @@ impl Files {
         Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, space, alarm })
     }
 
-    /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. A power
-    /// cut can bring purged files back there.
+    /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. A
+    /// power cut can bring purged files back there.
     pub fn ignored(&self) -> Vec<PathBuf> {
         let found = self.unopened.read();
         let names: BTreeSet<_> = found.iter().filter_map(|path| FileName::of(path)).collect();
