@@ -335,6 +335,37 @@ fn a_node_that_is_slow_only_while_it_leads_is_tried_ever_less_often() {
     });
 }
 
+/// With more data than memory, a cache takes minutes to fill, and until then its node has queues.
+#[test]
+fn a_shard_whose_cache_is_cold_stays_until_it_is_warm() {
+    const WARMING_S: u64 = 100;
+    at_peak(|world| {
+        let (mut led, mut moves_at) = (leaders(world), Vec::new());
+        let mut warm_at = [0; SHARDS as usize];
+        // As if it had been cut off for a moment, and had just been given its shards back.
+        (0..warm_at.len())
+            .filter(|&it| led[it] == Some(VICTIM))
+            .for_each(|it| warm_at[it] = WARMING_S);
+        for second in 0..WARMING_S + 20 {
+            for node in 0..world.machines.len() as NodeId {
+                let is_cold = |&shard: &usize| led[shard] == Some(node) && second < warm_at[shard];
+                let cold = (0..warm_at.len()).filter(is_cold).count();
+                world.machines[usize::from(node)].cold_share = cold as f32 / 8.0;
+                let cores_us = 50_000 * cold.min(4) as u64;
+                world.slow_down(node, Slowness { cores_us, ..Slowness::default() });
+            }
+            run(world, 1);
+            for (shard, leader) in leaders(world).into_iter().enumerate() {
+                if leader.is_some() && std::mem::replace(&mut led[shard], leader) != leader {
+                    warm_at[shard] = second + WARMING_S;
+                    moves_at.push(second);
+                }
+            }
+        }
+        assert_eq!(moves_at, [], "the seconds at which shards moved");
+    });
+}
+
 #[test]
 fn an_overload_of_every_leader_moves_nothing() {
     at_peak(|world| {

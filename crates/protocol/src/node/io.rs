@@ -133,6 +133,8 @@ pub struct Sample {
     pub offered: u64,
     /// Those of them whose keys are in several shards.
     pub across_shards: u64,
+    /// The share of its leaders' requests that waited for a read of the disk.
+    pub cold_share: f32,
     /// How long a synced write took.
     pub sync_us: u64,
     /// Some replica [is behind](crate::replica::Status::is_behind).

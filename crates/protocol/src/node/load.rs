@@ -45,6 +45,9 @@ const SURGE_FACTOR: f32 = 1.3;
 /// or if the node was given a shard to lead this recently. That brings a cold cache, and often a
 /// backlog.
 const NEW_SHARD_US: u64 = 3_000_000;
+/// Reads of the disk explain them too, for as long as this share of requests waits for one. The
+/// data then does not fit in memory, and a next leader's cache would take minutes to do as well.
+const COLD_FROM: f32 = 0.05;
 /// The mean of the offered load moves by this part of the difference at each sample, so it is about
 /// 3 s old.
 const OFFERED_MOVES_BY: f32 = 1.0 / 16.0;
@@ -233,7 +236,10 @@ impl LoadTracker {
         let recent = *offered.select_nth_unstable(WINDOW / 2).1 as f32;
         self.mean_offered += (latest.offered as f32 - self.mean_offered) * OFFERED_MOVES_BY;
         let is_surging = recent > SURGE_FACTOR * self.mean_offered;
-        if self.load > Load::Light && (is_surging || now_us < self.has_new_shard_until_us) {
+        let cold = self.samples.iter().filter(|(sample, _)| sample.cold_share >= COLD_FROM);
+        let is_cold = cold.count() > WINDOW / 2;
+        let has_more_work = is_surging || is_cold || now_us < self.has_new_shard_until_us;
+        if self.load > Load::Light && has_more_work {
             self.excused_until_us = now_us + LONGEST_EXCUSE_US;
         } else if !self.has_long_queues() {
             self.excused_until_us = 0;

@@ -18,6 +18,8 @@ struct Reading {
     syncs: (u32, Duration),
     offered: u64,
     across_shards: u64,
+    /// The requests that its leaders ran, and those that waited for the disk.
+    requests: (u64, u64),
     /// By worker, each with its latest queue delay.
     workers: Vec<(WorkerTime, Duration)>,
 }
@@ -35,7 +37,12 @@ pub struct Sampler {
 impl Sampler {
     pub fn new(server: &Server) -> Sampler {
         let quota = std::thread::available_parallelism().map_or(1, usize::from);
-        Sampler { last: Reading::now(server), quota, sync: Duration::ZERO, late: Duration::ZERO }
+        Sampler {
+            last: Reading::now(server, &[]),
+            quota,
+            sync: Duration::ZERO,
+            late: Duration::ZERO,
+        }
     }
 
     /// A host that rations a machine stops all its threads at once, which no queue inside it would
@@ -46,7 +53,7 @@ impl Sampler {
 
     /// Covers the time since the last call.
     pub fn sample(&mut self, server: &Server, replicas: &[ReplicaStatus]) -> Sample {
-        let before = std::mem::replace(&mut self.last, Reading::now(server));
+        let before = std::mem::replace(&mut self.last, Reading::now(server, replicas));
         let after = &self.last;
         let seconds = (after.at - before.at).as_secs_f64().max(f64::EPSILON);
 
@@ -78,6 +85,8 @@ impl Sampler {
         self.sync = (after.syncs.1 - before.syncs.1)
             .checked_div(after.syncs.0.wrapping_sub(before.syncs.0))
             .unwrap_or(self.sync);
+        let ran = after.requests.0.saturating_sub(before.requests.0);
+        let cold = after.requests.1.saturating_sub(before.requests.1);
         Sample {
             busy: of_machine.max(of_workers) as f32,
             replicas: replicas.len(),
@@ -86,6 +95,7 @@ impl Sampler {
             stop_us: std::mem::take(&mut self.late).as_micros() as u64,
             offered: after.offered.saturating_sub(before.offered),
             across_shards: after.across_shards.saturating_sub(before.across_shards),
+            cold_share: cold as f32 / ran.max(1) as f32,
             sync_us: self.sync.as_micros() as u64,
             is_behind: replicas.iter().any(|replica| replica.status.is_behind),
         }
@@ -106,14 +116,18 @@ fn wait_at(busy: f64) -> Duration {
 }
 
 impl Reading {
-    fn now(server: &Server) -> Reading {
+    fn now(server: &Server, replicas: &[ReplicaStatus]) -> Reading {
         let stats = server.client().map(|client| client.stats()).unwrap_or_default();
+        let counters = replicas.iter().map(|replica| &replica.status.counters);
         Reading {
             at: Instant::now(),
             cpu_seconds: Usage::now().cpu_seconds,
             idle: idle_cores(),
             offered: stats.offered(),
             across_shards: stats.across_shards,
+            requests: counters.fold((0, 0), |(ran, cold), counters| {
+                (ran + counters.executed_writes + counters.reads, cold + counters.cold_requests)
+            }),
             syncs: server.disk.sync_times(),
             workers: server.shards.worker_times(),
         }

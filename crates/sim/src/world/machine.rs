@@ -57,6 +57,8 @@ pub struct Machine {
     pub store_stalled_until_us: u64,
     /// Until then it hands off whatever it leads, as if placement had found a better region.
     pub unwilling_until_us: u64,
+    /// The share of its leaders' requests that it would say wait for the disk.
+    pub cold_share: f32,
 }
 
 pub struct Process {
@@ -96,6 +98,7 @@ impl Machine {
             log_stalled_until_us: 0,
             store_stalled_until_us: 0,
             unwilling_until_us: 0,
+            cold_share: 0.0,
         }
     }
 
@@ -335,6 +338,7 @@ impl Machine {
             stop_us: 0,
             offered: (1000.0 * env.load) as u64,
             across_shards: (1000.0 * env.load * env.share_across_shards) as u64,
+            cold_share: self.cold_share,
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };
