@@ -41,6 +41,7 @@ pub struct Election {
     lost_elections: u32,
     /// When next to ask to join or, as a leader, to invite.
     call_at_us: u64,
+    ticked_us: u64,
 }
 
 /// The other replica that led last.
@@ -70,6 +71,7 @@ impl Election {
             campaigns: 0,
             lost_elections: 0,
             call_at_us: now.mono_us,
+            ticked_us: now.mono_us,
         }
     }
 
@@ -153,10 +155,12 @@ impl Election {
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
         let members = &core.committed.members;
         let is_alone = members.voters == [core.id] && members.outgoing.is_empty();
+        let took_us = cx.now.mono_us.saturating_sub(self.ticked_us);
+        self.ticked_us = cx.now.mono_us;
         if core.raft.role() == Role::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
             (self.hang_up, self.has_longer_log) = (None, false);
-            core.raft.tick_leader();
+            core.raft.tick_leader(took_us);
             // The map has given our place to another node, whose replica may not know whom to ask.
             if !cx.surroundings.owners.contains(&core.id.node()) {
                 self.call_if_due(core, cx, PeerBody::JoinInvitation);

@@ -1,7 +1,8 @@
 //! Taking the lead without an election, proposing entries, and giving the lead up.
 
-use super::{Entry, Raft, Role};
+use super::{Entry, HEARTBEAT_TICKS, Raft, Role};
 use crate::ids::{Index, ReplicaId, Term};
+use crate::settings::TICK_US;
 
 impl Raft {
     /// Whether the handoff entry at this position ends our log, is synced, and is of the current
@@ -52,8 +53,14 @@ impl Raft {
     }
 
     /// Lets one tick pass, which may send heartbeats, or depose us for want of a quorum.
-    pub fn tick_leader(&mut self) {
+    ///
+    /// A host skips the ticks that a long round has made it miss, while the followers go by their
+    /// clocks. So a tick that took as long as heartbeats are apart always sends one.
+    pub fn tick_leader(&mut self, took_us: u64) {
         self.assert_leads();
+        if took_us >= HEARTBEAT_TICKS as u64 * TICK_US {
+            self.node.ping();
+        }
         self.node.tick();
     }
 
