@@ -17,6 +17,9 @@ use crate::ids::{NodeId, Now, Regions, majority};
 const FRESH_US: u64 = 1_250_000;
 /// A node that has known no date for this long will not hear it with the next heartbeats either.
 const PATIENCE_US: u64 = 2_500_000;
+/// How far the operator's date may be from the clocks that it bears out, its time on the way
+/// included.
+const OPERATOR_TOLERANCE_MS: u64 = 2_000;
 
 /// What a heartbeat says of the time at which it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,10 +38,10 @@ struct Heard {
 
 pub(super) struct Dates {
     pub calendar: Calendar,
-    /// The silent nodes may merely be starting later, so a minority's clocks must not set the date.
-    pub expects_more_clocks: bool,
-    /// The operator has told this node to do without the silent ones.
-    pub is_trusted: bool,
+    /// The peers that have run, and are not being removed.
+    pub expected: Vec<NodeId>,
+    /// The offset of the clock of an operator who has told this node to do without the silent ones.
+    pub operator_ms: Option<OffsetMs>,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// What was asked before this was asked before a step, and perhaps before a long suspension.
@@ -51,8 +54,8 @@ impl Dates {
     pub fn new() -> Dates {
         Dates {
             calendar: Calendar::UNSET,
-            expects_more_clocks: false,
-            is_trusted: false,
+            expected: Vec::new(),
+            operator_ms: None,
             own_ms: None,
             stepped_at_us: 0,
             heard: BTreeMap::new(),
@@ -76,6 +79,12 @@ impl Dates {
         {
             self.heard.insert(from, Heard { at_us, wall, date: dated.date_ms.and_then(span) });
         }
+    }
+
+    /// Those of the expected peers whose clocks it has not been shown lately. They may be the right
+    /// ones, so a minority's must not set the date unless the operator's bears them out.
+    pub fn missing(&self) -> impl Iterator<Item = NodeId> {
+        self.expected.iter().copied().filter(|peer| !self.heard.contains_key(peer))
     }
 
     /// Takes a reading of the own clocks. True if the wall clock has stepped.
@@ -103,7 +112,7 @@ impl Dates {
 
     /// Whether it runs without a date, and takes none from the few clocks that it hears.
     pub fn awaits_clocks(&self) -> bool {
-        self.expects_more_clocks && self.unknown_since_us.is_some()
+        self.missing().next().is_some() && self.unknown_since_us.is_some()
     }
 
     /// Whether it has run without a date for so long that others should lead in its place.
@@ -158,9 +167,14 @@ impl Dates {
             // Regions of unequal size can serve without most of the nodes. All that are left may
             // have stepped wrongly, so the date from before the step is the safer one.
             None if self.calendar != Calendar::UNSET => Some(Span::exact(self.calendar.date_ms)),
-            None if self.expects_more_clocks => None,
-            None => shared_by(walls.len(), walls).filter(|all| all.is_narrow()),
+            None => shared_by(walls.len(), walls)
+                .filter(|all| all.is_narrow())
+                .filter(|all| self.missing().next().is_none() || self.is_borne_out(*all)),
         }
+    }
+
+    fn is_borne_out(&self, clocks: Span) -> bool {
+        self.operator_ms.is_some_and(|it| it.abs_diff(clocks.low_ms) <= OPERATOR_TOLERANCE_MS)
     }
 }
 

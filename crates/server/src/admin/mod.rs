@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `STATUS` | Describes the whole cluster, as JSON. |
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
-//! | `TRUST-DISKS [name...]` | Ends the nodes' wait for peers, and lists those that waited. |
+//! | `TRUST-DISKS [DATE ms] [name...]` | Ends the wait for peers, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
 //! | `HASHING id` | A number that changes while any node is getting on with those hashes. |
 //! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
@@ -79,7 +79,11 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
         // This port is served only by a node that has a cluster.
         ("BOOTSTRAP", []) => Ok(Reply::OK),
-        ("TRUST-DISKS", names) => json(&starting::trust_disks(server, names).await?),
+        ("TRUST-DISKS", ["DATE", date_ms, names @ ..]) => {
+            let date_ms = date_ms.parse().context("the date must be a number")?;
+            json(&starting::trust_disks(server, Some(date_ms), names).await?)
+        }
+        ("TRUST-DISKS", names) => json(&starting::trust_disks(server, None, names).await?),
         ("DIGESTS", [id, shards @ ..]) => {
             let id = id.parse().context("the id must be a number")?;
             let shard =

@@ -34,7 +34,11 @@ impl Starting for Unformed {
 
 /// Tells those nodes, or all that are up, that their disks are current. Returns the names of those
 /// that waited.
-pub async fn trust_disks(server: &Server, names: &[&str]) -> anyhow::Result<Vec<String>> {
+pub async fn trust_disks(
+    server: &Server,
+    date_ms: Option<u64>,
+    names: &[&str],
+) -> anyhow::Result<Vec<String>> {
     let node_state = server.node_state();
     let map = node_state.map.as_ref().context("this node has not joined its cluster yet")?;
     let up = || map.present().filter(|node| node_state.up.contains(&node.id));
@@ -46,7 +50,8 @@ pub async fn trust_disks(server: &Server, names: &[&str]) -> anyhow::Result<Vec<
     }
     let chosen = up().filter(|node| names.is_empty() || names.contains(&&*node.name));
     let answers =
-        ask_each(server, chosen.map(|node| (node.id, Question::TrustDisk)).collect()).await;
+        ask_each(server, chosen.map(|node| (node.id, Question::TrustDisk { date_ms })).collect())
+            .await;
     let waited =
         up().filter(|node| matches!(answers.get(&node.id), Some(Answer::TrustedDisk(true))));
     Ok(waited.map(|node| node.name.clone()).collect())

@@ -1,7 +1,7 @@
 //! `onetrip bootstrap` and `onetrip trust-disks`: the two things that nodes cannot decide for
 //! themselves.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::ids::majority;
@@ -103,9 +103,11 @@ fn keep_trying<T>(
 }
 
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
-    let request: Vec<&str> =
-        ["TRUST-DISKS"].into_iter().chain(args.names.iter().map(String::as_str)).collect();
-    let trusted: Vec<String> = args.target.connect()?.poll(&request)?;
+    let mut node = args.target.connect()?;
+    let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
+    let names = args.names.iter().map(String::as_str);
+    let request: Vec<&str> = ["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names).collect();
+    let trusted: Vec<String> = node.poll(&request)?;
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
     } else {

@@ -29,7 +29,9 @@ impl Question {
                 Answer::Digests(DigestReport::all_of(server, id))
             }
             Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
-            Question::TrustDisk => Answer::TrustedDisk(server.trust_disk().await),
+            Question::TrustDisk { date_ms } => {
+                Answer::TrustedDisk(server.trust_disk(date_ms).await)
+            }
             Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),
             Question::KeepLog(time) => Answer::KeepsLog(server.shards.keep_log_for(time).await),
             Question::Backup(question) => {

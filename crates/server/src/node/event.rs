@@ -14,7 +14,10 @@ pub enum Event {
     Map(ClusterMap),
     Bootstrap(mpsc::Sender<Bootstrap>),
     /// Answers whether the node was waiting.
-    TrustDisk(mpsc::Sender<bool>),
+    TrustDisk {
+        date_ms: Option<u64>,
+        answer: mpsc::Sender<bool>,
+    },
     Leave,
     /// Answers whether the peers that stay have heard of that.
     MayStop(mpsc::Sender<bool>),

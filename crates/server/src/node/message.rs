@@ -42,7 +42,10 @@ pub enum Question {
     },
     Backup(BackupQuestion),
     /// The operator says that the disk is current.
-    TrustDisk,
+    /// With the date by the operator's clock.
+    TrustDisk {
+        date_ms: Option<u64>,
+    },
     /// Has the leaders of these shards commit an entry behind all that they have run, for the
     /// change feed.
     Fence(Vec<ShardId>),

@@ -121,11 +121,11 @@ impl Server {
     }
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.
-    pub async fn trust_disk(&self) -> bool {
-        self.ask_driver(Event::TrustDisk).await
+    pub async fn trust_disk(&self, date_ms: Option<u64>) -> bool {
+        self.ask_driver(|answer| Event::TrustDisk { date_ms, answer }).await
     }
 
-    pub async fn ask_driver<T>(&self, event: fn(mpsc::Sender<T>) -> Event) -> T {
+    pub async fn ask_driver<T>(&self, event: impl Fn(mpsc::Sender<T>) -> Event) -> T {
         let (sender, mut answer) = mpsc::channel(1);
         self.notify_surely(|| event(sender.clone())).await;
         answer.recv().await.expect("a sender is kept here")

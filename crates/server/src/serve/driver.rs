@@ -115,7 +115,10 @@ impl Driver {
             Event::OtherCluster(peer) => self.node.handle_stranger(peer, &mut self.actions),
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
             Event::Bootstrap(answer) => _ = answer.try_send(self.node.request_bootstrap(now_us)),
-            Event::TrustDisk(answer) => {
+            Event::TrustDisk { date_ms, answer } => {
+                if let Some(date_ms) = date_ms {
+                    self.node.handle_operators_date(now_us, date_ms);
+                }
                 let was_waiting = self.node.trust_disk(&mut self.actions);
                 if was_waiting {
                     tracing::warn!(

@@ -238,11 +238,14 @@ impl<'a> World<'a> {
         self.machines[usize::from(node)].destroyed = true;
     }
 
-    /// What `onetrip trust-disks` does.
+    /// What `onetrip trust-disks` does, on a machine whose clock is right.
     pub fn trust_disk(&mut self, node: NodeId) {
         self.env.coverage.count(Stat::DisksTrusted);
-        self.machines[usize::from(node)]
-            .drive_node(&mut self.env, |node, _, out| _ = node.trust_disk(out));
+        let date_ms = clock::EPOCH_MS + self.env.now_us / 1000;
+        self.machines[usize::from(node)].drive_node(&mut self.env, |node, now_us, out| {
+            node.handle_operators_date(now_us, date_ms);
+            node.trust_disk(out);
+        });
     }
 
     /// What the operator does if all who saw that node's clean stop are gone for good.

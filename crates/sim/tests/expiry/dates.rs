@@ -233,17 +233,45 @@ fn the_only_node_learns_the_date_without_added_nodes_that_never_ran() {
     });
 }
 
-/// Known issue D150. Two nodes of five cannot tell this from the case in which their clocks are
-/// right, and in which they must serve.
+/// Nodes 1 and 2 have just restarted alone with wrong clocks. They must wait for the others.
+fn assert_two_wrong_clocks_expire_nothing(world: &mut World) {
+    send(world, 2, 0, "GET pass");
+    assert!(matches!(outcome(world, 0, 60_000), Some(Err(_))));
+    [0, 3, 4].into_iter().for_each(|node| world.start(node));
+    wait(world, 20_000);
+    assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+    assert_keys_keep_their_times(world, 2);
+}
+
 #[test]
-#[should_panic(expected = "D150")]
 fn wrong_clocks_that_agree_and_restart_alone_do_not_set_the_date() {
+    for error_ms in ERRORS_MS {
+        in_cluster(with_more_nodes(&[0, 0]), |world| {
+            call(world, 2, "SET pass 1 EX 2592000");
+            (0..5).for_each(|node| world.crash(node));
+            (1..3).for_each(|node| world.set_wall_error(Host::Node(node), error_ms));
+            restart_only(world, &[1, 2]);
+            assert_two_wrong_clocks_expire_nothing(world);
+        });
+    }
+}
+
+#[test]
+fn wrong_clocks_do_not_set_the_date_if_the_others_fail_as_they_start() {
     in_cluster(with_more_nodes(&[0, 0]), |world| {
         call(world, 2, "SET pass 1 EX 2592000");
         (0..5).for_each(|node| world.crash(node));
         (1..3).for_each(|node| world.set_wall_error(Host::Node(node), 40 * DAY_MS));
-        restart_only(world, &[1, 2]);
-        assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"), "D150");
+        (1..3).for_each(|node| world.start(node));
+        // Each answers, but no majority of clocks ever agrees.
+        for node in [0, 3, 4] {
+            world.start(node);
+            wait(world, 1_500);
+            world.crash(node);
+            wait(world, 1_500);
+        }
+        wait(world, 20_000);
+        assert_two_wrong_clocks_expire_nothing(world);
     });
 }
 

@@ -180,7 +180,7 @@ impl Node {
     /// Takes a reading of the machine's own clocks. Call this before each tick.
     pub fn handle_clocks(&mut self, clocks: Now) {
         // A node runs once the voters of its own shards have answered, and those may be few.
-        self.dates.expects_more_clocks = !self.dates.is_trusted && self.misses_an_active_node();
+        self.dates.expected = self.active_peers();
         let (map, is_running) = (self.record.map(), self.phase == Phase::Running);
         self.has_news |= self.dates.note_clocks(clocks, self.settings.id, map, is_running);
     }

@@ -23,6 +23,7 @@
 use std::collections::BTreeSet;
 
 use super::Node;
+use crate::calendar::offset_ms;
 use crate::ids::{NodeId, Regions, ShardId};
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Phase};
@@ -44,9 +45,13 @@ impl Node {
         }
         let was_waiting = self.phase == Phase::Checking || has_doubted;
         self.is_disk_trusted |= was_waiting;
-        let does_without = self.regions() > 1 && (was_waiting || self.dates.awaits_clocks());
-        self.dates.is_trusted |= does_without;
-        was_waiting || does_without
+        was_waiting || self.dates.awaits_clocks()
+    }
+
+    /// The operator's own clock shows `date_ms`. If too few nodes are heard to give the date,
+    /// theirs will do as long as they agree with it.
+    pub fn handle_operators_date(&mut self, now_us: u64, date_ms: u64) {
+        self.dates.operator_ms = Some(offset_ms(date_ms, now_us));
     }
 
     /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
@@ -79,13 +84,14 @@ impl Node {
     }
 
     pub(super) fn why_undated(&self, now_us: u64) -> Option<String> {
-        if self.regions() == 1 || !self.dates.awaits_clocks() || !self.dates.is_lost(now_us) {
+        if !self.dates.awaits_clocks() || !self.dates.is_lost(now_us) {
             return None;
         }
-        let names = self.names(|id, _| self.is_missed(id))?;
+        let names = self.names(|id, _| self.dates.missing().any(|it| it == id))?;
         Some(format!(
-            "it cannot learn the date from the clocks that it hears. If those are right, and the \
-             missing nodes are gone, run `onetrip trust-disks`; no answer from: {names}"
+            "it cannot learn the date from the clocks that it hears. If the missing nodes are \
+             gone, set those clocks, and run `onetrip trust-disks` on a machine whose own is \
+             right, since they must agree with it; no answer from: {names}"
         ))
     }
 
@@ -178,14 +184,11 @@ impl Node {
             || self.record.marks.has_run(node)
     }
 
-    /// Whether a node that has run, and is not being removed, has yet to answer.
-    pub(super) fn misses_an_active_node(&self) -> bool {
-        let mut nodes = self.map().into_iter().flat_map(ClusterMap::present);
-        nodes.any(|node| {
-            node.id != self.settings.id
-                && node.state == MemberState::Active
-                && self.is_missed(node.id)
-        })
+    /// The other nodes that have run, and are not being removed.
+    pub(super) fn active_peers(&self) -> Vec<NodeId> {
+        let nodes = self.map().into_iter().flat_map(ClusterMap::present);
+        let active = nodes.filter(|node| node.state == MemberState::Active).map(|node| node.id);
+        active.filter(|&id| id != self.settings.id && self.may_vote(id)).collect()
     }
 
     pub(super) fn has_answered(&self, node: NodeId) -> bool {
