@@ -7,16 +7,19 @@ store. Snapshots and backups carried those, and scans walked over them.
 dropped what did not fit in the queue's 65,536 places.
 
 **Fix.** Tags beyond half of the queue are checked at once, up to 1,024 in each round. Sweeps and
-flushes pause while it is three quarters full. The queue is still the leader's alone, so a change of
-leader leaves the cells that were in it.
+flushes pause while it is three quarters full.
 
-**Test.** `keys_that_expire_together_leave_no_homes_behind` in
+That queue was the leader's alone, so a change of leader still left the cells that were in it. Each
+tag that is queued now gets a mark, which is a cell in the same entry as the deletion, and loses it
+when it is checked. A new leader reads the marks, and so does one whose queue has overflowed. We
+weighed a slow walk over all homes, but that would read the whole store from the disk again and
+again.
+
+**Test.** `keys_that_expire_together_leave_no_homes_behind`,
+`keys_that_expire_just_before_a_change_of_leader_leave_no_homes_behind` and
+`keys_that_are_deleted_just_before_a_failover_leave_no_homes_behind` in
 `crates/sim/tests/expiry/leftovers.rs`.
 
-**Cost.** A large sweep or flush now also does the work of removing the homes.
-
-## What is still open
-
-The README's [known issues](../../README.md#known-issues) have what is left.
-`keys_that_expire_just_before_a_change_of_leader_leave_no_homes_behind` shows it, and is expected to
-fail.
+**Cost.** A large sweep or flush now also does the work of removing the homes. A tag that loses a
+key costs one more cell written and deleted, at most once in five seconds. A write that deletes only
+a field or an expiry no longer has its tag checked.

@@ -68,6 +68,11 @@ pub fn tag_of_cell(cell: &[u8]) -> Option<&[u8]> {
     rest.get(..usize::from(u16::from_be_bytes(*length)))
 }
 
+/// Whether the effects remove all that is left of some key, as opposed to a field or its expiry.
+pub fn deletes_a_key(effects: &Effects) -> bool {
+    effects.iter().any(|(cell, value)| value.is_none() && crate::restore::is_header(cell))
+}
+
 /// Whose cells a scan may meet.
 pub enum TagsInRange<'a> {
     None,

@@ -16,7 +16,7 @@ use crate::{Cell, Cells, Executor, Key, Outcome, Version};
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
 
-fn is_header(cell: &[u8]) -> bool {
+pub(crate) fn is_header(cell: &[u8]) -> bool {
     layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len())
 }
 

@@ -247,6 +247,8 @@ pub(super) enum WarmWork {
         known: Effects,
     },
     Tag(Box<[u8]>),
+    /// The marks of emptied tags, from this one on.
+    Marks(Cell),
     Flush {
         flush: Flush,
         limit: usize,
@@ -277,6 +279,7 @@ impl Warm {
             }
             WarmWork::Flush { flush, limit } => drop(flush.advance(executor, *limit, cells)),
             WarmWork::Tag(tag) => _ = super::leader::home_of_empty_tag(tag, cells),
+            WarmWork::Marks(from) => drop(super::leader::marks_from(from, cells)),
             WarmWork::Sweep { deadlines, now_ms, from, limit } => {
                 drop(executor.sweep(*deadlines, *now_ms, from, *limit, cells))
             }

@@ -20,9 +20,7 @@ fn keys_that_expire_together_leave_no_homes_behind() {
     });
 }
 
-/// Known issue H19. The queue of emptied tags is the leader's alone.
 #[test]
-#[should_panic(expected = "H19")]
 fn keys_that_expire_just_before_a_change_of_leader_leave_no_homes_behind() {
     in_cluster(Setup::calm(1), |world| {
         let set = |number| format!("SET pass{number} 1 PX 1000");
@@ -32,6 +30,24 @@ fn keys_that_expire_just_before_a_change_of_leader_leave_no_homes_behind() {
         world.start(0);
         wait(world, 80_000);
         let cells = world.machines[0].disk.replicas[&0].contents().iter().count();
-        assert!(cells < 100, "H19: {cells} cells are left");
+        assert!(cells < 100, "{cells} cells are left");
+    });
+}
+
+#[test]
+fn keys_that_are_deleted_just_before_a_failover_leave_no_homes_behind() {
+    in_cluster(Setup::calm(3), |world| {
+        for verb in ["INCR", "DEL"] {
+            for first in (0..3_000).step_by(500) {
+                let command = |number| format!("{verb} pass{number}");
+                call(world, 0, &Vec::from_iter((first..first + 500).map(command)).join("; "));
+            }
+        }
+        let (old, _) = world.leader(0).unwrap();
+        world.crash(old);
+        wait(world, 80_000);
+        let (new, _) = world.leader(0).unwrap();
+        let cells = world.machines[usize::from(new)].disk.replicas[&0].contents().iter().count();
+        assert!(cells < 100, "{cells} cells are left");
     });
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Step};
-use onetrip_commands::{Key, changes, token};
+use onetrip_commands::{Key, deletes_a_key, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
@@ -211,7 +211,7 @@ impl Pipeline<'_, '_> {
             }
             self.shard.parked.wake_key(key);
         }
-        if effects.iter().any(|(cell, value)| value.is_none() && !changes::is_note(cell)) {
+        if deletes_a_key(effects) {
             self.shard.note_deletion(self.core, self.cx.now, keys);
         }
         is_hot

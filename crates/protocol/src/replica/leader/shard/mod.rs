@@ -15,7 +15,7 @@ mod views;
 mod warming;
 
 use bytes::Bytes;
-use onetrip_commands::{Effects, Key, Reply};
+use onetrip_commands::{Effects, Key, Reply, deletes_a_key};
 
 use self::conflicts::Conflicts;
 pub use self::flush::Flusher;
@@ -24,7 +24,7 @@ use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::peeked::Peeked;
 use self::tag_collection::TagCollector;
-pub use self::tag_collection::home_of_empty_tag;
+pub use self::tag_collection::{home_of_empty_tag, marks_from};
 pub use self::views::Views;
 pub use self::warming::Cold;
 use self::warming::Warming;
@@ -97,7 +97,7 @@ impl Shard {
             homes: Homes::default(),
             peeked: Peeked::default(),
             parked: Parked::default(),
-            tags: TagCollector::default(),
+            tags: TagCollector::inherit(),
             warming: Warming::new(core.term()),
         }
     }
@@ -204,6 +204,7 @@ impl Shard {
         if !broken(Break::ExpiryWithoutConflict) {
             keys.iter().for_each(|key| self.note_unwitnessed(core, key));
         }
+        self.note_deletion(core, cx.now, keys);
         self.log_sessionless(core, cx, keys, effects);
     }
 
@@ -218,6 +219,9 @@ impl Shard {
     ) {
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         keys.iter().for_each(|key| self.conflicts.note_lock(key, self.tail.open_index(core)));
+        if deletes_a_key(&effects) {
+            self.note_deletion(core, cx.now, keys);
+        }
         self.log_sessionless(core, cx, keys, effects);
     }
 
@@ -226,7 +230,6 @@ impl Shard {
             self.note_change(key);
             self.parked.wake_key(key);
         }
-        self.note_deletion(core, cx.now, keys);
         tokens::log_effects(core, cx.store, &mut self.tail, effects);
         self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
     }
@@ -244,7 +247,7 @@ impl Shard {
 
     /// Notes that some of `keys` may have been deleted, and so have left their tags empty.
     pub fn note_deletion(&mut self, core: &Core, now: Now, keys: &[Key]) {
-        self.tags.suspect(keys, now.mono_us + core.settings.hold_timeout_us);
+        self.tags.suspect(keys, now.mono_us + core.settings.hold_timeout_us, &mut self.tail);
     }
 
     /// Takes the homes away from a few tags that have no keys left.
@@ -252,8 +255,8 @@ impl Shard {
         self.tags.collect(is_tick, core, cx, &mut self.tail, &mut self.homes, &mut self.warming);
     }
 
-    /// Whether sweeps and flushes may go on. Otherwise the tags that they emptied would be lost
-    /// track of.
+    /// Whether sweeps and flushes may go on. Otherwise the tags that they emptied would not fit in
+    /// the queue.
     pub fn has_room_for_empty_tags(&self) -> bool {
         !self.tags.is_behind()
     }

@@ -1,16 +1,17 @@
 //! Takes the home away from tags that have no keys left, so that deleted keys leave nothing behind.
 //!
 //! It waits a while first: a player who deletes a key and writes it again should keep the fast
-//! path. The queue is the leader's alone, so a change of leader leaves a few seconds' worth of
-//! one-byte cells.
+//! path. Each tag that waits also has a *mark*, which is a cell that is logged with the deletion.
+//! A new leader fills its queue from those, and so does one whose queue has overflowed.
 //!
 //! When many keys go at once there is no time to wait. The tags are then checked as fast as they
 //! come, and sweeps and flushes pause if even that falls behind.
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use foldhash::HashSet;
-use onetrip_commands::{Cells, Key, tag_cell};
+use onetrip_commands::{Cell, Cells, Key, tag_cell};
 
 use super::homes::Homes;
 use super::warming::{Cold, Warming};
@@ -24,26 +25,70 @@ const CHECKS_PER_TICK: usize = 128;
 const HURRY_FROM: usize = MAX_QUEUED / 2;
 /// The most that are checked in one hurried step, or are being fetched because of such steps.
 const CHECKS_IN_A_HURRY: usize = 1_024;
+/// A mark's name is the first of these and the tag, and sorts before the second.
+const MARKS: (&[u8], &[u8]) = (b"\0emptied:", b"\0emptied;");
+const MARKS_PER_TICK: usize = 1_024;
 
 /// The tags that have lost a key, and may be empty.
-#[derive(Default)]
 pub struct TagCollector {
     /// Oldest first, each with the time of its check.
     queue: VecDeque<(u64, Box<[u8]>)>,
-    /// The tags in `queue`.
+    /// The tags in `queue` and `warming`. Invariant: each has a mark.
     queued: HashSet<Box<[u8]>>,
     /// Those that were not in memory, and are being fetched for the next tick.
     warming: Vec<Box<[u8]>>,
+    /// The marks from here on may be of tags that are not queued.
+    unread_from: Option<Cell>,
+    /// Those marks were not in memory, and are being fetched for the next tick.
+    are_marks_warming: bool,
 }
 
 impl TagCollector {
-    /// Queues the keys' tags to be checked at that time, as far as there is room.
-    pub fn suspect(&mut self, keys: &[Key], check_at_us: u64) {
+    /// That of a new leader, which has yet to read its predecessors' marks.
+    pub fn inherit() -> TagCollector {
+        TagCollector {
+            queue: VecDeque::new(),
+            queued: HashSet::default(),
+            warming: Vec::new(),
+            unread_from: Some(MARKS.0.to_vec()),
+            are_marks_warming: false,
+        }
+    }
+
+    /// Marks the keys' tags, and has them checked at that time, or later if there is no room.
+    pub fn suspect(&mut self, keys: &[Key], check_at_us: u64, tail: &mut Tail) {
         for tag in keys.iter().map(Key::tag) {
-            if self.queue.len() < MAX_QUEUED && !self.queued.contains(tag) {
-                self.queued.insert(tag.into());
-                self.queue.push_back((check_at_us, tag.into()));
+            if self.queued.contains(tag) {
+                continue;
             }
+            tail.log_effects(vec![(mark(tag), Some(Bytes::new()))]);
+            if self.queue.len() < MAX_QUEUED {
+                self.enqueue(tag, check_at_us);
+            } else {
+                self.unread_from = Some(MARKS.0.to_vec());
+            }
+        }
+    }
+
+    fn enqueue(&mut self, tag: &[u8], check_at_us: u64) {
+        if self.queued.insert(tag.into()) {
+            self.queue.push_back((check_at_us, tag.into()));
+        }
+    }
+
+    /// Queues the tags of the next few marks that may not have been seen.
+    fn read_marks(&mut self, core: &Core, cx: &mut Context, tail: &Tail, warming: &mut Warming) {
+        let Some(from) = self.unread_from.as_ref().filter(|_| !self.is_behind()) else { return };
+        cx.store.allow_disk_reads(std::mem::take(&mut self.are_marks_warming));
+        let (marks, next) = marks_from(from, &tail.over(cx.store));
+        if let Err(Cold(id)) = warming.check(cx) {
+            cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Marks(from.clone()) }));
+            self.are_marks_warming = true;
+            return;
+        }
+        self.unread_from = next;
+        for mark in marks {
+            self.enqueue(&mark[MARKS.0.len()..], cx.now.mono_us + core.settings.hold_timeout_us);
         }
     }
 
@@ -65,6 +110,7 @@ impl TagCollector {
     ) {
         let mut checks = Vec::new();
         if is_tick {
+            self.read_marks(core, cx, tail, warming);
             checks.extend(self.warming.drain(..).map(|tag| (tag, true)));
             let due = std::iter::from_fn(|| {
                 self.queue.pop_front_if(|(at_us, _)| *at_us <= cx.now.mono_us)
@@ -75,19 +121,37 @@ impl TagCollector {
         let hurried = excess.min(CHECKS_IN_A_HURRY.saturating_sub(self.warming.len()));
         checks.extend(self.queue.drain(..hurried).map(|(_, tag)| (tag, false)));
         for (tag, may_read_disk) in checks {
-            self.queued.remove(&tag);
             cx.store.allow_disk_reads(may_read_disk);
             let home = home_of_empty_tag(&tag, &tail.over(cx.store));
             if let Err(Cold(id)) = warming.check(cx) {
                 cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Tag(tag.clone()) }));
                 self.warming.push(tag);
-            } else if home.is_some() {
-                let removal = homes.relocate(&tag, home, None, tail.open_index(core));
-                tail.log_effects(vec![removal]);
-                tail.close_by(core, cx.now, core.settings.batch_delay_us);
+                continue;
             }
+            self.queued.remove(&tag);
+            let removal = home.map(|_| homes.relocate(&tag, home, None, tail.open_index(core)));
+            tail.log_effects(removal.into_iter().chain([(mark(&tag), None)]).collect());
+            tail.close_by(core, cx.now, core.settings.batch_delay_us);
         }
     }
+}
+
+fn mark(tag: &[u8]) -> Cell {
+    [MARKS.0, tag].concat()
+}
+
+/// One tick's marks, and where to go on unless they were the last.
+pub fn marks_from(from: &[u8], cells: &dyn Cells) -> (Vec<Cell>, Option<Cell>) {
+    let (mut marks, mut next) = (Vec::new(), None);
+    cells.scan_resumably(from, MARKS.1, &mut |cell, value| {
+        if value.is_some() && marks.len() < MARKS_PER_TICK {
+            marks.push(cell.to_vec());
+        } else {
+            next = Some(cell.to_vec());
+        }
+        next.is_none()
+    });
+    (marks, next)
 }
 
 /// The tag's home, if it has that and nothing else. The search gives up among many deleted cells,
