@@ -48,8 +48,22 @@ That costs each member up to four dials a second. A new cluster with the same se
 created at that address while the old one runs.
 
 If the members are silent as well, the empty nodes and the tool see exactly what they see at a first
-start, so no rule can refuse the one and allow the other. First nodes that were moved by editing
-`nodes` leave no note either, and nobody dials their old addresses.
+start, so no rule can refuse the one and allow the other.
+
+Any input that allowed the first bootstrap can be presented again by machines and an operator that
+are rebuilt from the same files, so this holds for a permit too. Only a record outside all of them
+could tell, and that is what the operator's note is.
+
+## First nodes that have moved
+
+Nobody dialled the old addresses of first nodes that were moved by editing `nodes`, so empty machines
+there made a second cluster while the real one ran. The map keeps the first addresses. Once no first
+node is left at its own, each member now calls the deciding node's four times a second, and an empty
+node there with the same `nodes` refuses a bootstrap. The test is
+`empty_machines_at_the_addresses_that_a_cluster_has_left_start_no_second_one`.
+
+A cluster that has moved twice guards only its first addresses. A move leaves no note, since a
+config may know any peer by another address than the map does.
 
 ## What is still open
 

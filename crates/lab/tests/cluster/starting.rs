@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::{Command, Output, Stdio};
 
-use onetrip_lab::Fault;
-use onetrip_lab::process::{binary, spawn_tied};
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::process::{binary, spawn_tied, wait_for};
 use onetrip_lab::resp::Client;
+use onetrip_lab::{Fault, Node};
 
 use crate::harness::{TestCluster, eventually};
 
@@ -117,4 +118,50 @@ fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
     server.kill().and_then(|()| server.wait()).unwrap();
     let [(is_ok, set), (_, add)] = replies.map(Result::unwrap);
     assert!(is_ok && add.contains("lists no `nodes`"), "{set}, {add}");
+}
+
+#[test]
+fn empty_machines_at_the_addresses_that_a_cluster_has_left_start_no_second_one() {
+    let cluster = TestCluster::on("three-regions");
+    let nodes = cluster.cluster().unwrap().nodes;
+    let configs = Vec::from_iter(nodes.iter().map(|it| fs::read_to_string(&it.config).unwrap()));
+    let setting = |config: &str, key| {
+        config.parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
+    };
+    // The lab holds the nodes' ports, so the same ones on other loopback addresses are free.
+    let at = |host, address: &str| address.replace("127.0.0.1", host);
+    cluster.apply(Fault::kill(cluster.names()));
+    for (node, config) in nodes.iter().zip(&configs) {
+        let moved = nodes.iter().zip(&configs).fold(config.clone(), |moved, (peer, its)| {
+            let listen = setting(its, "peer_listen");
+            let new = at("127.0.0.2", &listen);
+            moved
+                .replace(&format!("{listen}\""), &format!("{new}\""))
+                .replace(&format!("{}\"", peer.peer), &format!("{new}\""))
+        });
+        fs::write(&node.config, moved).unwrap();
+    }
+    cluster.apply(Fault::start(cluster.names()));
+    assert!(cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]).is_ok());
+
+    let folder = tempfile::tempdir().unwrap();
+    let start_empty = |(node, config): (&Node, &String)| {
+        let mut config: toml::Table = config.parse().unwrap();
+        config["data_dir"] = folder.path().join(&node.name).to_str().unwrap().into();
+        config["resp_listen"] = at("127.0.0.3", &node.resp).into();
+        config["http_listen"] = at("127.0.0.3", &node.http).into();
+        let path = folder.path().join(format!("{}.toml", node.name));
+        fs::write(&path, config.to_string()).unwrap();
+        let mut command = Command::new(binary("onetrip").unwrap());
+        command.args(["serve", "--config"]).arg(path).stderr(Stdio::null());
+        spawn_tied(command).unwrap()
+    };
+    let ask =
+        |words: &[&str]| Client::connect(&at("127.0.0.3", &nodes[0].resp)).ok()?.call(words).ok();
+    let mut empty = Vec::from_iter(nodes.iter().zip(&configs).map(start_empty));
+    let has_heard = || ask(&["GET", "gold"]).filter(|it| it.to_string().contains("have moved"));
+    let heard = wait_for(PATIENCE, || Ok(has_heard())).unwrap();
+    let reply = ask(&["ONETRIP", "BOOTSTRAP"]);
+    empty.iter_mut().for_each(|node| _ = (node.kill(), node.wait()));
+    assert!(heard.is_some() && reply.as_ref().is_some_and(|it| it.is_error("ERR")), "{reply:?}");
 }

@@ -30,6 +30,8 @@ pub enum NodeCall {
     Map,
     ReadPage(ReadPage),
     ReadFeed(PageRequest),
+    /// The cluster whose config has this hash lives on, though its first nodes have moved away.
+    Moved(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
+use onetrip_protocol::codec;
 use onetrip_protocol::ids::Now;
 use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample};
 use onetrip_storage::StorageError;
@@ -17,12 +18,15 @@ use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
-use crate::node::{Event, NodeMessage, NodeState, Server, clock_problem};
+use crate::node::{Event, NodeCall, NodeMessage, NodeState, Server, clock_problem};
 use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
 const TICK: Duration = Duration::from_millis(20);
 const HOLDINGS_EVERY: Duration = Duration::from_micros(Sample::EVERY_US);
+/// Well within the time for which an empty node listens before it takes part in a bootstrap.
+const CALL_EVERY: Duration = Duration::from_millis(250);
+const CALL_WITHIN: Duration = Duration::from_secs(3);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Driver {
@@ -42,6 +46,7 @@ impl Driver {
         self.publish();
         self.act();
         let (mut next_tick, mut next_holdings) = (Instant::now(), Instant::now());
+        let mut next_call = Instant::now();
         let mut next_complaint = Instant::now() + COMPLAIN_EVERY;
         let mut has_copies_to_prune =
             self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
@@ -67,6 +72,10 @@ impl Driver {
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);
                     has_copies_to_prune = has_copies_to_prune && !self.prune_if_caught_up();
                 }
+                if now >= next_call {
+                    next_call = now + CALL_EVERY;
+                    self.call_abandoned_address();
+                }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
                     if self.node.phase() == Phase::Running {
@@ -87,6 +96,15 @@ impl Driver {
             }
             self.act();
         }
+    }
+
+    fn call_abandoned_address(&self) {
+        let Some((address, config_hash)) = self.node.abandoned_address() else { return };
+        let (dialer, address) = (self.server.endpoint.dialer(), address.to_owned());
+        let request = codec::encode(&NodeCall::Moved(config_hash));
+        self.server.endpoint.pool().spawn(async move {
+            _ = tokio::time::timeout(CALL_WITHIN, dialer.call(&address, &request)).await;
+        });
     }
 
     fn micros(&self, time: Instant) -> u64 {
@@ -113,6 +131,7 @@ impl Driver {
             }
             Event::Connected(peer) => self.node.handle_connected(now_us, peer, &mut self.actions),
             Event::OtherCluster(peer) => self.node.handle_stranger(peer, &mut self.actions),
+            Event::MovedCluster(config_hash) => self.node.handle_moved_cluster(config_hash),
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
             Event::Bootstrap(answer) => _ = answer.try_send(self.node.request_bootstrap(now_us)),
             Event::TrustDisk { date_ms, answer } => {

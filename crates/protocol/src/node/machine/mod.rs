@@ -46,6 +46,8 @@ pub struct Node {
     has_note: bool,
     /// When it began to leave.
     left_us: Option<u64>,
+    /// A cluster with this configuration has said that its first nodes have left their addresses.
+    has_heard_of_move: bool,
     /// Until then, the operator's request for a new cluster stands.
     bootstrap_until_us: u64,
     lsn: u64,
@@ -104,6 +106,7 @@ impl Node {
             is_disk_trusted: false,
             is_trust_put_off: false,
             left_us: None,
+            has_heard_of_move: false,
             bootstrap_until_us: 0,
             lsn,
             own_health: NodeHealth::default(),

@@ -36,6 +36,23 @@ impl Node {
         Bootstrap::Waiting(self.obstacle_to_bootstrap().unwrap_or("the nodes are agreeing".into()))
     }
 
+    /// A member of a cluster whose first nodes have all moved has called at this node's address.
+    pub fn handle_moved_cluster(&mut self, config_hash: u64) {
+        self.has_heard_of_move |= config_hash == self.config_hash;
+    }
+
+    /// The first address of the bootstrap node that decides, with what to tell it, if no bootstrap
+    /// node is left at its first address and some have moved. Machines that came back empty at
+    /// those addresses would hear of this cluster in no other way.
+    pub fn abandoned_address(&self) -> Option<(&str, u64)> {
+        let (map, listed) = (self.map()?, &self.settings.bootstrap_config.bootstrap_nodes);
+        let has_moved =
+            |id: NodeId| map.nodes[usize::from(id)].address != listed[usize::from(id)].address;
+        let ids = || listed.iter().map(|node| node.id).take(map.nodes.len());
+        (ids().any(has_moved) && ids().all(|id| has_moved(id) || self.is_removed(id)))
+            .then(|| (&*map.nodes[usize::from(BootstrapConfig::FIRST)].address, self.config_hash))
+    }
+
     /// Why the node or some of its replicas take no part yet, for the operator.
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
@@ -71,6 +88,12 @@ impl Node {
                  `shards` and `[[nodes]]` agree; it is known to: {}",
                 members.unwrap_or("a node that was added to it".into())
             ))
+        } else if self.has_heard_of_move {
+            Some(
+                "there is a cluster, whose nodes have moved to other addresses than those in \
+                 this config's `nodes`"
+                    .into(),
+            )
         } else if let Some(note) = &self.settings.grown_note {
             Some(format!(
                 "{note} says that this node's cluster gained other nodes, and it may live on in \
@@ -133,6 +156,7 @@ impl Node {
         self.phase == Phase::Unformed
             && now_us >= self.started_us + self.settings.listen_us
             && self.settings.grown_note.is_none()
+            && !self.has_heard_of_move
             && !(self.settings.has_lost_data || self.has_heard_of_cluster(now_us))
     }
 
