@@ -22,6 +22,7 @@ pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply
         _ => return Err(Reply::error("ERR syntax error")),
     };
     let shards = shared.client.map().shards();
+    check_all_serve(&shared, shards).await?;
     let asked: Vec<_> =
         (0..shards).map(|shard| shared.client.submit(Flush::command(shard, shards))).collect();
     let mut failures = Vec::new();
@@ -44,6 +45,17 @@ pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply
         wait_for_deletions(&shared, (0..shards).collect()).await;
     }
     Ok(Reply::OK)
+}
+
+/// A restore lets users into one shard after another, and a flush must not take only those.
+async fn check_all_serve(shared: &Shared, shards: u16) -> Result<(), Reply> {
+    let ask = |shard| shared.client.submit_to_shard(shard, Flush::progress_command());
+    for answer in (0..shards).map(ask).collect::<Vec<_>>() {
+        if let error @ Reply::Error(_) = reply_of(answer.await) {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 /// A shard that fails to answer is not waited for. Its flush has taken effect, and its next leader

@@ -119,3 +119,21 @@ fn a_flush_removes_just_what_came_before_it_though_trades_go_on_and_the_leaders_
     cluster.apply(Fault::start([&dead]));
     cluster.assert_settles();
 }
+
+#[test]
+fn a_flush_changes_nothing_while_some_shard_does_not_serve() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        nodes_per_region: Some(2),
+        ..options
+    });
+    let [first, second] = &cluster.names()[..] else { panic!("there are two nodes") };
+    for key in 0..20 {
+        assert!(cluster.insist(first, &["SET", &key.to_string(), "1"]).is_ok());
+    }
+    cluster.apply(Fault::kill([second]));
+    let reply = cluster.client(first).call(&["FLUSHDB"]).unwrap();
+    assert!(reply.is_error("TRYAGAIN"), "{reply}");
+    cluster.apply(Fault::start([second]));
+    assert_eq!(cluster.insist(first, &["DBSIZE"]).int(), Some(20));
+}
