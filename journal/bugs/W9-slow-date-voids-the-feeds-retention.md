@@ -15,8 +15,8 @@ agreed.
 Nodes tell each other, and their disks, only how long is left, and count it by their monotonic
 clocks. A restart begins the saved time again.
 
-The review also saw a restart trim the retention by 2 to 7%. That is not changed: after a restart
-the sizes of the entries are estimated, which matters when the log is at `feed_log_mb`.
+The review also saw a restart trim the retention by 2 to 7%. That is
+[W252](W252-restart-trims-the-feeds-retention.md).
 
 ## The test
 

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::ids::{Index, Regions, majority};
+use onetrip_protocol::ids::{Index, Regions, ShardId, majority};
 use onetrip_protocol::node::Phase;
 use onetrip_storage::{Disk, Holds};
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ use crate::config::RetentionSettings;
 use crate::node::{Answer, NodeMessage, Question, Server, ask_all};
 
 const SAVED_AS: &str = "feed-in-use-for-ms";
+const BYTES_SAVED_AS: &str = "feed-kept-bytes";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 /// The feed counts as in use for one part in this many longer than it must, so that the nodes need
@@ -95,10 +96,11 @@ impl Retention {
             assured_until: Instant::now().into(),
             reach_ms: 0.into(),
         });
-        let saved = server.disk.get(SAVED_AS).and_then(|saved| saved.try_into().ok());
+        let saved = |name| Some(u64::from_le_bytes(server.disk.get(name)?.try_into().ok()?));
         // Nothing that can be trusted says how much of that time has passed, so none has.
-        let left = Duration::from_millis(saved.map_or(0, u64::from_le_bytes));
-        let timeline = (!left.is_zero()).then(|| Timeline::of_log(&server.disk));
+        let left = Duration::from_millis(saved(SAVED_AS).unwrap_or(0));
+        let timeline =
+            (!left.is_zero()).then(|| Timeline::of_log(&server.disk, saved(BYTES_SAVED_AS)));
         hold_log(&server, timeline.as_ref());
         let saved = Instant::now() + left;
         server.shards.feed_use().confirm(saved);
@@ -112,6 +114,7 @@ impl Retention {
         let feed_use = server.shards.feed_use();
         let (mut until, mut announced) = (saved, Instant::now());
         let mut is_saved_as_in_use = timeline.is_some();
+        let mut saved_bytes = 0;
         loop {
             until = feed_use.wait_for_extension(until, LOOK_EVERY);
             // A write to the log would make a disk that is empty or old look less so.
@@ -121,7 +124,7 @@ impl Retention {
             let left = until.saturating_duration_since(Instant::now());
             let is_in_use = !left.is_zero();
             if is_in_use && server.disk.has_room_beside_store() {
-                let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk));
+                let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk, None));
                 timeline.add(timeline.sample(server), self.settings);
             } else {
                 timeline = None;
@@ -130,6 +133,12 @@ impl Retention {
             let reach = timeline.as_ref().map_or(Duration::ZERO, |it| it.samples[0].at.elapsed());
             self.reach_ms.store(reach.as_millis() as u64, Relaxed);
 
+            if let Some(bytes) = timeline.as_ref().map(Timeline::bytes)
+                && bytes.abs_diff(saved_bytes) > self.settings.bytes / u64::from(STEPS)
+                && server.disk.put(BYTES_SAVED_AS, &bytes.to_le_bytes()).is_ok()
+            {
+                saved_bytes = bytes;
+            }
             // The log takes its changes in order, so the holds are in force once this is saved. A
             // failure has raised the disk's alarm.
             if (until > saved || is_saved_as_in_use != is_in_use)
@@ -182,10 +191,20 @@ struct Timeline {
 impl Timeline {
     /// Begins with all that the log has, since a node may hear of a cursor well after it was given
     /// out. The ages and sizes of those entries are not known. They are taken to be new, and alike
-    /// in size.
-    fn of_log(disk: &Disk) -> Timeline {
-        let (spans, initial_bytes, at) = (disk.log_spans(), disk.stats().log_bytes, Instant::now());
-        let appended_bytes = disk.appended_log_bytes();
+    /// in size. The log's files hold more than its entries, so their size is used only for want of
+    /// `kept_bytes`, which is what was kept before a restart.
+    fn of_log(disk: &Disk, kept_bytes: Option<u64>) -> Timeline {
+        let (file_bytes, appended_bytes) = (disk.stats().log_bytes, disk.appended_log_bytes());
+        Timeline::of_spans(&disk.log_spans(), file_bytes, kept_bytes, appended_bytes)
+    }
+
+    fn of_spans(
+        spans: &[(ShardId, (Index, Index))],
+        file_bytes: u64,
+        kept_bytes: Option<u64>,
+        appended_bytes: u64,
+    ) -> Timeline {
+        let (initial_bytes, at) = (file_bytes.min(kept_bytes.unwrap_or(u64::MAX)), Instant::now());
         let sample = |step| {
             let part = |whole: u64| whole * u64::from(step) / u64::from(STEPS);
             let reached = |&(shard, (first, last)): &(_, (Index, Index))| {
@@ -195,6 +214,11 @@ impl Timeline {
             Sample { at, bytes, committed: spans.iter().map(reached).collect() }
         };
         Timeline { samples: (0..STEPS).map(sample).collect(), initial_bytes }
+    }
+
+    /// What the log grew by from the oldest sample to the newest.
+    fn bytes(&self) -> u64 {
+        self.samples.back().expect("one always stays").bytes - self.samples[0].bytes
     }
 
     fn sample(&self, server: &Server) -> Sample {
@@ -246,6 +270,16 @@ mod tests {
         (1..=86_400).for_each(|second| timeline.add(sample(second), settings));
         assert!(timeline.samples.len() <= 2 * STEPS as usize);
         86_400 - (timeline.samples[0].at - began).as_secs()
+    }
+
+    #[test]
+    fn a_restart_gives_up_nothing_that_was_kept_though_the_files_hold_more() {
+        let settings = RetentionSettings { time: Duration::from_secs(3600), bytes: 100 << 20 };
+        let mut timeline = Timeline::of_spans(&[(0, (1, 1_000))], 130 << 20, Some(99 << 20), 0);
+        let (bytes, committed) = (timeline.initial_bytes, [(0, 1_000)].into());
+        timeline.add(Sample { at: Instant::now(), bytes, committed }, settings);
+        assert_eq!(timeline.samples[0].committed[&0], 0);
+        assert!((98 << 20..=99 << 20).contains(&timeline.bytes()));
     }
 
     #[test]
