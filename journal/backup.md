@@ -49,4 +49,4 @@ leaders in us-east and us-west, the reference workload at 10,000 writes/s, singl
 `a_backup_taken_during_trades_restores_with_gold_and_items_conserved` fails, with an item doubled,
 if restore skips the write-back. We do not expect it to notice a missing pause: with even delays,
 the order to log it reaches the far leader no later than any effect of the near one can. Only a
-delayed order would show it, so the pause has a test of its own in `shards/tests.rs`.
+delayed order would show it, so the pause has a test of its own in `shards/tests/`.

@@ -93,7 +93,7 @@ pub struct SyncedSave {
 pub enum Done {
     ApplyBatch(CellsId, Progress),
     Warmed(WarmId),
-    SnapshotSent { to: ReplicaId, ok: bool },
+    SnapshotSent { to: ReplicaId, number: u64, ok: bool },
     SnapshotStaged(Box<StagedSnapshot>),
 }
 

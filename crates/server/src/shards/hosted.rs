@@ -193,8 +193,10 @@ impl HostedReplica {
                 self.step(step, |replica, _| replica.handle_durable(index, has_room));
             }
             Done::Warmed(id) => self.step(step, |replica, cx| replica.handle_warmed(cx, id)),
-            Done::SnapshotSent { to, ok } => {
-                self.step(step, |replica, cx| replica.handle_snapshot_sent(cx, to, ok))
+            Done::SnapshotSent { to, number, ok } => {
+                if self.transfers.end(to, number) {
+                    self.step(step, |replica, cx| replica.handle_snapshot_sent(cx, to, ok))
+                }
             }
             Done::SnapshotStaged(snapshot) => {
                 let StagedSnapshot { from, term, state, tokens, cells, backfill, handled } =
@@ -282,6 +284,7 @@ impl HostedReplica {
                 host.endpoint.pool().spawn(snapshot::send(
                     host.clone(),
                     offer,
+                    self.transfers.begin(to),
                     cells,
                     self.transfers.clone(),
                 ));

@@ -33,8 +33,15 @@ use super::transfers::{Offer, Transfers};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
-pub async fn send(host: Arc<Host>, offer: Offer, cells: CellsId, transfers: Arc<Transfers>) {
-    let outcome = try_send(&host, offer, cells, &transfers).await;
+/// `number` is from [`Transfers::begin`].
+pub async fn send(
+    host: Arc<Host>,
+    offer: Offer,
+    number: u64,
+    cells: CellsId,
+    transfers: Arc<Transfers>,
+) {
+    let outcome = try_send(&host, offer, number, cells, &transfers).await;
     match &outcome {
         Ok(bytes) => tracing::info!(shard = offer.shard, to = ?offer.to, bytes, "sent a snapshot"),
         Err(error) => {
@@ -46,17 +53,18 @@ pub async fn send(host: Arc<Host>, offer: Offer, cells: CellsId, transfers: Arc<
             sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
-    let what = Done::SnapshotSent { to: offer.to, ok: outcome.is_ok() };
+    let what = Done::SnapshotSent { to: offer.to, number, ok: outcome.is_ok() };
     host.inbox(offer.shard).tell(Event::Done { shard: offer.shard, id: offer.from, what });
 }
 
 async fn try_send(
     host: &Host,
     offer: Offer,
+    number: u64,
     cells: CellsId,
     transfers: &Transfers,
 ) -> Result<usize> {
-    let _permit = host.snapshots.sends.acquire().await?;
+    let _permit = host.snapshots.sends_to(offer.to.node()).acquire_owned().await?;
     let mut stream = host.endpoint.open_stream(offer.to.node()).await?;
     stream.send(&codec::encode(&offer)).await?;
 
@@ -70,6 +78,7 @@ async fn try_send(
     let mut sent_bytes = 0;
     loop {
         ensure!(transfers.leads_in(offer.term), "this replica no longer leads");
+        ensure!(transfers.is_newest(offer.to, number), "a later one has taken its place");
         let chunk;
         (chunk, reader) = spawn_blocking(move || (reader.next_chunk(), reader)).await?;
         let Some(chunk) = chunk?.filter(|chunk| chunk.cells > 0) else { break };

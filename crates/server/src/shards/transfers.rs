@@ -1,17 +1,18 @@
 //! The snapshot transfers that are under way, and their limits. [`super::snapshot`] carries them
 //! out.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
-use onetrip_protocol::ids::{ReplicaId, ShardId, Term};
+use onetrip_protocol::ids::{NodeId, ReplicaId, ShardId, Term};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-/// Enough to hide the round trips of many small transfers.
+/// Enough to hide the round trips of many small transfers. It is for each receiving node, since one
+/// that has stopped reading keeps its places until its streams time out.
 const SENDS_AT_ONCE: usize = 8;
 
 const RECEIVES_AT_ONCE: usize = 32;
@@ -29,6 +30,9 @@ pub struct Offer {
 pub struct Transfers {
     /// The term in which it leads, if it does.
     leading_term: Mutex<Option<Term>>,
+    /// By receiver: the number of the last transfer that was begun, until it ends.
+    newest: Mutex<HashMap<ReplicaId, u64>>,
+    begun: AtomicU64,
     pub received_bytes: AtomicU64,
 }
 
@@ -40,11 +44,28 @@ impl Transfers {
     pub fn leads_in(&self, term: Term) -> bool {
         *self.leading_term.lock() == Some(term)
     }
+
+    /// Numbers a new transfer, which takes the place of any earlier one to that replica.
+    pub fn begin(&self, to: ReplicaId) -> u64 {
+        let number = self.begun.fetch_add(1, Relaxed);
+        self.newest.lock().insert(to, number);
+        number
+    }
+
+    pub fn is_newest(&self, to: ReplicaId, number: u64) -> bool {
+        self.newest.lock().get(&to) == Some(&number)
+    }
+
+    /// False if a later transfer has taken its place. Raft must not hear of its end then, or it
+    /// would take that for the later one's, and begin yet another beside it.
+    pub fn end(&self, to: ReplicaId, number: u64) -> bool {
+        self.is_newest(to, number) && self.newest.lock().remove(&to).is_some()
+    }
 }
 
 pub struct Snapshots {
     replicas: Mutex<HashMap<ShardId, (ReplicaId, Weak<Transfers>)>>,
-    pub sends: Semaphore,
+    sends: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     pub receives: Semaphore,
 }
 
@@ -52,9 +73,17 @@ impl Snapshots {
     pub fn new() -> Snapshots {
         Snapshots {
             replicas: Mutex::default(),
-            sends: Semaphore::new(SENDS_AT_ONCE),
+            sends: Mutex::default(),
             receives: Semaphore::new(RECEIVES_AT_ONCE),
         }
+    }
+
+    pub fn sends_to(&self, node: NodeId) -> Arc<Semaphore> {
+        self.sends
+            .lock()
+            .entry(node)
+            .or_insert_with(|| Semaphore::new(SENDS_AT_ONCE).into())
+            .clone()
     }
 
     /// Snapshots for this replica are accepted for as long as the result lives.

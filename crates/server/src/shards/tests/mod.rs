@@ -1,6 +1,8 @@
 //! One shard on one node or three, with real disks and real threads, and a client that speaks in
 //! raw frames.
 
+mod snapshots;
+
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Instant;
@@ -108,15 +110,19 @@ fn start_three(dir: &Path) -> [Arc<Shards>; 3] {
         std::fs::create_dir(&dir).unwrap();
         start_node(&dir, node, 3)
     });
+    connect(&nodes, |shards| Arc::new(Peers(shards)));
+    nodes
+}
+
+fn connect(nodes: &[Arc<Shards>], mut handler: impl FnMut(Arc<Shards>) -> Arc<dyn Handler>) {
     let listen = |(node, shards): (NodeId, &Arc<Shards>)| {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        shards.host.endpoint.serve(listener, Arc::new(Peers(shards.clone()))).unwrap();
+        shards.host.endpoint.serve(listener, handler(shards.clone())).unwrap();
         Peer { node, region: node as Region, address, shares_shards: true }
     };
-    let peers: Vec<_> = (0..).zip(&nodes).map(listen).collect();
+    let peers: Vec<_> = (0..).zip(nodes).map(listen).collect();
     nodes.iter().for_each(|shards| shards.host.endpoint.set_peers(&peers));
-    nodes
 }
 
 fn serves(shards: &Shards) -> bool {
