@@ -199,7 +199,9 @@ impl Connection {
         })?;
         let why = match kind {
             b'+' | b':' | b'$' | b'*' => return Ok(text),
-            b'-' if text.starts_with(b"TRYAGAIN") => bail!("{}", String::from_utf8_lossy(&text)),
+            b'-' if text.starts_with(b"TRYAGAIN") || text.starts_with(b"UNKNOWN") => {
+                bail!("{}", String::from_utf8_lossy(&text))
+            }
             b'-' if text.starts_with(b"NOAUTH") => {
                 format!("{} wants a password; pass --user and --password-file", self.address)
             }

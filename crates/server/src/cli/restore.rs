@@ -230,11 +230,44 @@ fn keep_trying_unless<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
+    use std::io::{self, Read, Write};
+    use std::net::TcpListener;
 
+    use clap::Parser;
     use onetrip_commands::{Key, header_cell};
+    use onetrip_protocol::codec;
 
     use super::*;
     use crate::backup::file::Writer;
+
+    #[derive(Parser)]
+    struct Program {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    #[test]
+    fn a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("backup");
+        let summary =
+            Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1], histories: vec![0] };
+        Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let at = listener.local_addr().unwrap().to_string();
+        let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
+        let begun = codec::encode(&Begun::Finish { restore: 1 });
+        let answers = [b"-UNKNOWN no confirmation\r\n".to_vec(), bulk(&begun), bulk(b"")];
+        std::thread::spawn(move || {
+            let asking =
+                listener.incoming().flatten().filter(|mut it| it.read_exact(&mut [0]).is_ok());
+            for (answer, mut connection) in answers.into_iter().zip(asking) {
+                connection.write_all(&answer).unwrap();
+                _ = io::copy(&mut connection, &mut io::sink());
+            }
+        });
+        run(Program::parse_from(["", "--at", &at, "--from", path.to_str().unwrap()]).args).unwrap();
+    }
 
     #[test]
     fn no_cell_is_restored_from_a_backup_that_has_taken_the_files_place() {

@@ -33,6 +33,9 @@ use crate::shards::chunks;
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 const NO_ANSWER: &str = "a shard does not answer, and users may be kept out until you try again";
 const HAS_KEYS: &str = "this cluster already has keys; nothing was changed. Restore into a new one";
+/// A node finishes a restore even if the tool that asked for that has died.
+const IS_RESTORED: &str = "this cluster already has keys, and the last restore into it ran to its \
+                           end; nothing was changed. Restore any other backup into a new one";
 
 /// What the operator's tool is to do next.
 #[derive(Serialize, Deserialize)]
@@ -106,9 +109,9 @@ impl<R: Runner> Gates<'_, R> {
             _ => match self.decide(&states, attempt, file).await {
                 Ok(true) => attempt,
                 undecided => {
-                    let abandoned = self.abandon(states[0], attempt).await;
-                    undecided?;
-                    return abandoned.map(|()| Begun::NotYet);
+                    // Its failure comes first, since it may leave users kept out.
+                    self.abandon(states[0], attempt).await?;
+                    return undecided.map(|_| Begun::NotYet);
                 }
             },
         };
@@ -189,6 +192,9 @@ impl<R: Runner> Gates<'_, R> {
                     Contents::Empty => {}
                     Contents::EmptySoFar(next) => places.push((shard, next)),
                     Contents::Unsettled => are_settled = false,
+                    Contents::Keys if matches!(found.state, GateState::Done { .. }) => {
+                        bail!(IS_RESTORED)
+                    }
                     Contents::Keys => bail!(HAS_KEYS),
                 }
             }

@@ -132,3 +132,32 @@ async fn one_of_two_restores_at_once_goes_ahead() {
         assert!(both.iter().any(|begun| matches!(begun, Ok(Begun::Write { .. }))), "{seed}");
     }
 }
+
+#[tokio::test]
+async fn a_restore_that_says_that_nothing_was_changed_has_left_no_gate_shut() {
+    for seed in 0..2_000 {
+        let user = Command::parse(&["SET", &format!("key{seed}"), "1"], Moment::default()).unwrap();
+        let cluster = Cluster::new(seed, 0.05);
+        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let write = async {
+            for _ in 0..seed % 100 {
+                tokio::task::yield_now().await;
+            }
+            cluster.borrow_mut().run(&user)
+        };
+        if tokio::join!(gates.begin(7, 1), write).0.is_err_and(|why| why.to_string() == HAS_KEYS) {
+            let states = cluster.borrow().states();
+            assert!(!states.iter().any(|state| state.is_shut()), "{seed}: {states:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_restore_that_ran_to_its_end_says_so() {
+    let cluster = Cluster::new(0, 0.0);
+    let gates = Gates { runner: &cluster, shards: SHARDS };
+    let open = |shard| gates.gate(shard).change(GateState::Unused, GateState::Done { restore: 1 });
+    gates.run_all_ok((0..SHARDS).map(open).collect()).await.unwrap();
+    cluster.borrow_mut().run(&Command::parse(&["SET", "key", "1"], Moment::default()).unwrap());
+    assert_eq!(gates.begin(7, 2).await.err().unwrap().to_string(), IS_RESTORED);
+}
