@@ -24,3 +24,5 @@ mod http;
 mod node;
 mod serve;
 mod shards;
+#[cfg(test)]
+mod syncs;

@@ -79,6 +79,7 @@ impl DataFolder {
                 .collect(),
         };
         let folder = DataFolder { path, identity, handle };
+        folder.sync_aside().with_context(|| format!("cannot sync {SET_ASIDE}/ in {folder}"))?;
         if folder.next_aside().try_exists().with_context(|| format!("cannot examine {folder}"))? {
             folder
                 .move_aside()
@@ -223,6 +224,15 @@ impl DataFolder {
         self.path.join(SET_ASIDE).join("next")
     }
 
+    /// A process may have been killed just after it renamed `next`. If a power cut brought that
+    /// name back, the new contents would be moved in on top of the old.
+    fn sync_aside(&self) -> io::Result<()> {
+        match sync_dir(&self.path.join(SET_ASIDE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome.and_then(|()| self.handle.sync_all()),
+        }
+    }
+
     fn move_aside(&self) -> io::Result<()> {
         let next = self.next_aside();
         for name in self.contents()? {
@@ -271,4 +281,19 @@ fn create_synced(path: &Path) -> io::Result<()> {
 
 fn sync_dir(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_syncs_what_a_killed_process_had_set_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        let data_dir = dir.path().canonicalize().unwrap();
+        fs::create_dir_all(data_dir.join(SET_ASIDE).join("1")).unwrap();
+        let config = Config::parse(&format!("name = 'a'\ndata_dir = {data_dir:?}")).unwrap();
+        let synced = crate::syncs::made_by(|| drop(DataFolder::open(&config).unwrap()));
+        assert!(synced.contains(&data_dir.join(SET_ASIDE)), "{synced:?}");
+    }
 }

@@ -220,11 +220,10 @@ fn save(path: &Path, cursor: &Cursor) -> Result<()> {
         let mut file = File::create(&partial)?;
         file.write_all(format!("{cursor}\n").as_bytes())?;
         file.sync_data()?;
-        let is_first = !path.exists();
         fs::rename(&partial, path)?;
         // An older cursor that came back after a power loss would only repeat changes, but none
-        // would skip them.
-        if is_first { File::open(folder_of(path))?.sync_all() } else { Ok(()) }
+        // would skip them. And whoever made the file may not have synced its name.
+        File::open(folder_of(path))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -240,5 +239,20 @@ fn stop_on_signals() {
     for signal in [libc::SIGINT, libc::SIGTERM] {
         // SAFETY: the handler only stores to an atomic and restores the default.
         unsafe { libc::signal(signal, note as extern "C" fn(libc::c_int) as libc::sighandler_t) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saving_a_cursor_syncs_its_name_though_the_file_was_there_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("cursor");
+        fs::write(&path, "").unwrap();
+        let cursor = Cursor::new(1, vec![crate::feed::Place { index: 1, history: 1 }]);
+        let synced = crate::syncs::made_by(|| save(&path, &cursor).unwrap());
+        assert_eq!(synced, [dir.path().canonicalize().unwrap()]);
     }
 }
