@@ -1,24 +1,45 @@
-# W201: a pipelined block saw a key alive, and a later one gone (open)
+# W201: a pipelined block saw a key alive, and a later one gone
 
 ## How it showed
 
-One of 15,000 schedules failed `Serializable`: 7007529, with `--hostile --flushes`. One block across
-shards gave a key 53 ms to live. A later block of the same pipeline found that key alive, and found
-another gone whose deadline was 21 ms later. This is a sibling of W1, and the judge that W1 made
-stricter found it.
+One of 15,000 schedules failed `Serializable`: 7007529, with `--hostile --flushes`, at f25aecf. One
+block across shards gave a key 53 ms to live. A later block of the same pipeline found that key
+alive, and found another gone whose deadline was 21 ms later. This is a sibling of W1.
 
 ## The cause
 
-The blocks were answered at the same instant, after both deadlines. We infer that they ran as one
-batch, whose keys are checked for expiry only before its first request. A deadline that one request
-sets is then not held against the next.
+The blocks ran as one batch. Its keys were expired by the leader's date, but a deadline that one
+request left was held against the next only by the time in the decision. In that schedule the
+decision was sent at 845 ms and ran at 894, and the two deadlines were 863 and 884.
+
+Three siblings judged two keys by different times too.
+
+- A block or script that set a date, as with `PEXPIREAT`, compared it with the time in the request.
+  It could then find that key beside one that the leader had expired.
+- A replay could expire a key by the time in its request, and the session's next replay could go by
+  an earlier time.
+- An expiry before a new leader's barrier never had its date logged, so a replay in the next term
+  could go by an earlier one.
 
 ## The fix
 
-None has been tried yet. A batch could end at a request that leaves a key overdue. That depends on
-the deciding leader's date, so such a decision must take the ordered path.
+A batch now ends by the leader's date, and a date that a block or script sets is compared with it
+too. Whenever that makes a difference, the request takes the ordered path and is never replayed
+(`crates/commands/src/date.rs`). A write that finds a key overdue in its replay cannot have
+completed, so it is left for its client to send again. The date of an early expiry is logged with
+the barrier.
+
+A span, as in `SET k v PX 50`, may also run out on the way. The rest of that same block or script
+still finds the key, as it would in Redis. No later request does.
 
 ## The test
 
-`known-issues/W201-pipelined-blocks-see-a-key-past-its-time.py` replays that schedule, and is
-expected to fail. Two attempts to show it on real processes did not.
+The scenarios `batch_holds_a_deadline_against_its_later_blocks`, `dated_write_is_not_fast` and
+`replay_is_not_dated_before_an_early_expiry`, with the breaks `DatedByRequest`, `DatedWriteIsFast`
+and `EarlyExpiryIsUndated`; `crates/commands/tests/dates.rs`; and
+`a_replay_does_not_expire_a_key_ahead_of_one_that_is_dated_earlier`.
+
+## The cost
+
+Only a request that meets such a deadline pays: it takes the ordered path, the rest of its batch
+takes another attempt, or it is sent again after a failover. No format changes.

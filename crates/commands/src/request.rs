@@ -62,6 +62,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
             return Ok(Reply::NilArray);
         }
     }
+    scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
     let mut reply_bytes = 0;
     let mut run_call = |call: &Call| {
         let answer = match call {

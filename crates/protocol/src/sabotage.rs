@@ -173,6 +173,13 @@ breaks! {
     ReplayBeforeLastExpiry,
     /// A write may be fast though it found a key alive that has expired by its client's clock.
     KeptKeyIsFast,
+    /// The date of an expiry before the barrier is never logged, so a replay may go by an earlier.
+    EarlyExpiryIsUndated,
+    /// Deadlines that a request sets are judged by the time in it, though its keys have expired by
+    /// the leader's date.
+    DatedByRequest,
+    /// A write may be fast though the leader's date has shaped its outcome.
+    DatedWriteIsFast,
     /// A host goes by its own wall clock, whatever the majority's say.
     OwnDateIsTrusted,
     /// A leader runs requests while it does not know the date.

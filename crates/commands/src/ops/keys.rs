@@ -47,13 +47,14 @@ pub fn expire(mut call: Call) -> Answer {
     if gt && lt {
         return Err(Reply::error("ERR GT and LT options at the same time are not compatible"));
     }
-    let at_ms = call.resolve(text::integer(call.args[0])?, clock_of(call.spec.verb))?;
+    let clock = clock_of(call.spec.verb);
+    let at_ms = call.resolve(text::integer(call.args[0])?, clock)?;
     let refused = match call.slot.expire_at_ms() {
         None => !call.slot.exists() || xx || gt,
         Some(current) => nx || gt && at_ms <= current as i64 || lt && at_ms >= current as i64,
     };
     if !refused {
-        call.expire_at(at_ms)?;
+        call.expire_at((at_ms, clock))?;
     }
     Ok(Reply::Int((!refused).into()))
 }

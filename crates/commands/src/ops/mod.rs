@@ -16,6 +16,7 @@ mod strings;
 
 pub use self::collections::algebra::destinations;
 use self::collections::{algebra, sets, sorted};
+use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
@@ -30,6 +31,9 @@ pub struct Scope<'s, 'a> {
     pub slots: &'s mut [Slot<'a>],
     pub meter: &'s Meter,
     pub moment: Moment,
+    date: &'s Date,
+    /// The request is one command, so nothing in it can look at what that command has left.
+    pub is_one_command: bool,
     /// What TIME answers: the request's own time, unless one that overtook it on one of its keys
     /// was told a later one. That is kept with the key, so a replay and another shard's decision
     /// agree.
@@ -45,19 +49,26 @@ struct Call<'s, 'a> {
     args: &'s [&'s [u8]],
     meter: &'s Meter,
     now_ms: u64,
+    /// The leader's date, if the request may go on to look at the key.
+    date: Option<&'s Date>,
     /// For a command that [draws](Spec::draws). Each of a request's has another.
     seed: u64,
 }
 
 impl<'s, 'a> Scope<'s, 'a> {
-    pub fn new(slots: &'s mut [Slot<'a>], meter: &'s Meter, moment: Moment) -> Scope<'s, 'a> {
+    pub fn new(
+        slots: &'s mut [Slot<'a>],
+        meter: &'s Meter,
+        moment: Moment,
+        date: &'s Date,
+    ) -> Scope<'s, 'a> {
         /// No request is overtaken by more. A time further ahead came from a wrong date.
         const MAX_OVERTAKEN_MS: u64 = 600_000;
         let latest_ms = moment.now_ms.saturating_add(MAX_OVERTAKEN_MS);
         // Read now, since the request may delete a key before it asks.
         let told_ms = slots.iter().map(|slot| slot.header.told_time_ms);
         let time_ms = told_ms.filter(|&ms| ms <= latest_ms).fold(moment.now_ms, u64::max);
-        Scope { slots, meter, moment, time_ms, has_told_time: false }
+        Scope { slots, meter, moment, date, is_one_command: false, time_ms, has_told_time: false }
     }
 
     /// Call this when the request has run. If it asked the time, the keys that it changed keep it.
@@ -177,7 +188,8 @@ impl<'s, 'a> Scope<'s, 'a> {
         if spec.draws() {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
-        run(Call { spec, slot: self.slot(args[0])?, args: &args[1..], meter, now_ms, seed })
+        let (date, slot) = ((!self.is_one_command).then_some(self.date), self.slot(args[0])?);
+        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, seed })
     }
 }
 
@@ -218,9 +230,14 @@ impl Call<'_, '_> {
         Reply::error(format!("ERR invalid expire time in '{}' command", self.spec.name))
     }
 
-    /// A time already past deletes the key. That goes by the command's own clock, so replay agrees.
-    fn expire_at(&mut self, at_ms: i64) -> Result<(), Reply> {
-        if at_ms <= self.now_ms as i64 {
+    /// A time already past deletes the key. A date is past if it is so by the leader, who has
+    /// expired the request's other keys. A span that has run out on the way leaves the key for the
+    /// rest of the request, which expects to find what it has just written.
+    fn expire_at(&mut self, (at_ms, clock): (i64, Clock)) -> Result<(), Reply> {
+        let date = self.date.filter(|_| clock.since_epoch);
+        if at_ms <= self.now_ms as i64
+            || date.is_some_and(|date| date.has_reached(at_ms as u64, self.now_ms))
+        {
             self.slot.delete(self.meter).map(drop)
         } else {
             self.slot.set_expiry(Some(at_ms as u64), self.meter)

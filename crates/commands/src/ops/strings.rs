@@ -44,24 +44,24 @@ impl<'a> Options<'a> {
         Ok(options)
     }
 
-    fn expire_at_ms(&self, call: &Call) -> Result<Option<i64>, Reply> {
+    fn deadline(&self, call: &Call) -> Result<Option<(i64, Clock)>, Reply> {
         let Some((clock, time)) = self.expiry else { return Ok(None) };
         match text::integer(time)? {
             ..=0 => Err(call.invalid_time()),
-            time => call.resolve(time, clock).map(Some),
+            time => Ok(Some((call.resolve(time, clock)?, clock))),
         }
     }
 }
 
 fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
-    let expire_at_ms = options.expire_at_ms(&call)?;
+    let deadline = options.deadline(&call)?;
     let previous = if options.get { Some(call.slot.string(call.meter)?.into()) } else { None };
     if options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
     }
     call.slot.set_string(Bytes::copy_from_slice(value), call.meter)?;
-    match expire_at_ms {
-        Some(at_ms) => call.expire_at(at_ms)?,
+    match deadline {
+        Some(deadline) => call.expire_at(deadline)?,
         None if options.contrary => {}
         None => call.slot.set_expiry(None, call.meter)?,
     }
@@ -103,8 +103,8 @@ pub fn getdel(call: Call) -> Answer {
 pub fn getex(mut call: Call) -> Answer {
     let options = Options::parse(call.args, false)?;
     let Some(value) = call.slot.string(call.meter)? else { return Ok(Reply::Nil) };
-    if let Some(at_ms) = options.expire_at_ms(&call)? {
-        call.expire_at(at_ms)?;
+    if let Some(deadline) = options.deadline(&call)? {
+        call.expire_at(deadline)?;
     } else if options.contrary && call.slot.expire_at_ms().is_some() {
         call.slot.set_expiry(None, call.meter)?;
     }

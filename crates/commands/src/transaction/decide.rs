@@ -107,7 +107,7 @@ impl<'a> Run<'a> {
         if meter.running().is_err() {
             return Ok(StepReply::TooLarge);
         }
-        if let Some(slot) = slots.iter().find(|slot| slot.header.is_overdue(self.leader_now_ms)) {
+        if let Some(slot) = slots.iter().find(|slot| slot.header.is_overdue(self.date.now_ms)) {
             return Err(Stop::Overdue(slot.key.clone()));
         }
         let (mut blocker, mut claimed_bytes) = (None, 0);
@@ -130,7 +130,7 @@ impl<'a> Run<'a> {
             carried.iter().map(StandIn::new).collect::<Option<_>>().ok_or(Stop::Malformed)?;
         slots.extend(stand_ins.iter().map(StandIn::slot));
         // Every key must be seen as of now. One that was gone when it was locked still is.
-        if slots.iter().any(|slot| slot.header.is_overdue(self.leader_now_ms)) {
+        if slots.iter().any(|slot| slot.header.is_overdue(self.date.now_ms)) {
             return Err(Stop::Lapsed);
         }
         slots.sort_by_key(|slot| slot.key);
@@ -198,11 +198,11 @@ impl<'a> Run<'a> {
             };
             let indexes: Vec<_> = request.keys.iter().map(index_of).collect::<Result<_, _>>()?;
             require(indexes.is_sorted_by(|left, right| left < right))?;
-            // An earlier request, which had queued for long, may have left a value that is already
-            // past its time. Only the leader can expire it, so the rest must wait for another
-            // attempt.
+            // An earlier request may have left a value that is already past its time. Only its
+            // leader can expire it, so the rest must wait for another attempt.
+            let mut ends_ms = indexes.iter().filter_map(|&index| slots[index].expire_at_ms());
             if !replies.is_empty()
-                && indexes.iter().any(|&index| slots[index].header.is_overdue(self.now_ms))
+                && ends_ms.any(|at_ms| self.date.has_reached(at_ms.saturating_add(1), self.now_ms))
             {
                 break;
             }
@@ -214,7 +214,7 @@ impl<'a> Run<'a> {
             // Its keys count against it as they would on one shard. If they are too much, it is
             // halted.
             _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
-            let mut scope = Scope::new(&mut copies, &meter, program.moment);
+            let mut scope = Scope::new(&mut copies, &meter, program.moment, self.date);
             let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
             stand_ins.iter().for_each(StandIn::forget_calls);
             let reply = request::run(&program, &mut scope, lua, undo);

@@ -53,7 +53,7 @@ impl Run<'_> {
         let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
         for key in self.keys {
             let mut slot = Slot::load(key, self.cells);
-            if slot.header.is_overdue(self.leader_now_ms) {
+            if slot.header.is_overdue(self.date.now_ms) {
                 return Err(Stop::Overdue(key.clone()));
             }
             if spare_busy && slot.header.traffic.is_busy(self.now_ms) {

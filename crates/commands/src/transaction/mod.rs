@@ -45,6 +45,7 @@ pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED};
 pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
+use crate::date::Date;
 use crate::key::Space;
 use crate::lua::Interpreter;
 use crate::program::kind;
@@ -320,7 +321,7 @@ fn is_too_long(id: &AttemptId, keys: &[Key]) -> bool {
 struct Run<'a> {
     keys: &'a [Key],
     cells: &'a dyn Cells,
-    leader_now_ms: u64,
+    date: &'a Date,
     /// The step's own clock.
     now_ms: u64,
     effects: Effects,
@@ -340,12 +341,11 @@ pub(crate) fn execute(
     step: &[u8],
     keys: &[Key],
     cells: &dyn Cells,
-    leader_now_ms: u64,
+    date: &Date,
     lua: &mut Interpreter,
 ) -> Option<Outcome> {
     let mut step = Reader(step);
-    let mut run =
-        Run { keys, cells, leader_now_ms, now_ms: step.number()?, effects: Effects::new() };
+    let mut run = Run { keys, cells, date, now_ms: step.number()?, effects: Effects::new() };
     let reply = match Step::decode(step.0)? {
         Step::Lock { stamp_ms, .. } if late::refuses(stamp_ms, cells, &mut lua.allowance) => {
             Ok(StepReply::Late)

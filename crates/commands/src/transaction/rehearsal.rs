@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::carried::{FIELD_OVERHEAD, field_size};
+use crate::date::Date;
 use crate::keyspace::collection::{Collection, Summary};
 use crate::keyspace::{Fields, Slot, layout};
 use crate::lua::Interpreter;
@@ -143,7 +144,8 @@ impl Rehearsal {
                 .collect::<Option<_>>()?;
             spec.accepts(args.len()).then_some(())?;
             let before = meter.steps();
-            _ = Scope::new(std::slice::from_mut(slot), meter, moment).run(spec, &args);
+            _ = Scope::new(std::slice::from_mut(slot), meter, moment, &Date::new(0))
+                .run(spec, &args);
             lua.note_command(meter.steps() - before, meter);
         }
         Some(())

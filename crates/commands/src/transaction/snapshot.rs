@@ -9,10 +9,11 @@ use super::rehearsal::Rehearser;
 use super::{
     AttemptId, Carried, Change, Receipt, Run, StepReply, Stop, Wanted, is_record, require,
 };
+use crate::date::Date;
 use crate::keyspace::{Header, Slot};
 use crate::lua::Interpreter;
 use crate::meter::Meter;
-use crate::{Command, Key, limits};
+use crate::{Command, Effects, Key, limits};
 
 /// One shard's keys, as a peek found them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,7 +86,7 @@ impl Seen {
 impl Run<'_> {
     pub(super) fn peek(&self, wanted: &Wanted, lua: &mut Interpreter) -> Result<StepReply, Stop> {
         let (mut seen, mut bytes, meter) = (Seen::default(), 0, Meter::default());
-        seen.date_ms = self.leader_now_ms;
+        seen.date_ms = self.date.now_ms;
         let mut rehearser = Rehearser::new(&wanted.rehearsals, self.cells, lua);
         for key in self.keys {
             if is_record(key) {
@@ -105,7 +106,7 @@ impl Run<'_> {
                 seen.commits.extend(write_back.into_iter().map(|change| (id.clone(), change)));
             } else {
                 let slot = Slot::load(key, self.cells);
-                if slot.header.is_overdue(self.leader_now_ms) {
+                if slot.header.is_overdue(self.date.now_ms) {
                     return Err(Stop::Overdue(key.clone()));
                 }
                 let value = meter
@@ -157,7 +158,9 @@ impl Run<'_> {
         if slots.iter().any(|slot| slot.header.is_overdue(date_ms)) {
             return Ok(StepReply::Unassisted);
         }
-        let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
+        // The requests run as of that instant, and not of this later one.
+        let then = Run { date: &Date::new(date_ms), effects: Effects::new(), ..*self };
+        let (replies, missing) = then.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
         Ok(StepReply::Evaluated { replies, missing, at })
     }
 }

@@ -57,6 +57,26 @@ fn lose(world: &mut World, kinds: &[Kind], from: Hosts, shard: u16) {
     world.env.network.add_filter(filter);
 }
 
+/// One session carries the writes of several gateways, so their dates need not be in order.
+#[test]
+fn a_replay_does_not_expire_a_key_ahead_of_one_that_is_dated_earlier() {
+    let mut setup = Setup::calm(5);
+    setup.replica.bounds.swept_per_step = 0;
+    in_cluster(setup, |world| {
+        call(world, 1, "SET {p}early 1 PX 1000; SET {p}late 1 PX 1200");
+        lose(world, &[Kind::Execute, Kind::Orphans], Hosts::ALL, 0);
+        wait(world, 1_500);
+        send(world, 1, 1, "EXISTS {p}late; INCR {p}count");
+        world.set_date_error(Host::Gateway(1), -1_500);
+        send(world, 1, 2, "DEL {p}early {p}late");
+        wait(world, 300);
+        world.cut_power(world.leader(0).unwrap().0);
+        wait(world, 3_000);
+        world.env.network.lift_filters(|_, _| true);
+        assert_eq!(answer(world, 2).0, Reply::Int(0));
+    });
+}
+
 /// A payment's decision is acknowledged and needs a replay, and the next leader's date is beyond
 /// the life of a younger attempt's record. A read looks at that record before the barrier.
 fn pay_before_an_abort_expires(world: &mut World, read_after_ms: u64) -> Reply {
@@ -116,11 +136,11 @@ fn a_read_before_the_barrier_does_not_make_an_acknowledged_decision_too_old() {
     }
 }
 
-/// A client gives the next leader's witness `forged` on the gold, dated far ahead, and the others
+/// A client gives the next leader's witness `forged` on the gold, dated `now_ms`, and the others
 /// the same on another key, under one id. Then a write keeps the gold. None if that write needs the
 /// odd witness.
 fn keep_gold_beside(
-    forged: &[&str],
+    (forged, now_ms): (&[&str], u64),
     world: &mut World,
     (gateway, odd): (usize, NodeId),
 ) -> Option<Reply> {
@@ -131,7 +151,7 @@ fn keep_gold_beside(
     for node in 0..5 {
         let mut line = forged.to_vec();
         line.insert(1, if node == odd { "{p}gold" } else { "{p}other" });
-        let command = Command::parse(&line, Moment { now_ms: 2 * EPOCH_MS, seed: 0 }).unwrap();
+        let command = Command::parse(&line, Moment { now_ms, seed: 0 }).unwrap();
         let follows = Default::default();
         let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
         let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
@@ -151,7 +171,7 @@ fn keep_gold_beside(
     Some(call(world, gateway, "GET {p}gold"))
 }
 
-fn golds_beside(forged: &[&str]) -> Vec<Reply> {
+fn golds_beside(forged: (&[&str], u64)) -> Vec<Reply> {
     let cases = (0..5).flat_map(|gateway| (0..5).map(move |odd| (gateway, odd)));
     let gold = |case| in_cluster(Setup::calm(5), |world| keep_gold_beside(forged, world, case));
     cases.filter_map(gold).collect()
@@ -159,13 +179,15 @@ fn golds_beside(forged: &[&str]) -> Vec<Reply> {
 
 #[test]
 fn a_forged_read_does_not_expire_a_key_that_an_acknowledged_write_kept() {
-    let golds = golds_beside(&["GET"]);
+    let golds = golds_beside((&["GET"], 2 * EPOCH_MS));
     assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
 }
 
-/// The forged write adds nothing, so the gold is 100 in either order.
+/// Neither forged write changes a key that has no time to live any more.
 #[test]
 fn a_forged_write_is_not_replayed_ahead_of_an_acknowledged_one() {
-    let golds = golds_beside(&["INCRBY", "0"]);
-    assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
+    for forged in [(&["INCRBY", "0"][..], 2 * EPOCH_MS), (&["EXPIRE", "0", "XX"], EPOCH_MS)] {
+        let golds = golds_beside(forged);
+        assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
+    }
 }

@@ -411,6 +411,7 @@ impl Leader {
     /// lies before it in the log, so a successor that has it asks only for this term's records.
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
         let Shard { tail, views, .. } = &mut self.shard;
+        tail.log_deferred_expiring(core);
         self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };
         self.rebalance(core, cx);
     }

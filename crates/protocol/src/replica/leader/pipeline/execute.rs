@@ -52,11 +52,19 @@ impl Pipeline<'_, '_> {
         // A write is first tried by the latest date that its replay might go by.
         let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
         let mut now_ms = now.wall_ms.max(replay_ms);
+        let own_ms = if broken(Break::DatedByRequest) { command.clock_ms() } else { now.wall_ms };
         let mut passable = self.transactions.passable_locks(command);
         let mut depends_on_our_clock = false;
         loop {
             let overdue = match self.execute_once(command, writer, now_ms, &passable, mode)? {
+                // The later date only tells whether a replay would agree, and may be a wrong one.
+                Outcome::Done { .. } if self.cx.executor.went_by_date() && now_ms > own_ms => {
+                    (depends_on_our_clock, now_ms) = (true, own_ms);
+                    continue;
+                }
                 Outcome::Done { reply, effects } => {
+                    depends_on_our_clock |=
+                        self.cx.executor.went_by_date() && !broken(Break::DatedWriteIsFast);
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
                     return Ok(Output { reply, effects, depends_on_our_clock });
                 }
@@ -81,6 +89,8 @@ impl Pipeline<'_, '_> {
             };
             if self.phase.has_logged_barrier() {
                 self.shard.tail.log_expiring(self.core, now);
+            } else {
+                self.shard.tail.defer_expiring(now);
             }
             if let Err(error) =
                 self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)

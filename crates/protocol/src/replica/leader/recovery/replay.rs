@@ -297,44 +297,33 @@ fn run_again(
     // A key is still flushed here only if this request did not complete, or found it absent as it
     // will now.
     while matches!(flusher.delete_flushed(core, cx, shard, &command.keys), Ok(false)) {}
-    loop {
-        let version = request.id.version();
-        let outcome = cx.executor.replay(
-            command,
-            version,
-            now_ms,
-            &tokens::unpacked(core, &shard.tail, cx.store),
-        );
-        match outcome {
-            Some(Outcome::Done { mut reply, effects }) => {
-                if command.read_only
-                    && !logged_reads::is_replayed_in_full(&reply)
-                    && logged_reads::lacks_room(core, &shard.tail, &reply)
-                {
-                    reply = logged_reads::cut_short();
-                }
-                let output = Output { effects, ..Output::reply_only(reply) };
-                shard.show_run(cx, request, None, &output);
-                shard.log_write(core, cx, request, watermarks, output);
-                return Replayed::Logged;
-            }
-            // So this one did not complete, and a mere read is not worth an expiry.
-            Some(Outcome::Overdue(_)) if command.read_only => return Replayed::Dropped,
-            Some(Outcome::Overdue(key)) => {
-                if shard.expire(core, cx, &key, &command.keys, now_ms).is_err() {
-                    return Replayed::Dropped;
-                }
-            }
-            // A scan can meet a lock on a key that it does not name, whose release would not resume
-            // it.
-            Some(Outcome::Locked(key))
-                if command.keys.contains(&key) && !broken(Break::ReplaySkipsLockedKey) =>
+    let cells = tokens::unpacked(core, &shard.tail, cx.store);
+    let outcome = cx.executor.replay(command, request.id.version(), now_ms, &cells);
+    drop(cells);
+    match outcome {
+        Some(Outcome::Done { mut reply, effects }) => {
+            if command.read_only
+                && !logged_reads::is_replayed_in_full(&reply)
+                && logged_reads::lacks_room(core, &shard.tail, &reply)
             {
-                return Replayed::Stalled;
+                reply = logged_reads::cut_short();
             }
-            // A long script never takes the fast path, and no client sends a scan as a write.
-            // Nor has a decision completed that finds a value lapsed.
-            Some(Outcome::Locked(_) | Outcome::Lapsed) | None => return Replayed::Dropped,
+            let output = Output { effects, ..Output::reply_only(reply) };
+            shard.show_run(cx, request, None, &output);
+            shard.log_write(core, cx, request, watermarks, output);
+            Replayed::Logged
         }
+        // A scan can meet a lock on a key that it does not name, whose release would not resume it.
+        Some(Outcome::Locked(key))
+            if command.keys.contains(&key) && !broken(Break::ReplaySkipsLockedKey) =>
+        {
+            Replayed::Stalled
+        }
+        // One that finds a key overdue did not complete, and must not expire it: the next replay
+        // on that key may go by an earlier date.
+        Some(Outcome::Overdue(_) | Outcome::Lapsed) => Replayed::Dropped,
+        // A long script never takes the fast path, nor does a write that goes by the date, and no
+        // client sends a scan as a write.
+        Some(Outcome::Locked(_)) | None => Replayed::Dropped,
     }
 }
