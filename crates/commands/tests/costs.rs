@@ -347,7 +347,7 @@ fn a_script_that_checks_fields_one_by_one_needs_few_attempts_across_shards() {
                     if not redis.call('HGET', KEYS[1], 'item:' .. id) then return 'sold' end
                   end
                   return 'traded'";
-    for (fields, attempts) in [(300, 2), (10_000, 4)] {
+    for (fields, attempts) in [(300, 2), (10_000, 3)] {
         let mut shard = Shard::default();
         hash_of(&mut shard, 0..fields, 40);
         let request = Command::parse(&["EVAL", script, "1", "far"], shard.moment()).unwrap();

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::missed::Missed;
+use super::missed::{Foresight, Missed};
 use super::rehearsal::{Calls, Rehearsal, Rehearser};
 use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
@@ -45,7 +45,7 @@ pub struct Wanted {
     leaves_values: bool,
     #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) rehearsals: Vec<Rehearsal>,
-    missed: Missed,
+    pub(super) missed: Missed,
 }
 
 impl Wanted {
@@ -97,7 +97,10 @@ impl Wanted {
             |it: &Wanted| (it.fields.len(), it.whole.len(), it.missed.count(), it.leaves_values);
         let before = extent(self);
         self.leaves_values &= more.leaves_values;
-        self.fields.extend(more.fields.iter().cloned());
+        // Those that come with missed names were foreseen, and may be what made it too large.
+        if !self.missed.is_narrow() || more.missed.count() == 0 {
+            self.fields.extend(more.fields.iter().cloned());
+        }
         self.whole.extend(more.whole.iter().cloned());
         Rehearsal::merge(&mut self.rehearsals, &more.rehearsals);
         self.missed.add(&more.missed);
@@ -105,9 +108,14 @@ impl Wanted {
         extent(self) != before
     }
 
-    /// Leaves out the hashes that travel whole only as a guess. Says whether there may be any.
+    /// Leaves out the fields and the whole hashes that travel only as a guess. Says whether there
+    /// may have been any.
     pub fn narrow(&mut self) -> bool {
-        self.missed.narrow()
+        let is_less = self.missed.narrow();
+        if is_less {
+            self.fields.clear();
+        }
+        is_less
     }
 
     /// Keeps the names of missed fields within what a step may hold.
@@ -306,6 +314,7 @@ pub struct StandIn<'a> {
     prefix_length: usize,
     missed_fields: RefCell<BTreeSet<Bytes>>,
     missed_whole: Cell<bool>,
+    foresight: Foresight,
     /// The current request's calls, if the key is a collection of which some was left behind.
     calls: Option<Calls>,
 }
@@ -330,6 +339,7 @@ impl<'a> StandIn<'a> {
             .len(),
             missed_fields: RefCell::default(),
             missed_whole: Cell::new(false),
+            foresight: Foresight::default(),
             calls: (header.value.is_collection() && !carried.whole).then(Calls::default),
         })
     }
@@ -338,6 +348,20 @@ impl<'a> StandIn<'a> {
         let mut slot = Slot::load(&self.carried.key, self);
         (slot.is_partial, slot.calls) = (!self.carried.whole, self.calls.as_ref());
         slot
+    }
+
+    /// Has the fields that it lacks read as present. False if it cannot.
+    pub fn begin_foreseeing(&self) -> bool {
+        !self.carried.whole
+            && self.calls.is_none()
+            && self.foresight.begin(self.carried.fields.len())
+    }
+
+    /// Adds the names that were asked for since then to `missing`, as guesses.
+    pub fn end_foreseeing(&self, missing: &mut Wanted) {
+        self.foresight.end(&mut missing.fields);
+        self.missed_fields.take();
+        self.missed_whole.take();
     }
 
     /// Adds what the last request missed to `missing`.
@@ -376,8 +400,9 @@ impl Cells for StandIn<'_> {
         let known = self.carried.fields.get(field);
         if known.is_none() && !self.carried.whole && field.len() <= LONGEST_FIELD_BYTES {
             self.missed_fields.borrow_mut().insert(Bytes::copy_from_slice(field));
+            return self.foresight.make_up(field);
         }
-        known?.clone()
+        known?.clone().inspect(|value| self.foresight.note_found(value))
     }
 
     /// A slot only ever scans all of its fields.

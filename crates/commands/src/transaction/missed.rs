@@ -2,13 +2,17 @@
 //!
 //! A missing field reads as absent, so a script that checks its fields one by one may stop at the
 //! first, and each try learns one name. Therefore each try also gives such hashes more room to
-//! travel whole. That is only a guess, and is given up if it makes the transaction too large.
+//! travel whole. For those that never fit, the script is run once more, as if the fields that it
+//! lacks were like the last one that it found, to [foresee](Foresight) the next names. Both are only
+//! guesses, and are given up if they make the transaction too large.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Wanted;
 use crate::{Key, limits};
 
 /// The room after the first try. It is four times as much after each further one.
@@ -18,6 +22,19 @@ const FEW_NAMES: usize = 64;
 /// The names go to every shard in each step, so no more are kept.
 const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
+/// After this many tries no hash is read in the hope that it fits.
+const ROOMY_TRIES: u8 = 8;
+/// How often a request may go back for new fields of hashes, and how often for anything else. A busy
+/// collection lacks something new each time, though the request gets no further.
+const MAX_TRIES_FOR_NAMES: u16 = 1_000;
+const MAX_OTHER_TRIES: u16 = 8;
+/// A try foresees three times as many names as have travelled, but at least the first number, and
+/// no more than make the second.
+const FEWEST_FORESEEN: usize = 32;
+const MOST_FORESEEN: usize = 2_048;
+const FORESEEN_NAME_BYTES: usize = 128;
+/// Nor more than would have values of this size, if they were like the last one.
+const FORESEEN_BYTES: usize = limits::TRANSACTION_BYTES / 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Missed {
@@ -51,9 +68,9 @@ impl Missed {
     /// How many bytes a step may read in all, if that lets `key` travel whole.
     pub fn room_bytes(&self, key: &Key) -> usize {
         let growth = match self.find(key) {
-            Ok(_) if self.is_narrow => return 0,
+            Ok(_) if self.is_narrow || self.tries > ROOMY_TRIES => return 0,
             Ok(at) if self.hashes[at].names.len() > FEW_NAMES => return limits::TRANSACTION_BYTES,
-            Ok(_) => 2 * (self.tries.clamp(1, 8) - 1),
+            Ok(_) => 2 * self.tries.saturating_sub(1),
             Err(_) => return 0,
         };
         limits::TRANSACTION_BYTES.min(FIRST_ROOM_BYTES << growth)
@@ -91,7 +108,73 @@ impl Missed {
         !self.hashes.is_empty() && !std::mem::replace(&mut self.is_narrow, true)
     }
 
+    pub fn is_narrow(&self) -> bool {
+        self.is_narrow
+    }
+
     fn find(&self, key: &Key) -> Result<usize, usize> {
         self.hashes.binary_search_by(|hash| hash.key.cmp(key))
+    }
+}
+
+/// How often a request has gone back for what it lacked.
+#[derive(Default)]
+pub struct Tries {
+    for_names: u16,
+    others: u16,
+}
+
+impl Tries {
+    /// Adds what a try was `missing` to what is `wanted`. True if another could get further.
+    pub fn widen(&mut self, wanted: &mut Wanted, missing: &Wanted) -> bool {
+        let names = wanted.missed.count();
+        let is_wider = wanted.add(missing);
+        let count =
+            if wanted.missed.count() > names { &mut self.for_names } else { &mut self.others };
+        *count = count.saturating_add(1);
+        is_wider && self.for_names <= MAX_TRIES_FOR_NAMES && self.others <= MAX_OTHER_TRIES
+    }
+}
+
+/// What one hash makes up for its missing fields, in a run whose outcome is thrown away.
+#[derive(Default)]
+pub struct Foresight {
+    /// The value of the last field that was found.
+    sample: RefCell<Option<Bytes>>,
+    /// How many more names it may make up a value for.
+    left: Cell<usize>,
+    names: RefCell<BTreeSet<Bytes>>,
+}
+
+impl Foresight {
+    pub fn note_found(&self, value: &Bytes) {
+        self.sample.replace(Some(value.clone()));
+    }
+
+    /// Begins to make values up, for a hash of which so many fields have travelled. False if it
+    /// cannot.
+    pub fn begin(&self, travelled: usize) -> bool {
+        let fitting = self.sample.borrow().as_ref().map_or(0, |it| FORESEEN_BYTES / (1 + it.len()));
+        let most = MOST_FORESEEN.saturating_sub(travelled).min(fitting);
+        self.left.set((3 * travelled).max(FEWEST_FORESEEN).min(most));
+        self.left.get() > 0
+    }
+
+    /// The value that a missing field is taken to have.
+    pub fn make_up(&self, name: &[u8]) -> Option<Bytes> {
+        let mut names = self.names.borrow_mut();
+        if !names.contains(name) {
+            let left = self.left.get().checked_sub(1);
+            self.left.set(left.filter(|_| name.len() <= FORESEEN_NAME_BYTES)?);
+            names.insert(Bytes::copy_from_slice(name));
+        }
+        self.sample.borrow().clone()
+    }
+
+    /// Adds the names that it made values up for to `foreseen`, as far as there is room.
+    pub fn end(&self, foreseen: &mut BTreeSet<Bytes>) {
+        self.left.set(0);
+        let room = MOST_FORESEEN.saturating_sub(foreseen.len());
+        foreseen.extend(self.names.take().into_iter().take(room));
     }
 }

@@ -41,6 +41,7 @@ pub use self::carried::{Carried, Change, Wanted};
 pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
+pub use self::missed::Tries;
 pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED};
 pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};

@@ -1,6 +1,6 @@
 //! A request whose keys are on two shards, run by the steps that a gateway would send.
 
-use onetrip_commands::transaction::{AttemptId, Commit, Step, StepReply, Wanted};
+use onetrip_commands::transaction::{AttemptId, Commit, Step, StepReply, Tries, Wanted};
 use onetrip_commands::{Command, Key, Reply};
 
 use super::Shard;
@@ -30,8 +30,8 @@ impl Shard {
         mut meanwhile: impl FnMut(&mut Shard),
     ) -> (Reply, usize, usize) {
         let (far, near): (Vec<_>, Vec<_>) = request.keys.iter().cloned().partition(is_far);
-        let mut wanted = Wanted::guess(request);
-        for attempt in 1..=9 {
+        let (mut wanted, mut tries) = (Wanted::guess(request), Tries::default());
+        for attempt in 1.. {
             let (replies, missing, bytes) = if request.read_only && self.seq.is_multiple_of(2) {
                 let StepReply::Seen(seen) =
                     self.step(Step::Peek { wanted: wanted.clone() }, &request.keys)
@@ -81,9 +81,9 @@ impl Shard {
             let Some(missing) = missing else {
                 return (Reply::decode(&replies[0]), attempt, bytes);
             };
-            assert!(wanted.add(&missing), "a gateway would give up here");
+            assert!(tries.widen(&mut wanted, &missing), "a gateway would give up here");
             meanwhile(self);
         }
-        panic!("a gateway would have given up");
+        unreachable!()
     }
 }

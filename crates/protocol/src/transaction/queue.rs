@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use foldhash::HashMap;
-use onetrip_commands::transaction::Wanted;
+use onetrip_commands::transaction::{Tries, Wanted};
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
@@ -31,12 +31,13 @@ pub struct Job<T> {
     /// Whether it has ever been in an attempt.
     pub has_started: bool,
     pub wanted: Wanted,
+    pub tries: Tries,
     /// If it only reads: what to peek at, and how often that has been too little. It may include
     /// what the reads behind it lack, so it is kept apart from what decides a refusal.
     pub to_peek: Wanted,
-    pub short_peeks: u8,
-    /// How often it has proved too large for a batch, or has lacked data. If ever, it runs alone.
-    pub misfits: u8,
+    pub short_peeks: Tries,
+    /// It has proved too large for a batch, or has lacked data, and so runs alone.
+    pub is_misfit: bool,
     /// How often the leaders could not see it through among themselves, and how often it gave way
     /// while they tried.
     pub unassisted: u8,
@@ -110,9 +111,10 @@ impl<T> Queue<T> {
                 attempt: None,
                 has_started: false,
                 wanted,
+                tries: Tries::default(),
                 to_peek,
-                short_peeks: 0,
-                misfits: 0,
+                short_peeks: Tries::default(),
+                is_misfit: false,
                 unassisted: 0,
                 given_way: 0,
                 must_lock: false,

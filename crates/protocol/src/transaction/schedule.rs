@@ -152,7 +152,7 @@ impl<T> Coordinator<T> {
     /// Fills the attempt with the batch's first job, and with the waiting jobs that want the same
     /// locks.
     fn gather(&mut self, cx: &Context<T>, batch: Batch, attempt: &mut Attempt) {
-        let is_alone = self.queue[batch.first].misfits > 0;
+        let is_alone = self.queue[batch.first].is_misfit;
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([batch.first]), 0, 0);
         while let Some(id) = candidates.pop_first() {
             let command = &self.queue[id].command;
@@ -197,7 +197,7 @@ impl<T> Coordinator<T> {
     fn suits(&self, id: JobId, batch: Batch) -> bool {
         let job = &self.queue[id];
         let hottest = self.hot_keys.hottest(&job.command.keys);
-        job.misfits == 0
+        !job.is_misfit
             && !job.is_refused
             && (hottest.shard(self.shards) == batch.home
                 || self.hot_keys.is_fought_over(hottest)

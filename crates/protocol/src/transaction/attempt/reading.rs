@@ -11,7 +11,6 @@ use onetrip_commands::Key;
 use onetrip_commands::limits::REQUEST_KEYS;
 use onetrip_commands::transaction::{AttemptId, LastPeek, Step, StepReply, can_run};
 
-use super::retrying::MAX_MISFITS;
 use super::{Answer, Attempt, Phase};
 use crate::client::{Completion, Failure};
 use crate::ids::ShardId;
@@ -82,7 +81,7 @@ impl<T> Coordinator<T> {
                 attempt.jobs.push(id);
                 attempt.wanted.add(&job.to_peek);
                 candidates.extend(
-                    self.queue.successors(id).filter(|_| job.misfits + job.unassisted == 0),
+                    self.queue.successors(id).filter(|_| !job.is_misfit && job.unassisted == 0),
                 );
                 self.queue.assign(id, Some(serial));
                 self.queue.wake_neighbours(id, &mut self.woken);
@@ -198,8 +197,7 @@ impl<T> Coordinator<T> {
                 }
                 if let ([job, ..], Some(missing)) = (rest, missing) {
                     let job = &mut self.queue[*job];
-                    job.short_peeks += 1;
-                    if !job.to_peek.add(&missing) || job.short_peeks > MAX_MISFITS {
+                    if !job.short_peeks.widen(&mut job.to_peek, &missing) {
                         job.unassisted = TRIES;
                     }
                 }

@@ -17,8 +17,6 @@ const RENEW_AFTER_US: u64 = 1_500_000;
 /// may itself be waiting, by way of other clients, for those very locks. It is three times what
 /// they took to get, and at most this.
 const READY_TIMEOUT_US: u64 = 500_000;
-/// How often a job may go back for more fields.
-pub(super) const MAX_MISFITS: u8 = 8;
 
 impl Attempt {
     fn ready_timeout_us(&self, ready_us: u64) -> u64 {
@@ -123,8 +121,8 @@ impl<T> Coordinator<T> {
     /// get further.
     pub(super) fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
         let job = &mut self.queue[id];
-        job.misfits += 1;
-        job.wanted.add(missing) && job.misfits <= MAX_MISFITS
+        job.is_misfit = true;
+        job.tries.widen(&mut job.wanted, missing)
     }
 
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
@@ -134,7 +132,7 @@ impl<T> Coordinator<T> {
         {
             return self.refuse(cx, job, &transaction::too_large());
         }
-        jobs.iter().for_each(|&job| self.queue[job].misfits += 1);
+        jobs.iter().for_each(|&job| self.queue[job].is_misfit = true);
         self.requeue(cx, &jobs);
     }
 

@@ -51,6 +51,67 @@ fn a_trade_takes_two_rounds_however_large_the_inventories() {
     world.assert_tidy();
 }
 
+/// Returns 1 if each key has the fields from `item1` to the number in its argument.
+const CHECK_ITEMS: &str = "for i = 1, ARGV[1] do for _, key in ipairs(KEYS) do
+      if not redis.call('HGET', key, 'item' .. i) then return 0 end
+    end end return 1";
+
+#[test]
+fn a_script_checks_many_fields_one_by_one_of_hashes_too_large_to_travel() {
+    let mut world = World::default();
+    ["a", "b", "c"].into_iter().for_each(|hash| world.fill(hash, 5_000, 1_000));
+    for (count, most_rounds) in [("9", 8), ("30", 8), ("500", 14)] {
+        for verb in ["EVAL", "EVAL_RO"] {
+            let (reply, rounds) = world.call(&[verb, CHECK_ITEMS, "3", "a", "b", "c", count]);
+            assert!(reply == Reply::Int(1) && rounds <= most_rounds, "{reply:?} after {rounds}");
+        }
+    }
+    world.assert_tidy();
+}
+
+#[test]
+fn a_script_follows_a_chain_of_fields_through_hashes_too_large_to_travel() {
+    let mut world = World::default();
+    for hash in ["a", "b"] {
+        world.fill(hash, 100, 50_000);
+        (0..20).for_each(|link| _ = world.run(&format!("HSET {hash} link{link} {}", link + 1)));
+    }
+    let follow = "local at = 0 for _, key in ipairs(KEYS) do at = 0
+          for _ = 1, 20 do at = redis.call('HGET', key, 'link' .. at) or error('broken') end
+        end return at";
+    assert_eq!(world.call(&["EVAL", follow, "2", "a", "b"]).0, Reply::bulk("20"));
+    world.assert_tidy();
+}
+
+#[test]
+fn fields_that_are_foreseen_in_vain_do_not_make_a_script_too_large() {
+    let mut world = World::default();
+    for hash in ["a", "b"] {
+        world.fill(hash, 40, 200_000);
+        (1..12).for_each(|field| _ = world.run(&format!("HSET {hash} item{field} small")));
+    }
+    let until_large = "local i for _, key in ipairs(KEYS) do i = 1
+          while redis.call('HGET', key, 'item' .. i) == 'small' do i = i + 1 end
+        end return i";
+    assert_eq!(world.call(&["EVAL", until_large, "2", "a", "b"]).0, Reply::Int(12));
+    world.assert_tidy();
+}
+
+#[test]
+fn a_script_that_keeps_wanting_another_field_is_given_up_and_leaves_no_lock() {
+    let mut world = World::default();
+    for hash in ["a", "b"] {
+        world.fill(hash, 100, 50_000);
+        (0..100).for_each(|link| _ = world.run(&format!("HSET {hash} link{link} {}", link + 1)));
+    }
+    let follow = "for _, key in ipairs(KEYS) do local at = 0
+          while at do at = redis.call('HGET', key, 'link' .. at) end
+        end";
+    let (reply, _) = world.call(&["EVAL", follow, "2", "a", "b"]);
+    assert!(matches!(&reply, Reply::Error(error) if error.contains("in time")), "{reply:?}");
+    world.assert_tidy();
+}
+
 #[test]
 fn a_script_that_needs_more_than_was_carried_runs_again_and_takes_effect_once() {
     let mut world = World::default();
