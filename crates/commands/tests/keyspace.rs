@@ -368,18 +368,6 @@ fn time_does_not_go_back_from_one_script_on_a_key_to_the_next() {
     assert_eq!(tell_at(&mut shard, 6_000), Reply::Int(6_000), "a wrong date does not stick");
 }
 
-/// Known issue W5. Such a script leaves no time in the key.
-#[test]
-#[should_panic(expected = "W5")]
-fn time_does_not_go_back_after_a_script_that_changed_nothing() {
-    const TELL: &str = "local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000";
-    let mut shard = Shard { now_ms: 5_000, ..Shard::default() };
-    shard.run("SET k 1");
-    assert_eq!(shard.eval(TELL), Reply::Int(5_000));
-    shard.now_ms = 4_900;
-    assert_eq!(shard.eval(TELL), Reply::Int(5_000), "W5");
-}
-
 #[test]
 fn time_does_not_go_back_when_the_key_is_replaced() {
     const TELL: &str = "local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000";

@@ -28,7 +28,8 @@ pub struct Header {
     /// Which of the key's field cells are its hash's. Those of earlier generations are
     /// [garbage](super::garbage).
     pub generation: u64,
-    /// What TIME answered the last request that asked it and changed the key, or zero.
+    /// What TIME answered the last request that asked it and changed the key, or zero. It is for
+    /// another shard's leader, whose date may be behind.
     pub told_time_ms: u64,
 }
 

@@ -31,14 +31,15 @@ pub struct Scope<'s, 'a> {
     pub slots: &'s mut [Slot<'a>],
     pub meter: &'s Meter,
     pub moment: Moment,
-    date: &'s Date,
+    date: &'s Date<'s>,
     /// The request is one command, so nothing in it can look at what that command has left.
     pub is_one_command: bool,
-    /// What TIME answers: the request's own time, unless one that overtook it on one of its keys
-    /// was told a later one. That is kept with the key, so a replay and another shard's decision
-    /// agree.
-    time_ms: u64,
-    has_told_time: bool,
+    /// A time for TIME to go by in place of the date.
+    pub fixed_time_ms: Option<u64>,
+    /// The latest of the times that the keys have kept.
+    keys_time_ms: u64,
+    /// What TIME has answered. It stands still from then on.
+    pub told_ms: Option<u64>,
 }
 
 /// A command and its first key.
@@ -50,7 +51,7 @@ struct Call<'s, 'a> {
     meter: &'s Meter,
     now_ms: u64,
     /// The leader's date, if the request may go on to look at the key.
-    date: Option<&'s Date>,
+    date: Option<&'s Date<'s>>,
     /// For a command that [draws](Spec::draws). Each of a request's has another.
     seed: u64,
 }
@@ -60,27 +61,33 @@ impl<'s, 'a> Scope<'s, 'a> {
         slots: &'s mut [Slot<'a>],
         meter: &'s Meter,
         moment: Moment,
-        date: &'s Date,
+        date: &'s Date<'s>,
     ) -> Scope<'s, 'a> {
-        /// No request is overtaken by more. A time further ahead came from a wrong date.
-        const MAX_OVERTAKEN_MS: u64 = 600_000;
-        let latest_ms = moment.now_ms.saturating_add(MAX_OVERTAKEN_MS);
         // Read now, since the request may delete a key before it asks.
-        let told_ms = slots.iter().map(|slot| slot.header.told_time_ms);
-        let time_ms = told_ms.filter(|&ms| ms <= latest_ms).fold(moment.now_ms, u64::max);
-        Scope { slots, meter, moment, date, is_one_command: false, time_ms, has_told_time: false }
+        let keys_time_ms = date.latest_right_ms(slots.iter().map(|slot| slot.header.told_time_ms));
+        let (is_one_command, fixed_time_ms, told_ms) = (false, None, None);
+        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, keys_time_ms, told_ms }
     }
 
     /// Call this when the request has run. If it asked the time, the keys that it changed keep it.
     pub fn keep_told_time(&mut self) {
-        if !self.has_told_time {
-            return;
-        }
+        let Some(told_ms) = self.told_ms else { return };
         for slot in self.slots.iter_mut() {
             if slot.changed && slot.exists() && slot.key.user_name().is_some() {
-                slot.header.told_time_ms = self.time_ms;
+                slot.header.told_time_ms = told_ms;
             }
         }
+    }
+
+    fn tell_time_ms(&mut self) -> u64 {
+        *self.told_ms.get_or_insert_with(|| match self.fixed_time_ms {
+            Some(time_ms) => time_ms.max(self.keys_time_ms),
+            None => {
+                // A script may work out deadlines from the answer, so spans count from it too.
+                self.moment.now_ms = self.date.now_ms;
+                self.date.tell_ms(self.keys_time_ms)
+            }
+        })
     }
 
     pub fn index_of(&self, name: &[u8]) -> Result<usize, Reply> {
@@ -110,8 +117,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),
             Ping | Echo => return Err(spec.wrong_arity()),
             Time => {
-                self.has_told_time = true;
-                let parts = [self.time_ms / 1000, self.time_ms % 1000 * 1000];
+                let time_ms = self.tell_time_ms();
+                let parts = [time_ms / 1000, time_ms % 1000 * 1000];
                 return Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()));
             }
             Eval | EvalSha | EvalRo | EvalShaRo => {

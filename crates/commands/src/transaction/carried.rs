@@ -360,6 +360,16 @@ impl<'a> StandIn<'a> {
     /// Adds the names that were asked for since then to `missing`, as guesses.
     pub fn end_foreseeing(&self, missing: &mut Wanted) {
         self.foresight.end(&mut missing.fields);
+        self.forget_misses();
+    }
+
+    /// The fields that the last request missed, and whether it needed them all. `None` if neither.
+    pub fn misses(&self) -> Option<(BTreeSet<Bytes>, bool)> {
+        let (fields, whole) = (self.missed_fields.borrow(), self.missed_whole.get());
+        (whole || !fields.is_empty()).then(|| (fields.clone(), whole))
+    }
+
+    pub fn forget_misses(&self) {
         self.missed_fields.take();
         self.missed_whole.take();
     }

@@ -11,16 +11,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::carried::StandIn;
+use super::trial::Trial;
 use super::{
     AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted,
-    earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, rehearsal, require,
+    earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, require,
 };
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
-use crate::ops::Scope;
-use crate::program::{Call, Program};
-use crate::{Command, Key, executor, late, limits, request};
+use crate::program::Program;
+use crate::{Command, Key, executor, late, limits};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -188,7 +188,6 @@ impl<'a> Run<'a> {
         lua: &mut Interpreter,
     ) -> Result<(Vec<Bytes>, Option<Wanted>), Stop> {
         let (mut replies, mut missing, mut steps, mut bytes) = (Vec::new(), None, 0, 0);
-        let is_script = |call: &Call| matches!(call, Call::Run(spec, _) if spec.is_script());
         for request in requests.iter().take(STEP_BATCH) {
             if steps > limits::STEPS / 8 || bytes > BATCH_BYTES {
                 break;
@@ -208,38 +207,12 @@ impl<'a> Run<'a> {
                 break;
             }
 
-            // It works on copies, which are kept only if it had all that it needed.
-            let originals =
-                || indexes.iter().map(|&index| slots[index].clone()).collect::<Vec<_>>();
-            let mut run = || {
-                let (mut copies, meter) = (originals(), Meter::default());
-                // Its keys count against it as they would on one shard. If they are too much, it is
-                // halted.
-                _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
-                let mut scope = Scope::new(&mut copies, &meter, program.moment, self.date);
-                let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
-                stand_ins.iter().for_each(StandIn::forget_calls);
-                let reply = request::run(&program, &mut scope, lua, undo);
-                steps += meter.steps().min(limits::STEPS) + meter.store_steps();
-                bytes += meter.written_bytes() + reply.len();
-                (reply, copies)
-            };
-            let (reply, copies) = run();
-            stand_ins.iter().for_each(|stand_in| stand_in.report(&mut missing));
-            if let Some(missing) = &mut missing {
-                let request = rehearsal::hash(&request.program);
-                stand_ins.iter().for_each(|stand_in| stand_in.report_calls(request, missing));
-                // Only a script chooses its fields by what it has found.
-                if missing.missed.count() > 0
-                    && program.calls.iter().any(is_script)
-                    && stand_ins.iter().filter(|stand_in| stand_in.begin_foreseeing()).count() > 0
-                {
-                    run();
-                    stand_ins.iter().for_each(|stand_in| stand_in.end_foreseeing(missing));
-                }
-                if !looks_ahead {
-                    break;
-                }
+            let originals: Vec<_> = indexes.iter().map(|&index| &slots[index]).collect();
+            let mut trial = Trial::new(&program, &originals, stand_ins, self.date, lua);
+            let (reply, copies) = trial.run(&request.program, &mut missing);
+            (steps, bytes) = (steps + trial.steps, bytes + trial.bytes);
+            if missing.is_some() && !looks_ahead {
+                break;
             }
             // Decoding it and copying its keys' edits were work too.
             let copied: usize = copies.iter().map(|copy| copy.edits.len()).sum();

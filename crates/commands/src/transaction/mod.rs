@@ -31,6 +31,7 @@ mod rehearsal;
 mod screening;
 mod snapshot;
 mod staging;
+mod trial;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -322,7 +323,7 @@ fn is_too_long(id: &AttemptId, keys: &[Key]) -> bool {
 struct Run<'a> {
     keys: &'a [Key],
     cells: &'a dyn Cells,
-    date: &'a Date,
+    date: &'a Date<'a>,
     /// The step's own clock.
     now_ms: u64,
     effects: Effects,
@@ -338,11 +339,11 @@ enum Stop {
 }
 
 /// `None` if the step is malformed.
-pub(crate) fn execute(
+pub(crate) fn execute<'a>(
     step: &[u8],
-    keys: &[Key],
-    cells: &dyn Cells,
-    date: &Date,
+    keys: &'a [Key],
+    cells: &'a dyn Cells,
+    date: &'a Date<'a>,
     lua: &mut Interpreter,
 ) -> Option<Outcome> {
     let mut step = Reader(step);

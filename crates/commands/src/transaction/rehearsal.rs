@@ -144,7 +144,7 @@ impl Rehearsal {
                 .collect::<Option<_>>()?;
             spec.accepts(args.len()).then_some(())?;
             let before = meter.steps();
-            _ = Scope::new(std::slice::from_mut(slot), meter, moment, &Date::new(0))
+            _ = Scope::new(std::slice::from_mut(slot), meter, moment, &Date::new(0, None))
                 .run(spec, &args);
             lua.note_command(meter.steps() - before, meter);
         }

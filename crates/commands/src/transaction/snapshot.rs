@@ -159,7 +159,7 @@ impl Run<'_> {
             return Ok(StepReply::Unassisted);
         }
         // The requests run as of that instant, and not of this later one.
-        let then = Run { date: &Date::new(date_ms), effects: Effects::new(), ..*self };
+        let then = Run { date: &Date::new(date_ms, None), effects: Effects::new(), ..*self };
         let (replies, missing) = then.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
         Ok(StepReply::Evaluated { replies, missing, at })
     }

@@ -5,6 +5,7 @@ mod instants;
 mod leftovers;
 mod replay;
 mod sessions;
+mod times;
 
 use onetrip_commands::{Command, Executor, Moment, Op, Reply};
 use onetrip_protocol::client::{Failure, Path};

@@ -113,6 +113,26 @@ fn a_script_that_keeps_wanting_another_field_is_given_up_and_leaves_no_lock() {
 }
 
 #[test]
+fn a_script_may_name_fields_and_members_of_large_keys_after_the_time() {
+    let mut world = World::default();
+    for key in ["a", "b"] {
+        world.fill(key, 100, 50_000);
+        for member in 0..3_000 {
+            world.send(0, 0, &["ZADD", &format!("{{{key}}}log"), "0", &member.to_string()]);
+        }
+        world.step();
+    }
+    let note = "local time = redis.call('TIME') time = time[1] * 1000 + time[2] / 1000
+        return redis.call(ARGV[1], KEYS[1], time, 'at' .. time)
+            + redis.call(ARGV[1], KEYS[2], time, 'at' .. time)";
+    for words in [["a", "b", "HSET"], ["{a}log", "{b}log", "ZADD"]] {
+        let (reply, rounds) = world.call(&[&["EVAL", note, "2"], &words[..]].concat());
+        assert!(reply == Reply::Int(2) && rounds <= 6, "{reply:?} after {rounds}");
+    }
+    world.assert_tidy();
+}
+
+#[test]
 fn a_script_that_needs_more_than_was_carried_runs_again_and_takes_effect_once() {
     let mut world = World::default();
     ["a", "b"].into_iter().for_each(|hash| world.fill(hash, 100, 1000));

@@ -66,7 +66,8 @@ impl Pipeline<'_, '_> {
                     depends_on_our_clock |=
                         self.cx.executor.went_by_date() && !broken(Break::DatedWriteIsFast);
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
-                    return Ok(Output { reply, effects, depends_on_our_clock });
+                    let told_time = self.cx.executor.told_time();
+                    return Ok(Output { reply, effects, depends_on_our_clock, told_time });
                 }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
                 Outcome::Overdue(key) if passable.iter().any(|(locked, _)| *locked == key) => {

@@ -2,6 +2,7 @@
 //!
 //! A read runs against the end of the log like a write, but is not logged. If it may have seen an
 //! uncommitted write of another session, its reply is final only once the log so far is committed.
+//! So it is if it has asked the time, which the log notes for the next leader.
 
 use super::{ExecutionMode, Pipeline, commit_rule};
 use crate::message::{ClientBody, Position, Read, WriteResult};
@@ -18,8 +19,11 @@ impl Pipeline<'_, '_> {
             return Ok(());
         }
         self.check_follows(read.session, &read.follows)?;
+        let mut told_time = None;
         let result = if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
-            WriteResult::Reply(self.execute(&read.command, None, mode)?.reply)
+            let output = self.execute(&read.command, None, mode)?;
+            told_time = output.told_time;
+            WriteResult::Reply(output.reply)
         } else {
             WriteResult::NotRun
         };
@@ -27,7 +31,8 @@ impl Pipeline<'_, '_> {
         let client = read.session.client;
         let is_open =
             self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);
-        let position = match commit_rule::for_read(self.core, self.shard, is_open, read) {
+        let commit_rule = commit_rule::for_read(self.core, self.shard, is_open, read);
+        let position = match commit_rule.filter(|_| told_time.is_none()) {
             Some(commit_rule) => {
                 Position { view: self.shard.views.version(), index: None, commit_rule }
             }
@@ -35,7 +40,10 @@ impl Pipeline<'_, '_> {
                 self.refuse(client);
                 return Ok(());
             }
-            None => self.after_all_logged(client),
+            None => {
+                told_time.into_iter().for_each(|effects| self.shard.tail.log_effects(effects));
+                self.after_all_logged(client)
+            }
         };
 
         self.core.counters.reads += 1;

@@ -1,0 +1,117 @@
+//! One request of a batch, run on copies of its keys, which count only if it had all that it needed.
+//!
+//! If it lacked something, it may be run again to learn better what the next try should bring.
+
+use bytes::Bytes;
+
+use super::carried::StandIn;
+use super::{Wanted, rehearsal};
+use crate::date::Date;
+use crate::keyspace::Slot;
+use crate::lua::Interpreter;
+use crate::meter::Meter;
+use crate::ops::Scope;
+use crate::program::{Call, Program};
+use crate::{limits, request};
+
+/// Both of the numbers that TIME answers are others this much later.
+const LATER_MS: u64 = 1_001;
+
+pub struct Trial<'t, 'a, 'p> {
+    program: &'t Program<'p>,
+    originals: &'t [&'t Slot<'a>],
+    stand_ins: &'t [StandIn<'t>],
+    date: &'t Date<'t>,
+    lua: &'t mut Interpreter,
+    fixed_time_ms: Option<u64>,
+    has_asked_time: bool,
+    /// What all its runs have taken, and have written and answered.
+    pub steps: usize,
+    pub bytes: usize,
+}
+
+impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
+    pub fn new(
+        program: &'t Program<'p>,
+        originals: &'t [&'t Slot<'a>],
+        stand_ins: &'t [StandIn<'t>],
+        date: &'t Date<'t>,
+        lua: &'t mut Interpreter,
+    ) -> Self {
+        let (fixed_time_ms, has_asked_time, steps, bytes) = (None, false, 0, 0);
+        Trial {
+            program,
+            originals,
+            stand_ins,
+            date,
+            lua,
+            fixed_time_ms,
+            has_asked_time,
+            steps,
+            bytes,
+        }
+    }
+
+    /// Gives the reply and the changed keys, and adds what it lacked to `missing`. `encoded` is the
+    /// program.
+    pub fn run(&mut self, encoded: &[u8], missing: &mut Option<Wanted>) -> (Bytes, Vec<Slot<'a>>) {
+        let mut outcome = self.run_once();
+        if self.has_asked_time && self.needs_move_with_time() {
+            // The date is another in each try, so it would never have what it needs.
+            outcome = self.run_again_at(self.program.moment.now_ms);
+        }
+        self.stand_ins.iter().for_each(|stand_in| stand_in.report(missing));
+        if let Some(missing) = missing {
+            let request = rehearsal::hash(encoded);
+            self.stand_ins.iter().for_each(|stand_in| stand_in.report_calls(request, missing));
+            self.foresee(missing);
+        }
+        outcome
+    }
+
+    /// Whether the last run lacked something, and would lack something else a moment later, as one
+    /// does that names a field after the time.
+    fn needs_move_with_time(&mut self) -> bool {
+        let stand_ins = self.stand_ins;
+        let misses = || Vec::from_iter(stand_ins.iter().map(StandIn::misses));
+        let first = misses();
+        first.iter().any(Option::is_some) && {
+            self.run_again_at(self.date.now_ms.saturating_add(LATER_MS));
+            misses() != first
+        }
+    }
+
+    /// Only a script chooses its fields by what it has found.
+    fn foresee(&mut self, missing: &mut Wanted) {
+        let is_script = |call: &Call| matches!(call, Call::Run(spec, _) if spec.is_script());
+        if missing.missed.count() > 0
+            && self.program.calls.iter().any(is_script)
+            && self.stand_ins.iter().filter(|stand_in| stand_in.begin_foreseeing()).count() > 0
+        {
+            self.run_once();
+            self.stand_ins.iter().for_each(|stand_in| stand_in.end_foreseeing(missing));
+        }
+    }
+
+    fn run_again_at(&mut self, time_ms: u64) -> (Bytes, Vec<Slot<'a>>) {
+        self.stand_ins.iter().for_each(StandIn::forget_misses);
+        self.fixed_time_ms = Some(time_ms);
+        self.run_once()
+    }
+
+    fn run_once(&mut self) -> (Bytes, Vec<Slot<'a>>) {
+        let originals = || Vec::from_iter(self.originals.iter().copied().cloned());
+        let (mut copies, meter) = (originals(), Meter::default());
+        // Its keys count against it as they would on one shard. If they are too much, it is halted.
+        _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
+        let mut scope = Scope::new(&mut copies, &meter, self.program.moment, self.date);
+        scope.fixed_time_ms = self.fixed_time_ms;
+        self.stand_ins.iter().for_each(StandIn::forget_calls);
+        let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
+        let reply = request::run(self.program, &mut scope, self.lua, undo);
+        self.has_asked_time = scope.told_ms.is_some();
+        self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
+        self.bytes += meter.written_bytes() + reply.len();
+        (reply, copies)
+    }
+}

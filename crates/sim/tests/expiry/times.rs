@@ -1,0 +1,105 @@
+//! TIME does not go back from one script on a key to the next, whatever the first one did.
+
+use onetrip_commands::{Command, Moment, Reply};
+use onetrip_protocol::client::Path;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
+
+use crate::{answer, call, in_cluster, outcome, wait};
+
+/// The verb, and what the script does before it asks the time.
+type Script = (&'static str, &'static str);
+
+const WRITES: Script = ("EVAL", "redis.call('INCR', KEYS[1])");
+const LEAVE_NO_TRACE: [Script; 3] =
+    [("EVAL", ""), ("EVAL_RO", ""), ("EVAL", "redis.call('DEL', KEYS[1])")];
+
+fn ask(world: &mut World, gateway: usize, (verb, first): Script, keys: &[&str]) {
+    let script =
+        format!("{first} local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000");
+    let (count, moment) = (keys.len().to_string(), Moment { now_ms: 0, seed: 0 });
+    let command = Command::parse(&[&[verb, &script, &count], keys].concat(), moment).unwrap();
+    world.submit(gateway, 0, command, gateway);
+}
+
+fn told_ms(world: &mut World, gateway: usize) -> i64 {
+    let (Reply::Int(time_ms), _) = answer(world, gateway) else { panic!("it told no time") };
+    time_ms
+}
+
+fn two_shards() -> Setup {
+    Setup { shards: 2, ..Setup::calm(5) }
+}
+
+#[test]
+fn time_does_not_go_back_for_a_script_that_was_overtaken() {
+    let keys: [&[&str]; 3] = [&["{a}k"], &["{a}k", "{b}k"], &["{b}k", "{a}k"]];
+    for (first, first_keys) in LEAVE_NO_TRACE.into_iter().flat_map(|it| keys.map(|keys| (it, keys)))
+    {
+        for second_keys in keys {
+            in_cluster(two_shards(), |world| {
+                call(world, 0, "MSET {a}k 1 {b}k 1");
+                let far = Hosts::from_iter([Host::Gateway(3)]);
+                let held = Filter::losing(&[Kind::Execute], far, Hosts::ALL);
+                world.env.network.add_filter(Filter { holds: true, ..held });
+                ask(world, 3, WRITES, second_keys);
+                wait(world, 100);
+                ask(world, 0, first, first_keys);
+                let first_ms = told_ms(world, 0);
+                world.heal();
+                assert!(told_ms(world, 3) >= first_ms, "{first:?} {first_keys:?} {second_keys:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn time_does_not_go_back_under_a_next_leader_whose_date_is_behind() {
+    for (first, second) in LEAVE_NO_TRACE.into_iter().zip([WRITES, WRITES, ("EVAL_RO", "")]) {
+        in_cluster(Setup::calm(5), |world| {
+            call(world, 2, "SET k 1");
+            let (leader, _) = world.leader(0).unwrap();
+            world.set_date_error(Host::Node(leader), 3_000);
+            world.set_date_error(Host::Gateway(2), 3_000);
+            ask(world, 2, first, &["k"]);
+            let first_ms = told_ms(world, 2);
+            world.cut_power(leader);
+            ask(world, 3, second, &["k"]);
+            assert!(told_ms(world, 3) >= first_ms, "{first:?}");
+        });
+    }
+}
+
+#[test]
+fn a_time_is_told_only_once_it_is_committed() {
+    for script in [WRITES, ("EVAL_RO", "")] {
+        in_cluster(Setup::calm(5), |world| {
+            call(world, 3, "SET k 1");
+            wait(world, 1_000);
+            let stall = Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL);
+            world.env.network.add_filter(Filter { holds: true, ..stall });
+            ask(world, 3, script, &["k"]);
+            assert_eq!(outcome(world, 3, 400), None);
+            world.heal();
+            assert_eq!(answer(world, 3).1, Path::Ordered);
+        });
+    }
+}
+
+/// Known issue W5. The first script is decided in one shard, and leaves no time in the other. One
+/// node leads both here, so its date changes in between.
+#[test]
+#[should_panic(expected = "W5")]
+fn time_does_not_go_back_in_a_shard_whose_leader_is_behind_the_one_that_decided() {
+    for key in ["{a}k", "{b}k"] {
+        in_cluster(two_shards(), |world| {
+            let leader = Host::Node(world.leader(0).unwrap().0);
+            world.set_date_error(leader, 1_500);
+            ask(world, 2, ("EVAL", ""), &["{a}k", "{b}k"]);
+            let first_ms = told_ms(world, 2);
+            world.set_date_error(leader, 0);
+            ask(world, 2, ("EVAL", ""), &[key]);
+            assert!(told_ms(world, 2) >= first_ms, "W5");
+        });
+    }
+}
