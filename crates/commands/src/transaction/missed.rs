@@ -3,8 +3,8 @@
 //! A missing field reads as absent, so a script that checks its fields one by one may stop at the
 //! first, and each try learns one name. Therefore each try also gives such hashes more room to
 //! travel whole. For those that never fit, the script is run once more, as if the fields that it
-//! lacks were like the last one that it found, to [foresee](Foresight) the next names. Both are only
-//! guesses, and are given up if they make the transaction too large.
+//! lacks were like the last one that it found, to [foresee](Foresight) the next names. Both are
+//! only guesses, and are given up if they make the transaction too large.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -24,8 +24,8 @@ const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
 /// After this many tries no hash is read in the hope that it fits.
 const ROOMY_TRIES: u8 = 8;
-/// How often a request may go back for new fields of hashes, and how often for anything else. A busy
-/// collection lacks something new each time, though the request gets no further.
+/// How often a request may go back for new fields of hashes, and how often for anything else. A
+/// busy collection lacks something new each time, though the request gets no further.
 const MAX_TRIES_FOR_NAMES: u16 = 1_000;
 const MAX_OTHER_TRIES: u16 = 8;
 /// A try foresees three times as many names as have travelled, but at least the first number, and

@@ -1,4 +1,4 @@
-//! One request of a batch, run on copies of its keys, which count only if it had all that it needed.
+//! One request of a batch, run on copies of its keys, which count only if it lacked nothing.
 //!
 //! If it lacked something, it may be run again to learn better what the next try should bring.
 
