@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::{Command, Placement};
+use onetrip_protocol::client::FIRST_READERS_STREAM;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_transport::Endpoint;
@@ -29,6 +30,12 @@ impl StreamId {
     pub fn fresh() -> StreamId {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         StreamId(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// One for a user who may not write. However many commands wait in such streams, none in
+    /// another stream is refused for that.
+    pub fn fresh_for_reader() -> StreamId {
+        StreamId(FIRST_READERS_STREAM + StreamId::fresh().0)
     }
 }
 

@@ -111,7 +111,7 @@ impl Session {
             ("server", Reply::bulk("redis")),
             ("version", Reply::bulk(REDIS_VERSION)),
             ("proto", Reply::Int(self.version as i64)),
-            ("id", Reply::Int(self.stream.0 as i64)),
+            ("id", Reply::Int(self.id as i64)),
             ("mode", Reply::bulk("standalone")),
             ("role", Reply::bulk("master")),
             ("modules", Reply::Array(Vec::new())),
@@ -122,7 +122,7 @@ impl Session {
     /// An `Err` is a command that Redis would not queue in a block.
     pub(super) fn client(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
         Ok(match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
-            (b"ID", []) => Reply::Int(self.stream.0 as i64),
+            (b"ID", []) => Reply::Int(self.id as i64),
             (b"GETNAME", []) => self.name.clone().into(),
             (b"SETNAME", [name]) => {
                 checked_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
@@ -136,7 +136,7 @@ impl Session {
                 let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
                 Reply::bulk(format!(
                     "id={} name={name} db=0 resp={}\n",
-                    self.stream.0, self.version as u8
+                    self.id, self.version as u8
                 ))
             }
             (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {

@@ -35,7 +35,10 @@ pub(super) struct Suspended {
 
 pub struct Session {
     pub(super) shared: Arc<Shared>,
-    pub(super) stream: StreamId,
+    pub(super) id: u64,
+    /// Chosen by who has logged in at the first command on data. It then stays, since order is kept
+    /// only within a stream.
+    stream: Option<StreamId>,
     pub(super) replies: Replies,
     pub(super) version: Version,
     /// `None` until it has logged in.
@@ -62,7 +65,8 @@ impl Session {
         Session {
             access: shared.security.users.anonymous(),
             shared,
-            stream: StreamId::fresh(),
+            id: StreamId::fresh().0,
+            stream: None,
             replies: Replies::new(thread),
             version: Version::Resp2,
             user: None,
@@ -156,7 +160,10 @@ impl Session {
             return recipient.complete(ticket, Err(onetrip_client::Error::TryAgain(late::REFUSAL)));
         }
         let sent = self.arrived_after.unwrap_or_else(Instant::now);
-        self.shared.client.submit_to(self.stream, command, sent, recipient, ticket);
+        let may_write = self.access >= Some(Access::ReadWrite);
+        let fresh = if may_write { StreamId::fresh } else { StreamId::fresh_for_reader };
+        let stream = *self.stream.get_or_insert_with(fresh);
+        self.shared.client.submit_to(stream, command, sent, recipient, ticket);
     }
 
     pub(super) fn answer(&mut self, reply: Reply) -> Handled {

@@ -220,6 +220,35 @@ fn a_scan_is_not_copied_for_each_shard_with_words_that_are_too_long() {
 }
 
 #[test]
+fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
+    let cluster = Cluster::start("single-node", |options| {
+        with_readers(
+            options.set("memory_mb", 128).set("shards", 1).set("request_timeout_ms", 200_000),
+        )
+    });
+    let address = cluster.node(0).resp;
+    let log_in = |login| {
+        let mut wire = Wire::open(&address);
+        wire.expect(&[(login, "+OK")]);
+        wire
+    };
+    let (mut writer, mut other) = (log_in("AUTH secret"), log_in("AUTH other reads"));
+    let (mut readers, padding) = (Vec::new(), "x".repeat(1000));
+    let is_full = || {
+        let (mut reader, mut scripts) = (log_in("AUTH reader reads"), Vec::new());
+        for number in 0..40 {
+            let key = format!("{}:{number}", readers.len());
+            encode(&mut scripts, &["EVAL_RO", "while true do end", "1", &key, &padding]);
+        }
+        reader.write(&scripts)?;
+        readers.push(reader);
+        Ok(other.call(&["GET", "n"]).text.starts_with("-TRYAGAIN").then_some(()))
+    };
+    assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
+    (1..=20).for_each(|count| writer.expect(&[("INCR n", &format!(":{count}"))]));
+}
+
+#[test]
 fn readers_who_fill_their_buffers_have_no_other_user_disconnected() {
     let cluster = Cluster::start("single-node", |options| {
         with_readers(options.set("memory_mb", 512).set("request_timeout_ms", 50_000))

@@ -24,6 +24,7 @@ mod hints;
 mod outcome;
 mod owning;
 mod pending;
+mod readers;
 mod requests;
 mod role;
 mod sending;
@@ -50,6 +51,8 @@ use self::hints::Hints;
 pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
 use self::pending::{Id, Kind, Pending, Waiter};
+pub use self::readers::FIRST_READERS_STREAM;
+pub(crate) use self::readers::ReadersPart;
 pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;
@@ -105,6 +108,7 @@ pub struct ShardClient<T> {
     next_ticket: u64,
     pending: Requests<T>,
     pending_bytes: usize,
+    readers: ReadersPart,
     /// The replies that have come for pending requests, and wait to be confirmed.
     held_reply_bytes: usize,
     /// The current session's newest incomplete write on each key.
@@ -152,6 +156,7 @@ impl<T> ShardClient<T> {
             next_ticket: role.first_ticket(),
             pending: Requests::default(),
             pending_bytes: 0,
+            readers: ReadersPart::default(),
             held_reply_bytes: 0,
             newest_writes: HashMap::default(),
             open_reads: HashMap::default(),
@@ -211,7 +216,8 @@ impl<T> ShardClient<T> {
 
     fn refusal(&mut self, now: Now, stream: u64) -> Option<Refusal> {
         let (pending, bytes) =
-            (self.pending.len().div_ceil(self.gateways), self.pending_bytes / self.gateways);
+            self.readers.against(stream, (self.pending.len(), self.pending_bytes));
+        let (pending, bytes) = (pending.div_ceil(self.gateways), bytes / self.gateways);
         self.admission.refusal(&self.settings, now, stream, pending, bytes)
     }
 
@@ -351,6 +357,7 @@ impl<T> ShardClient<T> {
             bytes: bytes + PENDING_OVERHEAD,
         };
         self.pending_bytes += pending.bytes;
+        self.readers.add(pending.stream(), pending.bytes);
         self.admission.note_begun(pending.stream());
         self.pending.insert(id, pending);
         self.send(now, id, out);
@@ -375,6 +382,7 @@ impl<T> ShardClient<T> {
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
         let pending = self.pending.remove(id)?;
         self.pending_bytes -= pending.bytes;
+        self.readers.remove(pending.stream(), pending.bytes);
         self.held_reply_bytes -=
             pending.answer.as_ref().map_or(0, |(result, _)| result.reply_bytes());
         match &pending.answer {

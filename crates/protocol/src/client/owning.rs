@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 
 use super::pending::Waiter;
+use super::readers::{FIRST_READERS_STREAM, is_readers};
 use super::{Outbox, ShardClient};
 use crate::forwarding::{Ending, Forward, ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Now};
@@ -23,7 +24,9 @@ impl<T> ShardClient<T> {
         match message {
             ToOwner::Forward(gateway, mut forward) => {
                 // Each gateway numbers its own streams.
-                forward.stream = FixedState::default().hash_one((gateway, forward.stream));
+                let number = FixedState::default().hash_one((gateway, forward.stream));
+                let first = if is_readers(forward.stream) { FIRST_READERS_STREAM } else { 0 };
+                forward.stream = first + number % FIRST_READERS_STREAM;
                 self.run_forwarded(now, gateway, forward, true, out);
             }
             // Our silence makes the gateway try by itself, and it may have a way to the leader that

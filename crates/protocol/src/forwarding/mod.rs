@@ -130,9 +130,8 @@ impl<T> Forwarder<T> {
         stays_local: bool,
         out: &mut Outbox<T>,
     ) {
-        if self.table.len() >= self.settings.max_pending
-            || self.table.bytes() >= self.settings.max_pending_bytes
-        {
+        let (pending, bytes) = self.table.against(stream);
+        if pending >= self.settings.max_pending || bytes >= self.settings.max_pending_bytes {
             return out.done.push((token, Err(Refusal::TooManyWaiting.into())));
         }
         let number = self.next_number;

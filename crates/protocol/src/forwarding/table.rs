@@ -4,7 +4,7 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use super::by_key::ByKey;
-use crate::client::{Numbered, stream_key};
+use crate::client::{Numbered, ReadersPart, stream_key};
 use crate::ids::{Seq, SessionId};
 
 /// What a request is charged beyond its program.
@@ -38,6 +38,7 @@ pub struct Table<T> {
     /// Each entry, under a hash of its stream with each of its keys.
     by_key: ByKey,
     bytes: usize,
+    readers: ReadersPart,
 }
 
 /// A stream's order is kept on these. A token is in few commands, and those share their other keys
@@ -48,7 +49,12 @@ fn ordered_keys(command: &Command) -> impl Iterator<Item = &Key> {
 
 impl<T> Default for Table<T> {
     fn default() -> Table<T> {
-        Table { entries: Numbered::default(), by_key: ByKey::default(), bytes: 0 }
+        Table {
+            entries: Numbered::default(),
+            by_key: ByKey::default(),
+            bytes: 0,
+            readers: ReadersPart::default(),
+        }
     }
 }
 
@@ -59,6 +65,7 @@ impl<T> Table<T> {
             self.by_key.insert(stream_key(entry.stream, key), number);
         }
         self.bytes += entry.bytes();
+        self.readers.add(entry.stream, entry.bytes());
         self.entries.insert(number, entry);
     }
 
@@ -68,6 +75,7 @@ impl<T> Table<T> {
             self.by_key.remove(stream_key(entry.stream, key), number);
         }
         self.bytes -= entry.bytes();
+        self.readers.remove(entry.stream, entry.bytes());
         Some(entry)
     }
 
@@ -91,6 +99,11 @@ impl<T> Table<T> {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The entries and bytes that count against a new request of `stream`.
+    pub fn against(&self, stream: u64) -> (usize, usize) {
+        self.readers.against(stream, (self.len(), self.bytes))
     }
 
     /// The newest entry of `stream` on `key`, of those below `number`.

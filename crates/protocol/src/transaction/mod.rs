@@ -189,8 +189,9 @@ impl<T> Coordinator<T> {
         token: T,
         host: &mut dyn Host<T>,
     ) {
-        if self.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
-            || self.queue.bytes() >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
+        let (jobs, bytes) = self.queue.against(stream);
+        if jobs + self.cleanup.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
+            || bytes >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
         {
             return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
         }

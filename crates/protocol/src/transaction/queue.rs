@@ -9,6 +9,7 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use super::Serial;
+use crate::client::ReadersPart;
 use crate::ids::Now;
 
 /// What a job is charged for each key, beyond its bytes.
@@ -66,11 +67,18 @@ pub struct Queue<T> {
     /// Has exactly the keys of the jobs.
     keys: HashMap<Key, KeyUse>,
     bytes: usize,
+    readers: ReadersPart,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Queue { jobs: BTreeMap::new(), next_id: 0, keys: HashMap::default(), bytes: 0 }
+        Queue {
+            jobs: BTreeMap::new(),
+            next_id: 0,
+            keys: HashMap::default(),
+            bytes: 0,
+            readers: ReadersPart::default(),
+        }
     }
 }
 
@@ -84,14 +92,16 @@ impl<T> Queue<T> {
         self.jobs.len()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The jobs and bytes that count against a new command of `stream`.
+    pub fn against(&self, stream: u64) -> (usize, usize) {
+        self.readers.against(stream, (self.len(), self.bytes))
     }
 
     pub fn push(&mut self, now: Now, stream: u64, command: Command, token: T) -> JobId {
         let id = self.next_id;
         self.next_id += 1;
         self.bytes += size(&command);
+        self.readers.add(stream, size(&command));
         for key in &command.keys {
             let usage = self.keys.entry(key.clone()).or_default();
             usage.by_stream.insert((stream, id));
@@ -127,6 +137,7 @@ impl<T> Queue<T> {
     pub fn remove(&mut self, id: JobId) -> Job<T> {
         let job = self.jobs.remove(&id).expect("the job is queued");
         self.bytes -= size(&job.command);
+        self.readers.remove(job.stream, size(&job.command));
         for key in &job.command.keys {
             let Some(usage) = self.keys.get_mut(key) else { continue };
             usage.by_stream.remove(&(job.stream, id));

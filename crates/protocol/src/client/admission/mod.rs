@@ -11,6 +11,7 @@ mod window;
 
 use self::window::{PERIOD_US, Window};
 use super::Refusal;
+use super::readers::is_readers;
 use crate::ids::Now;
 use crate::settings::ClientSettings;
 
@@ -27,6 +28,8 @@ pub struct Admission {
     unanswered: usize,
     /// The same, by [`group`] of streams.
     unanswered_by: [u32; STREAM_GROUPS],
+    /// The same, in [readers' streams](super::readers).
+    unanswered_readers: usize,
     window: Window,
     full_until_us: u64,
     answers_this_tick: usize,
@@ -37,8 +40,8 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// Why a new request must be refused, if it must. `pending` and `bytes` are of all incomplete
-    /// requests.
+    /// Why a new request must be refused, if it must. `pending` and `bytes` are of the incomplete
+    /// requests that count against it.
     pub fn refusal(
         &mut self,
         settings: &ClientSettings,
@@ -63,22 +66,26 @@ impl Admission {
         }
     }
 
-    /// A stream that has nearly all of the queue to itself is refused alone.
+    /// A stream that has nearly all of the queue to itself is refused alone, and so are readers.
     fn counted_against(&self, stream: u64) -> usize {
         let most = self.unanswered_by.into_iter().max().unwrap_or(0);
         let is_anothers =
             self.unanswered_by[group(stream)] < most && most as usize > self.unanswered / 4 * 3;
-        self.unanswered - if is_anothers { most as usize } else { 0 }
+        let hogs = if is_anothers { most as usize } else { 0 };
+        let readers = if is_readers(stream) { 0 } else { self.unanswered_readers };
+        self.unanswered - hogs.max(readers)
     }
 
     pub fn note_begun(&mut self, stream: u64) {
         self.unanswered += 1;
+        self.unanswered_readers += usize::from(is_readers(stream));
         self.unanswered_by[group(stream)] += 1;
     }
 
     pub fn note_ended_unanswered(&mut self, stream: u64) {
         assert!(self.unanswered_by[group(stream)] > 0, "a request ends once");
         self.unanswered -= 1;
+        self.unanswered_readers -= usize::from(is_readers(stream));
         self.unanswered_by[group(stream)] -= 1;
     }
 

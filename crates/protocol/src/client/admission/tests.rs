@@ -49,6 +49,20 @@ fn a_growing_queue_closes_the_window_and_answers_open_it() {
     assert!(!refuses(&mut admission, 1200));
 }
 
+#[test]
+fn a_queue_of_many_readers_closes_the_window_only_to_readers() {
+    let (mut admission, settings) = (Admission::default(), ClientSettings::default());
+    let readers = || (0..200).map(|number| crate::client::FIRST_READERS_STREAM + number);
+    for period in 1..=12 {
+        readers().for_each(|stream| admission.note_begun(stream));
+        readers().step_by(2).for_each(|it| admission.note_answer(it, Some(period * 100_000)));
+        admission.tick(Now { mono_us: period * PERIOD_US, wall_ms: 0 });
+    }
+    let mut refusal = |stream| admission.refusal(&settings, Now::default(), stream, 1, 0);
+    assert!(readers().all(|stream| refusal(stream) == Some(Refusal::Overloaded)));
+    assert_eq!(refusal(1), None);
+}
+
 /// Clients at the reference distances, and one leader that answers in order of arrival. It steps by
 /// 1 ms.
 struct Queueing {
