@@ -117,11 +117,21 @@ fn a_lock_behind_a_long_ledger_is_found() {
     let Some(StepReply::Unfinished(listed)) = scan else { panic!("the scan failed") };
     assert!(listed.len() < 200 && listed.iter().any(|attempt| attempt.keys.contains(&locked)));
 
-    let (mut next, mut holders) = (Some(0), Vec::new());
-    while let Some(page) = next {
-        let pending = Pending::from_reply(&shard.submit(&Pending::command(page))).unwrap();
-        holders.push(pending.holders.len());
-        next = pending.next;
+    let holders_by_page = |shard: &mut Shard| {
+        let (mut next, mut holders) = (Some(0), Vec::new());
+        while let Some(page) = next {
+            let pending = Pending::from_reply(&shard.submit(&Pending::command(page))).unwrap();
+            holders.push(pending.holders.len());
+            next = pending.next;
+        }
+        holders
+    };
+    assert_eq!(holders_by_page(&mut shard), [1], "each page costs a round trip");
+    for number in 0..255u8 {
+        let attempt =
+            |at| Unfinished { id: AttemptId::new(&[b't'; 8_000], at, 1, 1), keys: vec![] };
+        let bucket = postcard::to_stdvec(&Vec::from_iter((0..10).map(attempt))).unwrap();
+        shard.cells.insert(vec![0x21, number], bucket.into());
     }
-    assert_eq!(holders, [0, 1]);
+    assert_eq!(holders_by_page(&mut shard), [0, 1]);
 }

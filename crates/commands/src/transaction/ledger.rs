@@ -73,14 +73,18 @@ pub fn any_key(cells: &dyn Cells) -> Option<Key> {
 }
 
 /// The attempts with keys here, from the cell numbered `from` on, and the cell to go on from if the
-/// scan has ended early.
+/// scan has ended early. Each page costs the reader a round trip, so it passes many keys for the
+/// sake of their few ids.
 pub fn holders(from: u8, cells: &dyn Cells) -> (Vec<AttemptId>, Option<u8>) {
-    let (mut holders, mut bytes, mut next) = (Vec::new(), 0, None);
+    let (mut holders, mut bytes, mut id_bytes, mut next) = (Vec::new(), 0, 0, None);
     cells.scan(&[LEDGER, from], &[LEDGER + 1], &mut |cell, bucket| {
         let holding = decode(bucket).into_iter().filter(|attempt| !attempt.keys.is_empty());
-        holders.extend(holding.map(|attempt| attempt.id));
+        for Unfinished { id, .. } in holding {
+            id_bytes += id.0.as_bytes().len();
+            holders.push(id);
+        }
         bytes += bucket.len();
-        next = cell[1].checked_add(1).filter(|_| bytes >= SCAN_BYTES);
+        next = cell[1].checked_add(1).filter(|_| bytes >= SEARCH_BYTES || id_bytes >= SCAN_BYTES);
         next.is_none()
     });
     (holders, next)
