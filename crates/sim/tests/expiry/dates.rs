@@ -235,6 +235,7 @@ fn the_only_node_learns_the_date_without_added_nodes_that_never_ran() {
 
 /// Nodes 1 and 2 have just restarted alone with wrong clocks. They must wait for the others.
 fn assert_two_wrong_clocks_expire_nothing(world: &mut World) {
+    assert_eq!([1, 2].map(|node| world.machines[node].date_ms(world.env.now_us)), [None; 2]);
     send(world, 2, 0, "GET pass");
     assert!(matches!(outcome(world, 0, 60_000), Some(Err(_))));
     [0, 3, 4].into_iter().for_each(|node| world.start(node));
