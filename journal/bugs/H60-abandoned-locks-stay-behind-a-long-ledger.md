@@ -16,8 +16,7 @@ A scan reads up to 16 MiB, and lists the oldest megabyte. A ledger that stays lo
 still hide an attempt.
 
 `FEED NOW` then answered in four rounds of six, in 6 to 8 s, and missed nothing. The other two still
-got `TRYAGAIN` after 10 s, for a reason that is not known. Giving small and large attempts each a
-share of the scan made that no better: three rounds of six were answered.
+got `TRYAGAIN` after 10 s, which is [H253](H253-feed-now-times-out-behind-a-long-ledger.md).
 
 ## The test
 

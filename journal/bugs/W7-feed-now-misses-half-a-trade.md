@@ -21,4 +21,4 @@ until it finds a lock.
 
 ## The cost
 
-One more round trip for each megabyte of a shard's ledger.
+One more round trip for each 16 MiB of a shard's ledger.
