@@ -525,6 +525,9 @@ pub enum PeerBody {
         of_term: Term,
         /// Which requests.
         ids: Vec<RequestId>,
+        /// The answer ends once it has this many bytes. The leader says so, since it waits for all
+        /// that fits by its own settings.
+        max_bytes: usize,
     },
     /// The answer to `FetchRecords`.
     Records {

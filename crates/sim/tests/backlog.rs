@@ -45,10 +45,16 @@ fn a_dead_gateways_backlog_in_the_witnesses_does_not_hold_up_the_barrier() {
 /// A page or a round of fetches in each round trip would take minutes.
 #[test]
 fn a_long_list_of_records_is_recovered_in_a_few_round_trips() {
-    // The new leader must list them all, and fetch either none or all.
-    for lost in ["drop Append", "drop Append\ndrop Record to=n4"] {
+    // The new leader must list them all, and fetch either none or all. Its pages may be larger than
+    // the witnesses' own.
+    let unseen = "drop Append\ndrop Record to=n4";
+    for (pages, lost) in [
+        ("small_pages=yes", "drop Append"),
+        ("small_pages=yes", unseen),
+        ("batch_bytes_of_n4=100000", unseen),
+    ] {
         let story = format!(
-            "cluster write_path=textbook batch_bytes=1 small_pages=yes give_up=5s\n\
+            "cluster write_path=textbook batch_bytes=1 {pages} give_up=5s\n\
              {lost}\n{}wait 300ms\ncrash c1 n0\nheal\nelect n4\n\
              c2 append late to k1199\nwait 5s\nend",
             writes(1_200)

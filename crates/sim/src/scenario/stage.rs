@@ -50,6 +50,9 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
+            ("batch_bytes_of_n4", _) => {
+                setup.batch_bytes_of_n4 = Some(words.number(value) as usize)
+            }
             ("in_flight_bytes", _) => setup.replica.in_flight_bytes = words.number(value) as usize,
             ("swept_per_step", _) => {
                 setup.replica.bounds.swept_per_step = words.number(value) as usize

@@ -27,11 +27,11 @@ pub fn fetch(
 ) -> Vec<Bytes> {
     ids.retain(|&id| tail.state().is_new(id));
     if !ids.is_empty() && super::may_run(core, cx.now, phase, tail) {
-        let term = core.term();
+        let (term, max_bytes) = (core.term(), core.settings.page_bytes());
         if from == core.id {
-            return core.witness.bodies(term, &ids, core.settings.page_bytes());
+            return core.witness.bodies(term, &ids, max_bytes);
         }
-        core.tell_peer(cx, from, PeerBody::FetchRecords { term, of_term: term, ids });
+        core.tell_peer(cx, from, PeerBody::FetchRecords { term, of_term: term, ids, max_bytes });
     }
     Vec::new()
 }

@@ -66,7 +66,8 @@ fn an_orphan_is_fetched_and_run_but_not_before_the_barrier_is_committed() {
     assert_eq!(hear(&mut shard, PeerBody::Orphans { ids: ids.clone() }), None);
     shard.commit();
     let asked = hear(&mut shard, PeerBody::Orphans { ids: ids.clone() });
-    assert_eq!(asked, Some(PeerBody::FetchRecords { term: TERM, of_term: TERM, ids }));
+    let max_bytes = shard.host.core.settings.page_bytes();
+    assert_eq!(asked, Some(PeerBody::FetchRecords { term: TERM, of_term: TERM, ids, max_bytes }));
     hear(&mut shard, PeerBody::Records { term: TERM, requests: vec![codec::encode(&orphan)] });
     assert!(!shard.leader.shard.tail.state().is_new(orphan.id));
 }

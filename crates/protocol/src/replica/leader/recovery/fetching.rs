@@ -83,9 +83,10 @@ impl Fetching {
     pub fn begin_round(&mut self, core: &Core, cx: &mut Context, bodies: &mut Bodies) {
         let (settings, term, of_term) = (&core.settings, core.term(), bodies.of_term);
         let window_bytes = settings.in_flight_bytes.max(FULL_MESSAGE_BYTES);
+        let max_bytes = settings.page_bytes();
         let most = GROWTH * std::mem::take(&mut self.received);
         let mut ask = |witness, ids| {
-            core.tell_peer(cx, witness, PeerBody::FetchRecords { term, of_term, ids })
+            core.tell_peer(cx, witness, PeerBody::FetchRecords { term, of_term, ids, max_bytes })
         };
         // By witness: the ids of its next message, and the bytes of the answer.
         let mut open = vec![(Vec::new(), 0); self.witnesses.len()];
@@ -108,7 +109,7 @@ impl Fetching {
             *bytes += held.bytes as usize;
             (asked, asked_bytes) = (asked + 1, asked_bytes + held.bytes as usize);
             self.asked_to = Some(id);
-            if ids.len() >= settings.bounds.ids_per_fetch || *bytes >= settings.page_bytes() {
+            if ids.len() >= settings.bounds.ids_per_fetch || *bytes >= max_bytes {
                 ask(self.witnesses[nearest], std::mem::take(&mut open[nearest]).0);
                 fetches += 1;
             }

@@ -114,9 +114,8 @@ fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
                     let page = holder.list_records(of_term, after, wanted, boot);
                     PeerBody::RecordIds { term, boot, page }
                 }
-                PeerBody::FetchRecords { term, of_term, ids } => {
-                    let requests =
-                        holder.witness.bodies(of_term, &ids, holder.settings.page_bytes());
+                PeerBody::FetchRecords { term, of_term, ids, max_bytes } => {
+                    let requests = holder.witness.bodies(of_term, &ids, max_bytes);
                     PeerBody::Records { term, requests }
                 }
                 _ => continue,
