@@ -269,7 +269,10 @@ impl Node {
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
-        self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
+        // Until then no replica is open, so none can have become sure.
+        if self.phase == Phase::Running {
+            self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
+        }
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;
