@@ -7,20 +7,32 @@ use std::collections::BTreeMap;
 
 use super::io::NodeSettings;
 use super::map::ClusterMap;
-use crate::ids::ShardId;
+use crate::ids::{NodeId, ShardId, majority};
 
 /// The shards to join now. `held` says of each local replica whether it is a voter.
 ///
 /// A move loads two disks and may leave a leader with a cold cache, so shards that a live neighbour
 /// still serves go few at a time. The others are short of a copy, and go many at a time.
+///
+/// A shard whose majority is down admits nobody, and would keep its place all that time. So it
+/// comes after all others, and is not counted until then.
 pub(super) fn shards_to_join(
     settings: &NodeSettings,
     map: &ClusterMap,
     held: &BTreeMap<ShardId, bool>,
     neighbour_serves: impl Fn(ShardId) -> bool,
+    is_up: impl Fn(NodeId) -> bool,
 ) -> Vec<ShardId> {
     let unfinished = map.shards_of(settings.id).filter(|shard| held.get(shard) != Some(&true));
-    let (moves, repairs): (Vec<_>, Vec<_>) = unfinished.partition(|&shard| neighbour_serves(shard));
+    let has_majority = |&shard: &ShardId| {
+        let owners = map.owners(shard);
+        let others = owners.iter().filter(|&&node| node != settings.id && is_up(node));
+        others.count() + usize::from(neighbour_serves(shard)) >= majority(owners.len())
+    };
+    let (able, stuck): (Vec<_>, Vec<_>) = unfinished.partition(has_majority);
+    let due = if able.is_empty() { stuck } else { able };
+    let (moves, repairs): (Vec<_>, Vec<_>) =
+        due.into_iter().partition(|&shard| neighbour_serves(shard));
     let start = |shards: Vec<ShardId>, at_once: usize| {
         let (begun, waiting): (Vec<_>, Vec<_>) =
             shards.into_iter().partition(|shard| held.contains_key(shard));

@@ -289,9 +289,11 @@ impl Node {
                 })
             };
             out.extend(
-                shards_to_join(&self.settings, map, &self.held, serves)
-                    .into_iter()
-                    .map(Action::Join),
+                shards_to_join(&self.settings, map, &self.held, serves, |node| {
+                    self.is_up(node, now_us)
+                })
+                .into_iter()
+                .map(Action::Join),
             );
         }
     }

@@ -97,3 +97,18 @@ fn shards_leave_a_live_node_one_by_one_and_a_dead_one_together() {
     world.run_ms(5000);
     assert_eq!(world.joining(3), usize::from(SHARDS) / 2);
 }
+
+#[test]
+fn a_shard_without_a_majority_holds_up_the_joining_of_no_other() {
+    let mut world = World::running(3, 2, 1);
+    let map =
+        world.node(1).map().unwrap().changed(&MapChange::Drain { name: "n0".into() }).unwrap();
+    world.step(1, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
+    world.run_ms(5000);
+    let joined = |world: &World| world.hosts[3].disk.holdings.last().unwrap().shard;
+    let others = &map.owners(joined(&world))[1..];
+    others.iter().for_each(|&node| world.kill(node.into()));
+    world.run_ms(5000);
+    assert_eq!(world.joining(3), 2);
+    assert_ne!(&map.owners(joined(&world))[1..], others);
+}

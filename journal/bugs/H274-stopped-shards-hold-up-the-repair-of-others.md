@@ -1,0 +1,27 @@
+# H274: shards without a majority held up the repair of the others
+
+## How it showed
+
+In three regions of two nodes, with 64 shards, a review stopped one node and emptied one in another
+region. The 16 shards that they shared stopped, as they must. But the emptied node's other 16, which
+still served, stayed a copy short until the stopped node was back.
+
+## The cause
+
+A node joins 16 shards at a time, or `moves_at_once` from a live neighbour. A shard without a
+majority admits nobody, and so kept its place.
+
+## The fix
+
+While a node has other shards to join, it neither begins nor counts those for which a majority of
+the map's owners is down. An owner that is up and empty still counts as up, since nodes do not tell
+other regions what they hold. So after a majority has lost a shard for good, others can still wait
+behind it. That cluster must be restored from a backup anyway.
+
+## The test
+
+`a_shard_without_a_majority_holds_up_the_joining_of_no_other`.
+
+## The cost
+
+When the majority returns, a node may for a while be copying more shards than its limit.
