@@ -102,6 +102,26 @@ async fn a_user_cannot_pose_as_a_node() {
 }
 
 #[tokio::test]
+async fn only_a_node_of_this_cluster_may_send_a_snapshot() {
+    let secret = |text| Security { cluster_secret: Some(Secret::new(text)), ..with_users() };
+    let (ours, lane) = (secret("right"), Lane::Snapshot as u8);
+    let node = TestNode::start(0, ours.clone());
+    for (dialer, refusal) in [
+        (Dialer::user(None, None), Refusal::PasswordRequired),
+        (user("admin", "admin"), Refusal::WrongLane),
+        (member(&secret("wrong")), Refusal::NotMember),
+        (Dialer::member(None, None, 1, &ours), Refusal::WrongLane),
+        (
+            Dialer::member(Some(8), Some(1), 1, &ours),
+            Refusal::OtherCluster { expected: 8, found: CLUSTER },
+        ),
+    ] {
+        assert_eq!(outcome(dialer, &node, lane).await, Err(refusal));
+    }
+    assert_eq!(outcome(member(&ours), &node, lane).await, Ok(Access::Member));
+}
+
+#[tokio::test]
 async fn a_foreign_certificate_is_refused_both_ways() {
     let [ours, theirs] = [(); 2].map(|()| Authority::generate().unwrap());
     let secured =
