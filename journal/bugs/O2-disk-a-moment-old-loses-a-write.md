@@ -68,6 +68,11 @@ these rules.
 - **An election in each shard of a node that returns,** also after a clean stop. In the scenario
   `restart_costs_one_election`, requests waited 92 ms for it, and the fast path was closed for 182
   ms. As after any election, the leader's cache starts cold, and copies of the shard start anew.
+- **The pause at a node's return, with real processes.** Nine connections in us-east, us-west and eu
+  wrote without a break to five regions with two shards, on a crowded machine, while sa-1 returned
+  eight times. The slowest write took 278 to 329 ms in the 5 s after a return, against 143 to 151 ms
+  in the 2 s before it. It made no difference whether sa-1 had been killed or stopped, and no write
+  failed. [H26](H26-writing-resumes-late.md) has the simulator's figures for many layouts.
 - **A restarted node counts later,** by about 450 ms in that scenario, and not at all while the log
   is stalled. Until then it is no witness. If it makes a majority with regions that fail in that
   time, the shard waits for them or for `onetrip trust-disks`.

@@ -9,6 +9,9 @@
 pub struct Answers {
     /// When the leader last answered.
     pub latest_us: u64,
+    /// When it last answered a request that was sent only once. Others may have reached it from a
+    /// witness, so only this shows that it hears us.
+    pub latest_direct_us: u64,
     /// When the newest request that it has answered was sent.
     newest_sent_us: u64,
     /// The longest that a recent answer took, and when it came.
@@ -22,6 +25,7 @@ impl Answers {
     pub fn note(&mut self, now_us: u64, sent_us: Option<u64>, wait_us: u64) {
         self.latest_us = now_us;
         let Some(sent_us) = sent_us else { return };
+        self.latest_direct_us = now_us;
         self.newest_sent_us = self.newest_sent_us.max(sent_us);
         let took_us = now_us.saturating_sub(sent_us);
         if took_us >= self.recent_slowest_us(now_us, wait_us) {

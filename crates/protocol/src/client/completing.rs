@@ -128,6 +128,9 @@ impl<T> ShardClient<T> {
             .values_mut()
             .for_each(|pending| pending.confirmed = view.reindex(&old, pending.confirmed));
         self.recount_matched(out);
+        if view.leader != old.leader && self.is_unheard(now) {
+            self.send_again(now, out, |_, pending| pending.answer.is_none());
+        }
         let has_new_voter = view.voters.iter().any(|&voter| old.voter_index(voter).is_none());
         if std::mem::take(&mut self.has_dropped_read_value) || has_new_voter {
             self.send_again(now, out, |id, _| matches!(id, Id::Read(_)));

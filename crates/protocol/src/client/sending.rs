@@ -109,6 +109,17 @@ impl<T> ShardClient<T> {
         }
     }
 
+    /// Whether a request is overdue, and nothing has shown for as long that the leader hears us.
+    ///
+    /// A leader that hands off passes on what it has not run. But if it has handed off because it
+    /// is cut off from us, it has nothing of ours. Retries would then take seconds, since each
+    /// round waits for the answers to the last, and a write waits for all before it on its key.
+    pub(super) fn is_unheard(&self, now: Now) -> bool {
+        let is_long_ago = |at_us| now.mono_us >= at_us + self.settings.retry_after_us;
+        is_long_ago(self.answers.latest_direct_us)
+            && self.pending.iter().any(|(_, it)| it.answer.is_none() && is_long_ago(it.began_us))
+    }
+
     fn ask_for_view(&mut self, now: Now, out: &mut Outbox<T>) {
         if now.mono_us < self.ask_for_view_at_us {
             return;
