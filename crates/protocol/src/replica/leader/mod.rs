@@ -435,6 +435,7 @@ impl Leader {
                 && keeps_witnesses
                 && self.membership.is_known_to_majority(core);
         }
+        let next = self.rebalancer.await_log(core, cx, group.tail, next);
         if let Balance::HandOffTo(transferee) = next {
             self.hand_off(core, cx, transferee);
         }

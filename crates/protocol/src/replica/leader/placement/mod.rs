@@ -20,9 +20,10 @@ use self::costs::rank;
 pub use self::costs::rank_candidates;
 use self::traffic::Traffic;
 use super::replication::{Balance, Followers, Group};
+use super::tail::Tail;
 use crate::entry::Op;
 use crate::health::{Condition, Load};
-use crate::ids::{Region, Regions, ReplicaId};
+use crate::ids::{Index, Region, Regions, ReplicaId};
 use crate::replica::{Context, Core};
 
 // These four are in multiples of the setting `placement_delay_us`.
@@ -50,6 +51,10 @@ pub struct Rebalancer {
     misplaced_since_us: Option<u64>,
     /// When this node was last not strained.
     coped_at_us: u64,
+    /// The commit index at the last tick but one, and at the last.
+    commits: [Index; 2],
+    /// The wait for a better place was about to end at this tick.
+    is_nearly_due: bool,
 }
 
 impl Rebalancer {
@@ -61,6 +66,8 @@ impl Rebalancer {
     /// Brings what it watches up to date.
     pub fn tick(&mut self, core: &Core, cx: &Context) {
         self.traffic.tick();
+        self.is_nearly_due = false;
+        self.commits = [self.commits[1], core.raft.commit_index()];
         self.ability.tick(core, cx);
         if !costs::health_of(core, cx, core.id.region()).is_strained {
             self.coped_at_us = cx.now.mono_us;
@@ -135,6 +142,11 @@ impl Rebalancer {
                     >= since_us + (delays * core.settings.placement_delay_us as f64) as u64
         };
 
+        let due_us = since_us + (delay * core.settings.placement_delay_us as f64) as u64;
+        let left_us = due_us.saturating_sub(cx.now.mono_us);
+        self.is_nearly_due =
+            !is_lagging && (1..=core.settings.election_timeout_us / 2).contains(&left_us);
+
         // Requests wait while the transferee takes whatever it lacks of the log, unless it is we
         // who hold that up.
         let transferee = core.committed.members.voters[usize::from(better)];
@@ -152,6 +164,31 @@ impl Rebalancer {
         } else {
             Balance::Changing
         }
+    }
+
+    /// Puts a handoff off until a tick in which the log has committed something.
+    ///
+    /// The fast path is closed from the handoff entry until the transferee's barrier is committed,
+    /// so a handoff into a stall would stop the writes that could have ridden it out. A young stall
+    /// shows in no other way. An idle shard logs empty entries, from a little before it is due.
+    pub fn await_log(
+        &self,
+        core: &mut Core,
+        cx: &Context,
+        tail: &mut Tail,
+        next: Balance,
+    ) -> Balance {
+        // If we cannot commit, it is we who stall the log. And a swamped node's idle shards must
+        // leave on time, so that each transferee can say that it is full before the next comes.
+        if !self.ability.can_commit() || tail.unordered_writes() == 0 && is_swamped(core, cx) {
+            return next;
+        }
+        let must_wait = matches!(next, Balance::HandOffTo(_)) && self.commits[0] == self.commits[1];
+        let is_idle = core.raft.commit_index() == core.raft.last_index();
+        if self.is_nearly_due || must_wait && is_idle {
+            tail.close_even_if_empty(core, cx.now);
+        }
+        if must_wait { Balance::Changing } else { next }
     }
 
     /// Whether to step down and leave the others to hold an election. A leader that cannot commit
