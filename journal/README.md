@@ -50,6 +50,7 @@ repository.
 - [costly-requests](costly-requests.md): requests that are short to send and costly to run.
 - [budgets](budgets.md): bounding what one client can take.
 - [growing-without-end](growing-without-end.md): four things that used to fill the disk.
+- [ageing](ageing.md): whether memory, descriptors and files level off.
 
 ## Commands and features
 

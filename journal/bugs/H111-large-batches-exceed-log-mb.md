@@ -25,7 +25,8 @@ deletes them all. The estimate keeps each entry's size.
 reuse still happens, and the power cuts of `storage/tests/faults` cover it.
 
 Entries are needed until the store's next flush, which may be a minute away. Until then the files
-may be larger, as [the guide](../../docs/configuration.md) says.
+may be larger, as [the guide](../../docs/configuration.md) says. After 75 s the reproducer's files
+took 62 MB in two runs, and 275 MB at f25aecf.
 
 ## The cost
 

@@ -14,3 +14,9 @@ checksum, so the node takes that panic for damage. raft-engine's version is now 
 
 **Cost.** If over a quarter of `log_mb` is live in the copies, about a hundredth of the time goes on
 rewriting them in vain.
+
+**The reproducer.** It gives up if 2,000 MB take over 150 s, and did so three times on a crowded
+machine. No fix had slowed it: side by side, b542b10 gave up after 1,600 MB with 61 MB of copies,
+and f25aecf finished in 132 s with 8 MB. For 500 MB they took 40 and 52 s, and 39 and 51 s. With
+[S95's fix](S95-long-reads-exceed-a-small-budget.md) that was 53 and 61 s, and the whole reproducer
+then gave up once and passed once, both at a load of about 95.

@@ -26,6 +26,9 @@ clears the backlog of a load in less than twice the time for which the load last
 `large_entries_catch_up_once_the_load_has_ended` and
 `a_backlog_is_sent_in_about_the_time_that_it_took_to_grow`, one for each half.
 
+With real nodes in five regions, after 25 s of writes of 2 MB, the witnesses were empty and the
+shards whole in 4 and 8 s. Beside those runs, f25aecf took 56 s and over 60 s.
+
 ## The cost
 
 After a shard's load has ended, its catching up may take as much of a link as that load did, even if

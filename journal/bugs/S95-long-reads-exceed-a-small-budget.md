@@ -38,5 +38,6 @@ unborrowed. After 225 MB of values have been written and read, both attacks now 
 
 A node of under 1 GB takes more page faults. The reference workload at 3,000 writes a second took 373
 and 378 µs of processor time a write, against 367 and 380. But a flood of reads of 1 MB left another
-client with less than half as many answers. A node of under 1.5 GB has smaller caches, and one of
-under about 450 MB has only their own share.
+client with less than half as many answers, and writes of 20 kB took a tenth to a quarter more
+processor time. A node of under 1.5 GB has smaller caches, and one of under about 450 MB has only
+their own share.

@@ -1,0 +1,45 @@
+# Ageing a small cluster
+
+`scripts/ageing-run` asks whether anything grows without end. It runs three regions on a real disk,
+with `memory_mb = 256`, `log_mb = 64` and `once_ttl_s = 60`. Eighteen clients use 1,080 players'
+strings, hashes, sets and sorted sets, with values of up to 400 kB, trades across shards, and
+sessions that expire. Every write is under `ONCE`, and every answer is known beforehand.
+
+Each cycle of five minutes has 200 s of load and 100 s of quiet. During the load us-west's node is
+killed or stopped, and restarted, and a new node takes half of us-east's shards and gives them back.
+The other two nodes never restart.
+
+## Fifty minutes at f25aecf
+
+All 2,058,317 answers were right, no node stopped, and `onetrip verify` passed. The machine was
+crowded. These are the medians of each third of the run, with the highest sample in brackets.
+
+| | us-east, which leads | eu | us-west, which restarts |
+|---|---|---|---|
+| Memory, MB | 150, 160, 173 (188) | 110, 118, 131 (144) | 99, 103, 102 (114) |
+| Descriptors | 222, 227, 224 (260) | 208, 211, 209 (256) | 208, 209, 210 (236) |
+| Threads | 28, 28, 28 (35) | 28, 28, 28 (33) | 28, 28, 28 (37) |
+| Files | 65, 69, 67 (86) | 68, 69, 67 (81) | 69, 70, 70 (83) |
+| Log, MB | 75, 76, 77 (82) | 70, 72, 73 (76) | 71, 73, 73 (77) |
+| Store, MB | 48, 56, 56 (108) | 66, 68, 62 (102) | 64, 64, 58 (114) |
+
+Descriptors, threads, files and the store were level. The log was level too, but above the 72 MB
+that it may take, which is [H111](bugs/H111-large-batches-exceed-log-mb.md). Memory needs a closer look.
+These are its medians in each cycle:
+
+| Cycle | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| us-east | 142 | 151 | 154 | 152 | 159 | 166 | 161 | 170 | 173 | 174 |
+| eu | 96 | 112 | 114 | 116 | 116 | 133 | 132 | 130 | 130 | 131 |
+
+**eu rose in one step,** and was level for the last 25 minutes. The C library's heap, which RocksDB
+uses, then had 37 MB. **us-east was still rising.** Most of it was in our own heap, and we take it
+that its caches were borrowing, as they might until the process had 192 MB. We did not prove that.
+The script let both pass, so we have since halved what it allows memory to rise by.
+
+## With the fixes of H111 and S95
+
+A node this small now [lends its caches nothing](bugs/S95-long-reads-exceed-a-small-budget.md). One
+node alone took the same kind of load at about ten times the pace, with no pauses. Over 1.7 million
+answers it had between 139 and 155 MB, with no trend: 145 at the first sample and 143 at the last.
+The C library held 55 MB in the end, of which 33 were in use.
