@@ -54,7 +54,8 @@ most:
 | `TransactionOvertakes` | **not caught**, and so not in the script's default list |
 
 That break needs two messages from one gateway to change places, which TCP allows only around a
-change of leader. The simulator reorders at will, and catches it.
+change of leader. The simulator reorders at will, and catches it. The check now
+[does too](bugs/T3-check-missed-an-overtaking-trade.md).
 
 The first such run showed a flaw in the judge. Every request across shards was getting an error
 then, so every one was in doubt, and the search had grown to 5 GB when it was stopped. Now the

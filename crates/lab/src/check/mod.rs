@@ -4,12 +4,14 @@
 //! [`history`] while the [`nemesis`] breaks and mends the cluster. Then the clients read everything
 //! once more, the cluster must settle, and the [`judge`] holds the history against the promises. A
 //! round that passes is forgotten, so a long run needs no more memory than a short one. Meanwhile
-//! the [`feed_checker`] reads the change feed.
+//! the [`feed_checker`] reads the change feed. Last, a second cluster with short-lived tokens is
+//! given [`held_sends`].
 
 mod clients;
 mod evidence;
 mod feed_checker;
 pub mod health;
+mod held_sends;
 mod history;
 mod judge;
 pub mod nemesis;
@@ -104,6 +106,10 @@ pub fn run(args: Args) -> Result<()> {
     let fast_path = !args.set.iter().any(|it| it.starts_with("write_path") && !it.contains("best"));
     if let Some(violation) = coverage.shortfall(fast_path) {
         bail!("{violation}\nThe logs are in {}", dir.display());
+    }
+    if let Some(violation) = held_sends::check(UpOptions { dir: dir.join("held"), ..options })? {
+        println!("BROKEN {violation}");
+        bail!("see the logs in {}", dir.join("held").display());
     }
     std::fs::remove_dir_all(dir)?;
     println!("Every promise held. {coverage}");

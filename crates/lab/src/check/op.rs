@@ -17,6 +17,9 @@ const CLAIM: &str = "if redis.call('SETNX', KEYS[1], ARGV[1]) == 1 then \
     redis.call('DECRBY', KEYS[2], 1) redis.call('INCRBY', KEYS[3], 1) end \
     return redis.call('GET', KEYS[1])";
 
+/// Appends as APPEND does, but is a long script, which a leader puts off until it has time.
+const PONDER: &str = "for _ = 1, 30000 do end return redis.call('APPEND', KEYS[1], ARGV[1])";
+
 /// One of a group's keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Slot {
@@ -45,6 +48,8 @@ pub enum Op {
     SetMany(Vec<Slot>, String),
     Delete(Vec<Slot>),
     Append(String),
+    /// The same by a long script.
+    Ponder(String),
     Stow {
         field: String,
         count: i64,
@@ -96,7 +101,7 @@ impl Op {
             Op::Inventory | Op::Stow { .. } | Op::Stack { .. } | Op::Discard { .. } => {
                 vec![Slot::Bag]
             }
-            Op::Append(_) => vec![Slot::Diary],
+            Op::Append(_) | Op::Ponder(_) => vec![Slot::Diary],
             Op::Lease { .. } => vec![Slot::Lease],
             Op::Pay { from, to, .. } => vec![Slot::Wallet(*from), Slot::Wallet(*to)],
             Op::Claim { buyer, seller, .. } => {
@@ -140,6 +145,7 @@ impl Op {
             }
             Op::Delete(_) => (words(["DEL"]), vec![]),
             Op::Append(line) => (words(["APPEND"]), words([line])),
+            Op::Ponder(line) => (words(["EVAL", PONDER, "1"]), words([line])),
             Op::Stow { field, count } => (words(["HSET"]), words([field, &count.to_string()])),
             Op::Stack { field, count } => (words(["HINCRBY"]), words([field, &count.to_string()])),
             Op::Discard { field } => (words(["HDEL"]), words([field])),

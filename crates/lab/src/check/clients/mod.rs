@@ -152,7 +152,8 @@ impl Clients {
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let teams = mix.into_iter().cycle().take(teams).enumerate().map(team_state).collect();
+        let teams = mix.into_iter().cycle().take(teams).chain([Laggard]);
+        let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
     }
 

@@ -23,12 +23,15 @@ pub enum Team {
     Traders,
     /// Members in every region pay into one bank and draw on it, across shards.
     Guild,
+    /// One client pipelines a trade behind plain commands that their leader puts off. Nothing else
+    /// lets a trade get ahead, since one link delivers in order.
+    Laggard,
 }
 
 impl Team {
     pub fn members(self) -> usize {
         match self {
-            Team::Solo => 1,
+            Team::Solo | Team::Laggard => 1,
             Team::Spectated | Team::Merchant => 2,
             Team::Neighbours => 3,
             Team::Traders => 4,
@@ -38,7 +41,7 @@ impl Team {
     }
 
     pub fn spans_shards(self) -> bool {
-        matches!(self, Team::Merchant | Team::Traders | Team::Guild)
+        matches!(self, Team::Merchant | Team::Traders | Team::Guild | Team::Laggard)
     }
 
     fn wallets(self) -> Vec<Slot> {
@@ -74,6 +77,12 @@ impl Team {
                 caller.think(200);
             }
             (Team::Rivals | Team::Neighbours, _) => contend(caller, active),
+            (Team::Laggard, _) => {
+                let ponder = || Op::Ponder(active.unique());
+                let ops = vec![ponder(), ponder(), barter(0, 1, active, &mut caller.rng)];
+                caller.pipeline(active, ops);
+                caller.think(500);
+            }
             (Team::Traders, _) => trade(member, caller, active),
             (Team::Guild, 0) => caller.pipeline(active, vec![Op::GetMany(self.wallets())]),
             (Team::Guild, _) => {

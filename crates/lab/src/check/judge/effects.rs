@@ -60,7 +60,7 @@ fn last_diary(group: &Group) -> Option<(&Request, &str)> {
 }
 
 fn appended_once(request: &Request, read: &Request, diary: &str) -> Fault {
-    let Op::Append(line) = &request.op else { return None };
+    let (Op::Append(line) | Op::Ponder(line)) = &request.op else { return None };
     match diary.matches(line.as_str()).count() {
         0 if request.answer().is_some_and(|(_, at)| at < read.sent()) => {
             Some((Promise::Durable, "an acknowledged write is missing"))

@@ -56,7 +56,7 @@ impl Store {
                 let removed = slots.iter().filter_map(|slot| self.strings.remove(slot));
                 Answer::Int(removed.count() as i64)
             }
-            Op::Append(line) => {
+            Op::Append(line) | Op::Ponder(line) => {
                 let diary = self.strings.entry(Slot::Diary).or_default();
                 diary.push_str(line);
                 Answer::Int(diary.len() as i64)
