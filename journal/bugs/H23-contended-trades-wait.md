@@ -1,4 +1,4 @@
-# H23: contended trades can wait for minutes (open)
+# H23: contended trades waited for minutes
 
 ## How it showed
 
@@ -7,13 +7,58 @@ Pipelined reads across shards have also timed out under faults.
 
 ## The cause
 
-Such trades commit about 25 times a second, and one that times out is repeated as a new one, at the
-back of the queue. We have not confirmed that this is the whole cause.
+The simulator shows the same, and with 100 clients it shows starvation: the median trade took 0.9 s,
+and the slowest 34. There were two causes.
+
+- **The oldest did not win.** An early step takes all its keys in a shard or none, and leaves no
+  claim. While it waited for one key, younger locks took its others. It falls back on claims only
+  after giving way twenty times, which takes longer than the timeout, and a repeat starts afresh.
+- **Attempts stayed small.** One that ended freed two or three keys at its gateway, and the few jobs
+  that wanted just those started the next. A commit held 5 trades on average, though 300 waited.
+
+A wrong clock is no cause any more, since a gateway goes by the majority's date (D9).
 
 ## The fix
 
-None has been tried yet.
+A leader gives no early lock on a key for which an older step is waiting. It queues behind that one
+as behind a holder, so deadlocks end as before. And a job that has waited 0.5 s for contended keys
+lets its gateway's attempts on them end, for up to 3 s. The oldest then takes all the others along
+(`transaction/crowds.rs`).
+
+These are from 40 s of simulated load on five regions and eight shards. A trade that timed out was
+repeated, and its wait counts from its first send.
+
+| Clients, keys | Trades a second, before and after | Timeouts | Slowest, s |
+|---|---|---|---|
+| 100, 30 | 42, 76 | 89, 0 | 34, 4.8 |
+| 1,500, 30 | 69, 891 | 5,572, 0 | 69, 4.6 |
+| 1,500, 300 | 243, 400 | 2,323, 47 | 47, 17 |
+
+In the second row the five gateways now get between 7,338 and 7,751 trades through. The first rule
+alone left 4,227 timeouts there. The second alone starves a trade of many keys. With 48 pipelines
+of reads beside 40 traders, and leaders in three regions, the reads take locks. Of those,
+23 timed out before and none after, but the slowest still took 9.5 s. We did not repeat that under
+faults.
+
+On real processes, on one crowded machine, 1,500 clients on 30 keys made 4,167 trades in 35 s
+before, and the slowest waited 41 s. They now make 25,841, and it waits 4.7 s. That is one run of
+each. An earlier one, of a build with debug assertions beside three other clusters, had a
+slowest of 27 s.
 
 ## The test
 
-`known-issues/H23-contended-trades-wait-for-long.py` shows it, and is expected to fail.
+`crates/sim/tests/crowds.rs` requires that no trade times out, and that no gateway gets under half
+as many through as another. One test has a trade of 30 keys among the others, and one a gateway
+whose clock is a minute ahead.
+
+## The cost
+
+A lock may wait although its keys are free. A trade on a contended key may wait up to 3 s longer if
+an older one on it is stuck. Trades that meet nobody are not affected, and no format changes.
+
+## What is still open
+
+Turns serve 400 to 900 such trades a second. If the queue is longer than the timeout, trades get
+`TRYAGAIN`, and a repeat is a new request at its back. We did not try to give it the old place, since
+a gateway's queue is also the order of its pipelines.
+`no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out` is expected to fail.

@@ -14,7 +14,7 @@
 //!   themselves. A command that only reads goes to one leader and locks nothing. If that fails, it
 //!   takes the steps one by one.
 //! - The home is the shard of the most used key (`hot_keys`), so a guild's bank is never locked.
-//! - Jobs that want the same lock queue here, and then share one attempt (`schedule`).
+//! - Jobs that want the same lock queue here, and then share one attempt (`schedule`, `crowds`).
 //! - An older attempt waits for a younger one. A younger one soon gives way, and starts again with
 //!   the age that it had (`attempt`). As in wait-die, there is no deadlock, and everyone becomes
 //!   the oldest in time.
@@ -25,6 +25,7 @@
 
 mod attempt;
 mod cleanup;
+mod crowds;
 mod hot_keys;
 mod queue;
 mod schedule;

@@ -31,6 +31,8 @@ pub struct Job<T> {
     pub attempt: Option<Serial>,
     /// Whether it has ever been in an attempt.
     pub has_started: bool,
+    /// Since when it could have started, had it not waited for its [crowd](super::crowds).
+    pub held_since_us: Option<u64>,
     pub wanted: Wanted,
     pub tries: Tries,
     /// If it only reads: what to peek at, and how often that has been too little. It may include
@@ -120,6 +122,7 @@ impl<T> Queue<T> {
                 unstamped_since_us: None,
                 attempt: None,
                 has_started: false,
+                held_since_us: None,
                 wanted,
                 tries: Tries::default(),
                 to_peek,
@@ -154,6 +157,7 @@ impl<T> Queue<T> {
     pub fn assign(&mut self, id: JobId, attempt: Option<Serial>) {
         let job = self.jobs.get_mut(&id).expect("the job is queued");
         job.attempt = attempt;
+        job.held_since_us = None;
         job.has_started |= attempt.is_some();
         for key in &job.command.keys {
             let waiting = &mut self.keys.get_mut(key).expect("a job's keys are listed").waiting;

@@ -93,11 +93,13 @@ impl<T> Coordinator<T> {
         if is_new && job.command.keys.iter().any(|key| self.hot_keys.is_fought_over(key)) {
             return;
         }
-        let hottest = self.home_key(&job.command.keys);
+        let hottest = &self.home_key(&job.command.keys).clone();
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };
         if !self.may_join(cx, id, batch) {
             return;
         }
+        let Some(crowd) = self.crowd_to_take(cx.now, id) else { return };
+        let job = &self.queue[id];
         self.next_serial += 1;
         let born_ms = job.born.wall_ms.max(self.earliest_birth_ms);
         let attempt_id = AttemptId::new(hottest.tag(), born_ms, self.client, batch.serial);
@@ -108,7 +110,7 @@ impl<T> Coordinator<T> {
             self.hot_keys.is_hot(hottest),
             cx.now,
         );
-        self.gather(cx, batch, &mut attempt);
+        self.gather(cx, batch, &mut attempt, crowd);
         self.begin(cx, batch.serial, attempt);
     }
 
@@ -149,11 +151,19 @@ impl<T> Coordinator<T> {
         self.hot_keys.hottest(keys)
     }
 
-    /// Fills the attempt with the batch's first job, and with the waiting jobs that want the same
-    /// locks.
-    fn gather(&mut self, cx: &Context<T>, batch: Batch, attempt: &mut Attempt) {
+    /// Fills the attempt with the batch's first job, its [crowd](super::crowds), and the waiting
+    /// jobs that want the same locks.
+    fn gather(
+        &mut self,
+        cx: &Context<T>,
+        batch: Batch,
+        attempt: &mut Attempt,
+        crowd: BTreeSet<JobId>,
+    ) {
         let is_alone = self.queue[batch.first].is_misfit;
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([batch.first]), 0, 0);
+        let is_crowd = !crowd.is_empty();
+        candidates.extend(crowd);
         while let Some(id) = candidates.pop_first() {
             let command = &self.queue[id].command;
             (keys, bytes) = (keys + command.keys.len(), bytes + command.program.len());
@@ -165,7 +175,7 @@ impl<T> Coordinator<T> {
                 {
                     break;
                 }
-                if !self.suits(id, batch) || !self.may_join(cx, id, batch) {
+                if !self.suits(id, batch, is_crowd) || !self.may_join(cx, id, batch) {
                     continue;
                 }
             }
@@ -193,13 +203,14 @@ impl<T> Coordinator<T> {
     }
 
     /// Whether taking the job along would leave its own hottest key no worse off. If that key is
-    /// fought over, saving an attempt on it is worth locking it.
-    fn suits(&self, id: JobId, batch: Batch) -> bool {
+    /// fought over, saving an attempt on it is worth locking it. So it is in a crowd.
+    fn suits(&self, id: JobId, batch: Batch, is_crowd: bool) -> bool {
         let job = &self.queue[id];
         let hottest = self.hot_keys.hottest(&job.command.keys);
         !job.is_misfit
             && !job.is_refused
-            && (hottest.shard(self.shards) == batch.home
+            && (is_crowd
+                || hottest.shard(self.shards) == batch.home
                 || self.hot_keys.is_fought_over(hottest)
                 || self.queue.usage(hottest).lockers.contains(&batch.serial))
     }

@@ -3,7 +3,7 @@
 //!
 //! Waiting only postpones a step. When it does run, it runs as if it had just arrived, so replay
 //! knows nothing of this. Plain commands go first when a key is freed, then decisions, which lock
-//! nothing, then the oldest lock.
+//! nothing, then the oldest lock. No early lock takes a key for which an older step is waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +21,7 @@ pub struct Rank {
 }
 
 struct Waiter {
+    id: AttemptId,
     request: RequestId,
     keys: Vec<Key>,
     /// After this it is answered that it is blocked.
@@ -42,7 +43,7 @@ impl LockQueue {
     /// first time.
     pub fn wait(
         &mut self,
-        rank: &Rank,
+        (rank, id): (&Rank, &AttemptId),
         request: RequestId,
         keys: &[Key],
         now: Now,
@@ -52,17 +53,27 @@ impl LockQueue {
             return waiter.request == request && now.mono_us < waiter.until_us;
         }
         keys.iter().for_each(|key| self.by_key.entry(key.clone()).or_default().push(rank.clone()));
-        self.waiters.insert(rank.clone(), Waiter { request, keys: keys.to_vec(), until_us });
+        let waiter = Waiter { id: id.clone(), request, keys: keys.to_vec(), until_us };
+        self.waiters.insert(rank.clone(), waiter);
         true
     }
 
-    /// Forgets a step that has been logged.
+    /// The oldest attempt that waits for one of the keys, if it is older than `id`.
+    pub fn oldest_before(&self, id: &AttemptId, keys: &[Key], now: Now) -> Option<&AttemptId> {
+        let ranks = keys.iter().filter_map(|key| self.by_key.get(key)).flatten();
+        let waiting = ranks.filter(|rank| now.mono_us < self.waiters[rank].until_us);
+        let oldest = &self.waiters[waiting.min_by_key(|rank| &rank.age)?].id;
+        oldest.is_older_than(id).then_some(oldest)
+    }
+
+    /// Forgets a step that has been logged, and wakes those that it may have kept out.
     pub fn remove(&mut self, rank: &Rank) {
         let Some(waiter) = self.waiters.remove(rank) else { return };
         self.woken.remove(rank);
         for key in waiter.keys {
             let ranks = self.by_key.get_mut(&key).expect("a waiter's keys are listed");
             ranks.retain(|other| other != rank);
+            self.woken.extend(ranks.iter().cloned());
             if ranks.is_empty() {
                 self.by_key.remove(&key);
             }

@@ -49,8 +49,15 @@ fn only_the_missing_start_of_a_pipeline_is_stuck() {
 fn a_freed_key_goes_to_plain_commands_then_decisions_then_the_oldest_lock() {
     let (mut parked, key) = (Parked::default(), Key::user(b"x"));
     for (client, takes_locks, born_ms) in [(1, true, 20), (2, true, 10), (3, false, 30)] {
-        let rank = Rank { takes_locks, age: AttemptId::new(b"x", born_ms, client, 0).age() };
-        parked.lock_queue().wait(&rank, id(client, 1), std::slice::from_ref(&key), at(0), 100);
+        let attempt = AttemptId::new(b"x", born_ms, client, 0);
+        let rank = Rank { takes_locks, age: attempt.age() };
+        parked.lock_queue().wait(
+            (&rank, &attempt),
+            id(client, 1),
+            std::slice::from_ref(&key),
+            at(0),
+            100,
+        );
         parked.park(write(id(client, 1)), Blocker::Shards(id(client, 1)), at(0));
     }
     parked.park(write(id(4, 1)), Blocker::Lock(key.clone()), at(0));

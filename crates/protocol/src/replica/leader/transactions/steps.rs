@@ -56,7 +56,7 @@ impl Transactions {
         else {
             return Ok(None);
         };
-        let (outcome, waits) =
+        let (mut outcome, waits) =
             (StepReply::decode(&output.reply), Blocker::Shards(write.request.id));
         if write.completed.as_ref().is_some_and(Step::is_stage) {
             let Some(StepReply::Staged(_, commit)) =
@@ -69,6 +69,15 @@ impl Transactions {
                 id: heading.id,
                 logged: Logged::Staged(commit.write_back),
             }));
+        }
+        // An older step that needs several keys would never find them all free.
+        if heading.is_early
+            && let Some(StepReply::Granted(_)) = outcome
+            && let Some(older) =
+                shard.parked.lock_queue().oldest_before(&heading.id, &write.command().keys, cx.now)
+        {
+            let blocked = StepReply::Blocked(older.clone());
+            (*output, outcome) = (Output::reply_only(blocked.encode()), Some(blocked));
         }
         if let Some(StepReply::Blocked(rival)) = &outcome
             && self.queue_behind(core, cx, &mut shard.parked, write, &heading, rival)
@@ -144,7 +153,7 @@ impl Transactions {
             && !(behind_older && self.decisions.is_wanted(id))
             && parked.has_room_to_spare(&core.settings)
             && parked.lock_queue().wait(
-                &rank,
+                (&rank, id),
                 write.request.id,
                 &write.command().keys,
                 cx.now,

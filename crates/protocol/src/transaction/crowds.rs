@@ -1,0 +1,54 @@
+//! Gathers jobs that have waited long for keys that are fought over into one attempt.
+//!
+//! When hundreds of jobs want a few dozen keys, an attempt that ends frees only two or three, and
+//! the few jobs that want just those start the next one. So attempts stay small, each takes a turn
+//! in the leaders, and the queue grows until its jobs time out. Their repeats join its back. So a
+//! job that has waited long lets the attempts around it end, and then the oldest takes all along.
+
+use std::collections::BTreeSet;
+
+use super::Coordinator;
+use super::queue::JobId;
+use super::schedule::BATCH_JOBS;
+use crate::ids::Now;
+
+/// A job that has waited this long has missed a turn.
+const OLD_AFTER_US: u64 = 500_000;
+/// It waits no longer than this for its crowd, some of which may be stuck for another reason.
+const LONGEST_HOLD_US: u64 = 3_000_000;
+
+impl<T> Coordinator<T> {
+    /// The jobs that should go with this one, which could start now. `None` if it should wait.
+    pub(super) fn crowd_to_take(&mut self, now: Now, id: JobId) -> Option<BTreeSet<JobId>> {
+        let (crowd, is_ready) = self.crowd_of(now, id);
+        let since_us = *self.queue[id].held_since_us.get_or_insert(now.mono_us);
+        (is_ready || now.mono_us >= since_us + LONGEST_HOLD_US).then_some(crowd)
+    }
+
+    /// The old jobs that are tied to this one by contended keys, and whether it is the oldest of
+    /// them and all their keys are free.
+    fn crowd_of(&self, now: Now, first: JobId) -> (BTreeSet<JobId>, bool) {
+        let is_old = |&id: &JobId| now.mono_us >= self.queue[id].born.mono_us + OLD_AFTER_US;
+        let (mut crowd, mut seen) = (BTreeSet::new(), BTreeSet::new());
+        let mut next = BTreeSet::from_iter(Some(first).filter(is_old));
+        while crowd.len() < BATCH_JOBS
+            && let Some(id) = next.pop_first()
+        {
+            for key in self.queue[id].command.keys.iter().filter(|&key| seen.insert(key)) {
+                let usage = self.queue.usage(key);
+                if id < first || id > first && !usage.lockers.is_empty() {
+                    return (crowd, false);
+                }
+                if self.hot_keys.is_contended(key) {
+                    let waiting = usage.waiting.iter().copied().take(BATCH_JOBS).take_while(is_old);
+                    next.extend(
+                        waiting
+                            .filter(|other| ![id, first].contains(other) && !crowd.contains(other)),
+                    );
+                }
+            }
+            crowd.extend(Some(id).filter(|&id| id > first));
+        }
+        (crowd, true)
+    }
+}

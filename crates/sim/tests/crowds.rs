@@ -1,0 +1,96 @@
+//! Many clients at each gateway trade among a few keys, as fast as they are answered. Time here is
+//! simulated, so these limits hold on any machine.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Executor, Moment, Once, Op};
+use onetrip_sim::dice::Dice;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Host, Notice, World};
+
+const TRADE: &str = "redis.call('DECR', KEYS[1]) return redis.call('INCR', KEYS[2])";
+const GATEWAYS: usize = 5;
+const BEGIN_US: u64 = 8_000_000;
+/// The load lasts twice as long as a request may wait.
+const END_US: u64 = BEGIN_US + 20_000_000;
+
+fn trade(dice: &mut Dice, keys: usize, token: String) -> Command {
+    let from = dice.below(keys);
+    let [from, to] = [from, (from + 1 + dice.below(keys - 1)) % keys].map(|key| key.to_string());
+    let words = ["EVAL", TRADE, "2", &from, &to].map(|it| Bytes::copy_from_slice(it.as_bytes()));
+    let (op, once) =
+        (Op::parse(words.into()).unwrap(), Once { token: token.into(), ttl_ms: 600_000 });
+    Command::single(&op, Some(&once), Moment { now_ms: 0, seed: 0 }).unwrap()
+}
+
+/// No trade may time out, and no gateway may get under half as many through as another.
+/// `prepare` may give a command that the first client sends in place of its trades.
+fn assert_nobody_starves(
+    clients: usize,
+    keys: usize,
+    prepare: impl FnOnce(&mut World) -> Option<Command>,
+) {
+    let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
+    let setup = Setup { shards: 8, ..Setup::calm(5) };
+    let mut world = World::new(&setup, dice.fork(), &mut executor, false);
+    let first_clients = prepare(&mut world);
+    world.run_until(BEGIN_US);
+    let (mut idle, mut open, mut trades) = (Vec::from_iter(0..clients), 0, [0; GATEWAYS]);
+    while open > 0 || world.env.now_us < END_US {
+        let now_us = world.env.now_us;
+        for client in idle.drain(..).filter(|_| now_us < END_US) {
+            let usual = trade(&mut dice, keys, format!("{client}.{now_us}"));
+            let command = first_clients.clone().filter(|_| client == 0).unwrap_or(usual);
+            world.submit(client % GATEWAYS, client as u64, command, client);
+            open += 1;
+        }
+        world.run_until(now_us + 100_000);
+        // The world caps its count of events, at what a fault schedule needs.
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            let Notice::Answered(client, result) = notice else { continue };
+            assert!(result.is_ok(), "client {client} got {result:?}");
+            idle.push(client);
+            open -= 1;
+            trades[client % GATEWAYS] += 1;
+        }
+    }
+    trades.sort_unstable();
+    assert!(2 * trades[0] >= trades[GATEWAYS - 1], "{trades:?}");
+}
+
+/// Their attempts are of very different sizes.
+#[test]
+fn no_trade_of_a_hundred_clients_starves() {
+    assert_nobody_starves(100, 30, |_| None);
+}
+
+/// Their attempts must be large, or the queue outgrows the timeout.
+#[test]
+fn no_trade_of_fifteen_hundred_clients_starves() {
+    assert_nobody_starves(1_500, 30, |_| None);
+}
+
+#[test]
+fn no_trade_starves_at_a_gateway_whose_clock_is_a_minute_ahead() {
+    assert_nobody_starves(100, 30, |world| {
+        world.set_wall_error(Host::Gateway(1), 60_000);
+        None
+    });
+}
+
+/// Its keys are never all free by chance, so the younger trades must leave them.
+#[test]
+fn a_trade_of_many_keys_does_not_starve_among_small_ones() {
+    assert_nobody_starves(40, 30, |_| {
+        let keys = Vec::from_iter((0..30).map(|key| key.to_string()));
+        let words = ["EVAL", TRADE, "30"].into_iter().chain(keys.iter().map(String::as_str));
+        Command::parse(&Vec::from_iter(words), Moment { now_ms: 0, seed: 0 }).ok()
+    });
+}
+
+/// Known issue H23. These offer more than the turns can serve within the timeout.
+#[test]
+#[should_panic(expected = "in time")]
+fn no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out() {
+    assert_nobody_starves(5_000, 300, |_| None);
+}
