@@ -18,6 +18,11 @@ asks for the smallest page again. Fetches go by the recovery lane, where they ca
 heartbeats, and the leader reads its own witness's list a page at a time.
 
 The reproducer's write now gets through after 4.4 s, the election included, on a crowded machine.
+With 1.2 million records it takes 9.5 s in place of 91. With 1,400 of 100 kB each it takes 3.7 s in
+place of 30.
+
+At first a witness cut its answers to its own size of page. If that was smaller than the leader's,
+every round waited for a timeout, as the simulator found. A fetch now names the size.
 
 We did not make the leader serve keys before it has every body. It would still have to wait for the
 lists, and they would have to name every key.
