@@ -22,16 +22,13 @@ each entry gets a *history id* (`crates/protocol/src/lineage.rs`). A cursor has 
 and one that differs from the replica's gets `FEEDGAP`.
 
 The replicated state has the last 64 changes of the id, so the check needs no old entry, and
-snapshots and backups carry it. A cursor that is older than those is not refused. The reader works
-its id forward through the entries, and a wrong one stays wrong, so it gets `FEEDGAP` on reaching the
-remembered ones, and before it can catch up.
+snapshots and backups carry it. Older ids are in cells: see the review below.
 
 ## The test
 
 `a_cursor_from_beyond_the_logs_end_is_refused`, and
 `a_cursor_that_a_rolled_back_log_has_overtaken_is_refused`, which has cursors from `FEED NOW`,
-`FEED READ` and a backup, and one from before the copy that must go on. The unit tests of
-`lineage.rs` cover cursors that are too old to check.
+`FEED READ` and a backup, and one from before the copy that must go on.
 
 ## The cost
 
@@ -39,3 +36,17 @@ A read whose cursor is ahead of the local replica, as it can be just after `FEED
 more round trip to another region. Each replica decodes the first operation of each entry once more.
 The state grows by up to 600 bytes, and a cursor by 9 characters for each shard. Nodes' answers about
 the feed, the state and a backup's summary have new forms: wire 12, format 9 and backup format 4.
+
+## The review
+
+A rolled-back cursor that was older than the state's 64 changes was served until it reached them, so
+it skipped changes before it got `FEEDGAP`. Now each replica writes a cell for each id that has been
+succeeded, and such a cursor is checked against that before anything is read. The test is
+`cursors_from_many_elections_ago_are_checked_before_anything_is_read`, which also has a sound cursor
+of that age.
+
+That costs each shard two cells of about 25 bytes for each election. They are never deleted, since
+replicas keep different lengths of the log and their cells must be alike. Backups do not carry them.
+
+Backups of b542b10 and f25aecf passed `--check` and were restored with every key. A backup under
+load and the feed after it, through a failover, had each increment once.

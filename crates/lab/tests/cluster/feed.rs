@@ -448,3 +448,41 @@ fn the_cursor_for_now_is_behind_all_of_an_acknowledged_flush() {
     assert!(cluster.insist(node, &["FLUSHDB", "ASYNC"]).is_ok());
     assert_eq!(read(&cluster, node, &copy).len(), 40_000);
 }
+
+#[test]
+fn cursors_from_many_elections_ago_are_checked_before_anything_is_read() {
+    let cluster = TestCluster::with(|options| {
+        UpOptions { topology: Some("single-node".into()), ..options }.set("shards", 1)
+    });
+    let node = &cluster.names()[0];
+    let (data, copy) = (cluster.node(node).data, cluster.dir().join("copy"));
+    let now = || text(&cluster.insist(node, &["FEED", "NOW"]));
+    let set = |value: &str| {
+        assert!(cluster.insist(node, &["ONCE", value, "SET", "gold", value]).is_ok());
+    };
+    let sound = now();
+    cluster.apply(Fault::term([node]));
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.apply(Fault::start([node]));
+    set("undone");
+    let rolled_back = now();
+    cluster.apply(Fault::kill([node]));
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+    // The state remembers 32 elections.
+    for round in 0..40 {
+        cluster.apply(Fault::start([node]));
+        set(&format!("kept{round}."));
+        cluster.apply(Fault::term([node]));
+    }
+    cluster.apply(Fault::start([node]));
+    let first_after = |cursor: &str| {
+        eventually("the replica runs", || {
+            let page = cluster.client(node).call(&["FEED", "READ", cursor, "COUNT", "1"]).ok()?;
+            (!page.is_error("TRYAGAIN")).then_some(page)
+        })
+    };
+    now();
+    let (refusal, page) = (first_after(&rolled_back), first_after(&sound));
+    assert!(refusal.is_error("FEEDGAP"), "{refusal}");
+    assert!(page.to_string().contains("kept0."), "{page}");
+}

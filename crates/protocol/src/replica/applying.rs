@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use foldhash::quality::FixedState;
+use onetrip_commands::Effects;
 
 use super::raft::{Entry, Log};
 use super::{ApplyBatch, Context, Core, Replica, Task};
@@ -25,6 +26,8 @@ pub struct Applier {
     /// The data of the entries in the open batch, and its size.
     entries: Vec<Bytes>,
     bytes: usize,
+    /// The cells of the history ids that those entries have ended.
+    histories: Effects,
     /// When the open batch goes to the store. `None` while it is empty.
     due_us: Option<u64>,
     /// The size at which `entries` go before they are due.
@@ -91,7 +94,9 @@ impl Applier {
         let entries = std::mem::take(&mut self.entries);
         self.state_bytes = state.len();
         let packs = core.tokens.take_writes(&core.committed.tokens);
-        cx.out.tasks.push(Task::ApplyBatch(ApplyBatch { index, entries, packs, state, marker }));
+        let histories = std::mem::take(&mut self.histories);
+        let batch = ApplyBatch { index, entries, packs, histories, state, marker };
+        cx.out.tasks.push(Task::ApplyBatch(batch));
         (self.bytes, self.due_us, self.issued) = (0, None, index);
     }
 }
@@ -128,7 +133,8 @@ impl Replica {
         let (core, applier) = (&mut self.core, &mut self.applier);
         assert_eq!(entry.index, core.committed.index + 1);
         (core.committed.index, core.committed.term) = (entry.index, entry.term);
-        core.committed.lineage.extend(entry.index, entry::data_of(entry));
+        let ended = core.committed.lineage.extend(entry.index, entry::data_of(entry));
+        applier.histories.extend(ended.map(|(cell, value)| (cell, Some(value))));
         if let Some(members) = core.raft.apply_member_change(entry) {
             core.committed.members = members;
             // A new member can be sent a snapshot only once the store has this change.

@@ -204,6 +204,8 @@ pub struct ApplyBatch {
     pub entries: Vec<Bytes>,
     /// The writes to packs of tokens, which each replica makes from the entries.
     pub packs: Effects,
+    /// The same for the cells of [history ids](crate::lineage).
+    pub histories: Effects,
     /// The new value of [`crate::state::STATE_CELL`].
     pub state: Bytes,
     /// If set, the host acts on it with the cells exactly as of this apply batch.
@@ -214,8 +216,9 @@ impl ApplyBatch {
     /// Every write, in order, the state cell included. `None` deletes.
     pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let effects = self.entries.iter().flat_map(|data| crate::entry::effects(data));
-        let packs = self.packs.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
-        effects.chain(packs).chain([(crate::state::STATE_CELL, Some(&self.state[..]))])
+        let made = self.packs.iter().chain(&self.histories);
+        let made = made.map(|(cell, value)| (&cell[..], value.as_deref()));
+        effects.chain(made).chain([(crate::state::STATE_CELL, Some(&self.state[..]))])
     }
 }
 

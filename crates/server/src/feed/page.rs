@@ -11,6 +11,7 @@ use bytes::Bytes;
 use onetrip_commands::changes::{self, Change};
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::lineage::{self, Lineage};
+use onetrip_protocol::replica::Store;
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, Disk, LogPage};
 use serde::{Deserialize, Serialize};
@@ -91,16 +92,23 @@ impl PageRequest {
             if last <= after && last < wanted.through && !recent.keeps_up {
                 continue;
             }
-            if last <= after || !recent.data.is_empty() {
+            let is_in_memory = last <= after || !recent.data.is_empty();
+            let is_old = lineage.at(after).is_none();
+            if is_in_memory && !is_old {
                 _ = done.send(Ok((recent.data, last)));
                 continue;
             }
             let (disk, budget) = (server.disk.clone(), budget.clone());
             feed.threads.run(move |_| {
-                if !done.is_closed() {
-                    let read = || read_disk(&disk, recent.cells, wanted, last, share_bytes);
-                    _ = done.send(budget.spend(last, read));
+                if done.is_closed() {
+                    return;
                 }
+                let checked =
+                    if is_old { check_old(&disk, recent.cells, wanted.after) } else { Ok(()) };
+                let read = || read_disk(&disk, recent.cells, wanted, last, share_bytes);
+                _ = done.send(checked.and_then(|()| {
+                    if is_in_memory { Ok((recent.data, last)) } else { budget.spend(last, read) }
+                }));
             });
         }
         let mut found = Vec::new();
@@ -176,6 +184,14 @@ impl DiskBudget {
             self.spent_bytes.fetch_add(data.iter().map(Bytes::len).sum(), Relaxed);
         })
     }
+}
+
+/// Checks the history of a place that is older than the replica's [`Lineage`].
+fn check_old(disk: &Disk, cells: CellsId, place: Place) -> Result<(), Progress> {
+    let view = disk.view(cells);
+    view.allow_disk_reads(true);
+    let history = lineage::stored_id(place.index, &view).ok_or(Progress::Unable)?;
+    if history == place.history { Ok(()) } else { Err(Progress::OtherHistory) }
 }
 
 fn read_disk(disk: &Disk, cells: CellsId, wanted: Wanted, last: Index, max_bytes: usize) -> Found {

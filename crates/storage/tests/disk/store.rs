@@ -10,6 +10,7 @@ fn apply_batch(index: u64) -> ApplyBatch {
         index,
         entries: vec![],
         packs: vec![],
+        histories: vec![],
         state: format!("as of {index}").into(),
         marker: None,
     }
