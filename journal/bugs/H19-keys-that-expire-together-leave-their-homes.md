@@ -23,3 +23,10 @@ again.
 **Cost.** A large sweep or flush now also does the work of removing the homes. A tag that loses a
 key costs one more cell written and deleted, at most once in five seconds. A write that deletes only
 a field or an expiry no longer has its tag checked.
+
+**The review.** The check of a tag gave up among more than 1,024 deleted cells, so a large hash, set
+or sorted set left its home behind. It now goes on from there at later ticks. A key that is written
+behind it meanwhile may lose its tag's home, which is safe, and is how every restored key begins. The
+test is `a_large_hash_leaves_no_home_behind_and_takes_none_from_a_key_beyond_it`. The marks did no
+harm to FLUSHDB, DBSIZE, SCAN, `verify`, the feed or a restore into a cluster that had just been
+flushed, and no backup has them.

@@ -249,7 +249,7 @@ pub(super) enum WarmWork {
         /// nobody asks it for them.
         known: Effects,
     },
-    Tag(Box<[u8]>),
+    Tag(super::leader::TagSearch),
     /// The marks of emptied tags, from this one on.
     Marks(Cell),
     Flush {
@@ -281,7 +281,7 @@ impl Warm {
                 }
             }
             WarmWork::Flush { flush, limit } => drop(flush.advance(executor, *limit, cells)),
-            WarmWork::Tag(tag) => _ = super::leader::home_of_empty_tag(tag, cells),
+            WarmWork::Tag(search) => drop(search.run(cells)),
             WarmWork::Marks(from) => drop(super::leader::marks_from(from, cells)),
             WarmWork::Sweep { deadlines, now_ms, from, limit } => {
                 drop(executor.sweep(*deadlines, *now_ms, from, *limit, cells))

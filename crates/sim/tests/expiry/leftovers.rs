@@ -1,5 +1,6 @@
 //! Keys that go together leave nothing behind.
 
+use onetrip_commands::tag_cell;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::World;
 
@@ -49,5 +50,30 @@ fn keys_that_are_deleted_just_before_a_failover_leave_no_homes_behind() {
         let (new, _) = world.leader(0).unwrap();
         let cells = world.machines[usize::from(new)].disk.replicas[&0].contents().iter().count();
         assert!(cells < 100, "{cells} cells are left");
+    });
+}
+
+#[test]
+fn a_large_hash_leaves_no_home_behind_and_takes_none_from_a_key_beyond_it() {
+    let mut setup = Setup::calm(1);
+    // The simulated store has no tombstones, so the deletions must still be in the log's tail.
+    setup.replica.apply_delay_us = 60_000_000;
+    in_cluster(setup, |world| {
+        call(world, 0, "SET {kept}zzzzzzzz 1");
+        for key in ["{gone}a", "{kept}a"] {
+            for first in (0..4_000).step_by(500) {
+                let fields = String::from_iter((first..first + 500).map(|it| format!(" {it} 1")));
+                call(world, 0, &format!("HSET {key}{fields}"));
+            }
+        }
+        wait(world, 80_000);
+        let has_homes = |world: &World| {
+            let cells = world.machines[0].disk.replicas[&0].contents();
+            [b"gone", b"kept"].map(|tag| cells.get(&tag_cell(tag)).is_some())
+        };
+        assert_eq!(has_homes(world), [true, true]);
+        call(world, 0, "DEL {gone}a {kept}a");
+        wait(world, 150_000);
+        assert_eq!(has_homes(world), [false, true]);
     });
 }

@@ -54,7 +54,7 @@ use self::placement::Rebalancer;
 use self::recovery::{Recovery, Replay};
 use self::replication::{Balance, Demand, Followers, Group, Sender};
 use self::shard::{Flusher, Shard};
-pub(super) use self::shard::{home_of_empty_tag, marks_from};
+pub(super) use self::shard::{TagSearch, marks_from};
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::entry::{Marker, Op};

@@ -24,7 +24,7 @@ use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::peeked::Peeked;
 use self::tag_collection::TagCollector;
-pub use self::tag_collection::{home_of_empty_tag, marks_from};
+pub use self::tag_collection::{TagSearch, marks_from};
 pub use self::views::Views;
 pub use self::warming::Cold;
 use self::warming::Warming;

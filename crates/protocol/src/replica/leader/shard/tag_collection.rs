@@ -28,15 +28,19 @@ const CHECKS_IN_A_HURRY: usize = 1_024;
 /// A mark's name is the first of these and the tag, and sorts before the second.
 const MARKS: (&[u8], &[u8]) = (b"\0emptied:", b"\0emptied;");
 const MARKS_PER_TICK: usize = 1_024;
+/// Each takes about half a millisecond.
+const RESUMED_PER_TICK: usize = 2;
 
 /// The tags that have lost a key, and may be empty.
 pub struct TagCollector {
     /// Oldest first, each with the time of its check.
     queue: VecDeque<(u64, Box<[u8]>)>,
-    /// The tags in `queue` and `warming`. Invariant: each has a mark.
+    /// The tags in `queue`, `warming` and `paused`. Invariant: each has a mark.
     queued: HashSet<Box<[u8]>>,
     /// Those that were not in memory, and are being fetched for the next tick.
-    warming: Vec<Box<[u8]>>,
+    warming: Vec<TagSearch>,
+    /// Those that have more deleted cells than one step passes.
+    paused: VecDeque<TagSearch>,
     /// The marks from here on may be of tags that are not queued.
     unread_from: Option<Cell>,
     /// Those marks were not in memory, and are being fetched for the next tick.
@@ -50,6 +54,7 @@ impl TagCollector {
             queue: VecDeque::new(),
             queued: HashSet::default(),
             warming: Vec::new(),
+            paused: VecDeque::new(),
             unread_from: Some(MARKS.0.to_vec()),
             are_marks_warming: false,
         }
@@ -111,23 +116,33 @@ impl TagCollector {
         let mut checks = Vec::new();
         if is_tick {
             self.read_marks(core, cx, tail, warming);
-            checks.extend(self.warming.drain(..).map(|tag| (tag, true)));
+            checks.extend(self.warming.drain(..).map(|search| (search, true)));
+            let resumed = self.paused.drain(..self.paused.len().min(RESUMED_PER_TICK));
+            checks.extend(resumed.map(|search| (search, false)));
             let due = std::iter::from_fn(|| {
                 self.queue.pop_front_if(|(at_us, _)| *at_us <= cx.now.mono_us)
             });
-            checks.extend(due.take(CHECKS_PER_TICK).map(|(_, tag)| (tag, false)));
+            checks.extend(due.take(CHECKS_PER_TICK).map(|(_, tag)| (TagSearch::new(tag), false)));
         }
         let excess = self.queue.len().saturating_sub(HURRY_FROM);
         let hurried = excess.min(CHECKS_IN_A_HURRY.saturating_sub(self.warming.len()));
-        checks.extend(self.queue.drain(..hurried).map(|(_, tag)| (tag, false)));
-        for (tag, may_read_disk) in checks {
+        checks.extend(self.queue.drain(..hurried).map(|(_, tag)| (TagSearch::new(tag), false)));
+        for (search, may_read_disk) in checks {
             cx.store.allow_disk_reads(may_read_disk);
-            let home = home_of_empty_tag(&tag, &tail.over(cx.store));
+            let finding = search.run(&tail.over(cx.store));
             if let Err(Cold(id)) = warming.check(cx) {
-                cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Tag(tag.clone()) }));
-                self.warming.push(tag);
+                cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Tag(search.clone()) }));
+                self.warming.push(search);
                 continue;
             }
+            let tag = search.tag;
+            let home = match finding {
+                Finding::Done(home) => home,
+                Finding::Paused(cell) => {
+                    self.paused.push_back(TagSearch { tag, reached: Some(cell) });
+                    continue;
+                }
+            };
             self.queued.remove(&tag);
             let removal = home.map(|_| homes.relocate(&tag, home, None, tail.open_index(core)));
             tail.log_effects(removal.into_iter().chain([(mark(&tag), None)]).collect());
@@ -154,14 +169,42 @@ pub fn marks_from(from: &[u8], cells: &dyn Cells) -> (Vec<Cell>, Option<Cell>) {
     (marks, next)
 }
 
-/// The tag's home, if it has that and nothing else. The search gives up among many deleted cells,
-/// which would hold the thread for the sake of one byte.
-pub fn home_of_empty_tag(tag: &[u8], cells: &dyn Cells) -> Option<Region> {
-    let home_cell = tag_cell(tag);
-    let mut home = None;
-    cells.scan_resumably(&home_cell, &[&home_cell[..], &[u8::MAX]].concat(), &mut |cell, value| {
-        home = value.and_then(<[u8]>::first).copied().filter(|_| cell == home_cell);
-        home.is_some()
-    });
-    home
+/// A look through a tag for anything but its home.
+#[derive(Clone, Debug)]
+pub struct TagSearch {
+    tag: Box<[u8]>,
+    /// Where it has paused. A key that is written before there meanwhile is missed, and only loses
+    /// the fast path until its tag has a home again.
+    reached: Option<Cell>,
+}
+
+/// What one step of a [`TagSearch`] comes to.
+pub enum Finding {
+    /// It met many deleted cells, which must not hold the thread. It is to go on from here.
+    Paused(Cell),
+    /// The tag's home, if it has that and nothing else.
+    Done(Option<Region>),
+}
+
+impl TagSearch {
+    fn new(tag: Box<[u8]>) -> TagSearch {
+        TagSearch { tag, reached: None }
+    }
+
+    /// Takes the next step.
+    pub fn run(&self, cells: &dyn Cells) -> Finding {
+        let home_cell = tag_cell(&self.tag);
+        let until = [&home_cell[..], &[u8::MAX]].concat();
+        let mut home = self.reached.as_ref().and_then(|_| cells.get(&home_cell)?.first().copied());
+        let mut paused_at = None;
+        let from = self.reached.as_ref().unwrap_or(&home_cell);
+        cells.scan_resumably(from, &until, &mut |cell, value| {
+            match value {
+                Some(value) => home = value.first().copied().filter(|_| cell == home_cell),
+                None => paused_at = home.map(|_| cell.to_vec()),
+            }
+            value.is_some() && home.is_some()
+        });
+        paused_at.map_or(Finding::Done(home), Finding::Paused)
+    }
 }
