@@ -42,3 +42,7 @@ PROMISES.md says so.
 
 **Cost.** A minority whose peers fail just after they have answered now waits for the operator. So
 does one whose clocks differ from the operator's. The request between nodes has a new form.
+
+**The review.** The rule now has a deliberate break, `MinorityDateIsTrusted`, which the scenario
+`minority_with_wrong_clocks_waits_for_the_date` catches. The date that the tool sends is tested by
+`a_minority_takes_the_date_that_the_operators_clock_bears_out`.

@@ -182,6 +182,8 @@ breaks! {
     DatedWriteIsFast,
     /// A host goes by its own wall clock, whatever the majority's say.
     OwnDateIsTrusted,
+    /// A minority that restarts alone takes its own date, though the operator's differs.
+    MinorityDateIsTrusted,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

@@ -6,7 +6,7 @@ use std::process::{Command, Output, Stdio};
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::{binary, spawn_tied, wait_for};
 use onetrip_lab::resp::Client;
-use onetrip_lab::{Fault, Node};
+use onetrip_lab::{Fault, Node, UpOptions};
 
 use crate::harness::{TestCluster, eventually};
 
@@ -38,6 +38,27 @@ fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
 
     assert!(text(cluster.onetrip("us-east-1", &["trust-disks"]).unwrap()).ends_with(": eu-1\n"));
     assert_eq!(cluster.insist("us-east-1", &["INCRBY", "gold", "0"]).int(), Some(7));
+}
+
+#[test]
+fn a_minority_takes_the_date_that_the_operators_clock_bears_out() {
+    let cluster = TestCluster::with(|options| {
+        let topology = Some("single-node".into());
+        UpOptions { topology, nodes_per_region: Some(3), ..options }.set("shards", 1)
+    });
+    let names = cluster.names();
+    cluster.apply(Fault::kill(&names));
+    cluster.apply(Fault::start(&names[..1]));
+    let is_undated = || {
+        let status = text(cluster.onetrip(&names[0], &["status"]).unwrap());
+        status.contains("cannot learn the date")
+    };
+    eventually("it waits for the date", || is_undated().then_some(()));
+    // On a crowded machine the operator's date may be stale when it arrives.
+    eventually("the operator's date ends the wait", || {
+        cluster.onetrip(&names[0], &["trust-disks"]).ok()?;
+        (!is_undated()).then_some(())
+    });
 }
 
 #[test]

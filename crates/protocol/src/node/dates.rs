@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::map::{ClusterMap, MemberState};
 use crate::calendar::{Calendar, OffsetMs, Span, is_near, offset_ms};
 use crate::ids::{NodeId, Now, Regions, majority};
+use crate::sabotage::{Break, broken};
 
 /// For how long a peer's clock is taken to be as it was heard. One heartbeat may be lost.
 const FRESH_US: u64 = 1_250_000;
@@ -175,6 +176,7 @@ impl Dates {
 
     fn is_borne_out(&self, clocks: Span) -> bool {
         self.operator_ms.is_some_and(|it| it.abs_diff(clocks.low_ms) <= OPERATOR_TOLERANCE_MS)
+            || broken(Break::MinorityDateIsTrusted)
     }
 }
 

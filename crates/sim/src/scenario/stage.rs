@@ -46,6 +46,9 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.forwards = true;
                 setup.gateways.push(words.number(&value[1..]) as u8);
             }
+            ("more_nodes_beside_n0", _) => {
+                setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
+            }
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
