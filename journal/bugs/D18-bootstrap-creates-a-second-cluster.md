@@ -62,8 +62,12 @@ node is left at its own, each member now calls the deciding node's four times a 
 node there with the same `nodes` refuses a bootstrap. The test is
 `empty_machines_at_the_addresses_that_a_cluster_has_left_start_no_second_one`.
 
-A cluster that has moved twice guards only its first addresses. A move leaves no note, since a
-config may know any peer by another address than the map does.
+A second review closed the case of a cluster that has moved twice. Each node keeps every list of
+addresses that its config has had in its node file, which is now of version 4, and calls at each
+that the cluster has left. The test is `a_cluster_calls_at_every_place_that_it_has_left`. A node
+whose disk was emptied since knows only the first addresses, so it takes one member that has kept
+its disk. A move leaves no note, since a config may know any peer by another address than the map
+does.
 
 ## What is still open
 

@@ -81,6 +81,8 @@ pub struct Record {
     pub(super) marks: Marks,
     /// The shards that it was a voter of when it last ran.
     pub(super) voter_of: Vec<ShardId>,
+    /// Each list of the bootstrap nodes' addresses that its config has had.
+    pub(super) listed_addresses: Vec<Vec<String>>,
 }
 
 impl Record {

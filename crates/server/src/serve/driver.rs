@@ -74,7 +74,7 @@ impl Driver {
                 }
                 if now >= next_call {
                     next_call = now + CALL_EVERY;
-                    self.call_abandoned_address();
+                    self.call_abandoned_addresses();
                 }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
@@ -98,13 +98,14 @@ impl Driver {
         }
     }
 
-    fn call_abandoned_address(&self) {
-        let Some((address, config_hash)) = self.node.abandoned_address() else { return };
-        let (dialer, address) = (self.server.endpoint.dialer(), address.to_owned());
-        let request = codec::encode(&NodeCall::Moved(config_hash));
-        self.server.endpoint.pool().spawn(async move {
-            _ = tokio::time::timeout(CALL_WITHIN, dialer.call(&address, &request)).await;
-        });
+    fn call_abandoned_addresses(&self) {
+        for (address, config_hash) in self.node.abandoned_addresses() {
+            let dialer = self.server.endpoint.dialer();
+            let request = codec::encode(&NodeCall::Moved(config_hash));
+            self.server.endpoint.pool().spawn(async move {
+                _ = tokio::time::timeout(CALL_WITHIN, dialer.call(&address, &request)).await;
+            });
+        }
     }
 
     fn micros(&self, time: Instant) -> u64 {

@@ -23,7 +23,7 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-const NODE_FILE_VERSION: u8 = 3;
+const NODE_FILE_VERSION: u8 = 4;
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;

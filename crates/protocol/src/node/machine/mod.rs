@@ -89,6 +89,7 @@ impl Node {
             has_bootstrapped: false,
             marks: Marks::default(),
             voter_of: Vec::new(),
+            listed_addresses: Vec::new(),
         });
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
@@ -121,6 +122,7 @@ impl Node {
             marks_unsaved: false,
             next_save_us: now_us,
         };
+        node.note_listed_addresses();
         if node.phase == Phase::Unformed && lsn > 0 {
             node.stop(
                 Action::SetAside(

@@ -1,9 +1,12 @@
 //! From `Unformed` through `Checking` to `Running`.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use crate::ids::NodeId;
 use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord};
 use crate::node::io::{Action, Formed, Phase};
+use crate::node::map::Member;
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
@@ -41,16 +44,31 @@ impl Node {
         self.has_heard_of_move |= config_hash == self.config_hash;
     }
 
-    /// The first address of the bootstrap node that decides, with what to tell it, if no bootstrap
-    /// node is left at its first address and some have moved. Machines that came back empty at
-    /// those addresses would hear of this cluster in no other way.
-    pub fn abandoned_address(&self) -> Option<(&str, u64)> {
-        let (map, listed) = (self.map()?, &self.settings.bootstrap_config.bootstrap_nodes);
-        let has_moved =
-            |id: NodeId| map.nodes[usize::from(id)].address != listed[usize::from(id)].address;
-        let ids = || listed.iter().map(|node| node.id).take(map.nodes.len());
-        (ids().any(has_moved) && ids().all(|id| has_moved(id) || self.is_removed(id)))
-            .then(|| (&*map.nodes[usize::from(BootstrapConfig::FIRST)].address, self.config_hash))
+    /// The map has only the first addresses, and the cluster may move again.
+    pub(super) fn note_listed_addresses(&mut self) {
+        let listed = addresses_of(&self.settings.bootstrap_config.bootstrap_nodes);
+        if !self.record.listed_addresses.contains(&listed) {
+            self.record.listed_addresses.push(listed);
+            // A node that has no cluster yet saves its record when it gets one.
+            self.marks_unsaved |= self.record.formed.is_some();
+        }
+    }
+
+    /// Each former address of the bootstrap node that decides, with what to tell it, if no
+    /// bootstrap node is left where it was then and some have moved. Machines that came back empty
+    /// at those addresses would hear of this cluster in no other way.
+    pub fn abandoned_addresses(&self) -> BTreeSet<(String, u64)> {
+        let Some(map) = self.map() else { return BTreeSet::new() };
+        let (listed, first) =
+            (&self.settings.bootstrap_config.bootstrap_nodes, addresses_of(&map.nodes));
+        let is_abandoned = |former: &&Vec<String>| {
+            let nodes = || listed.iter().zip(*former);
+            nodes().any(|(node, was)| node.address != *was)
+                && nodes().all(|(node, was)| node.address != *was || self.is_removed(node.id))
+        };
+        let abandoned = self.record.listed_addresses.iter().chain([&first]).filter(is_abandoned);
+        let deciding = usize::from(BootstrapConfig::FIRST);
+        abandoned.map(|former| (former[deciding].clone(), self.config_hash)).collect()
     }
 
     /// Why the node or some of its replicas take no part yet, for the operator.
@@ -233,4 +251,8 @@ impl Node {
             }
         }
     }
+}
+
+fn addresses_of(nodes: &[Member]) -> Vec<String> {
+    nodes.iter().map(|node| node.address.clone()).collect()
 }

@@ -178,3 +178,20 @@ fn a_stranger_at_a_removed_nodes_address_proves_nothing() {
     world.step(2, |node, _, out| node.handle_stranger(0, out));
     assert!(!world.hosts[2].refused);
 }
+
+#[test]
+fn a_cluster_calls_at_every_place_that_it_has_left() {
+    let mut world = World::running(3, 1, 0);
+    let mut move_to = |hosts: [&str; 3]| {
+        for (node, host) in world.bootstrap_config.bootstrap_nodes.iter_mut().zip(hosts) {
+            node.address = format!("{host}{}:1", node.id);
+        }
+        (0..3).for_each(|id| world.start(id));
+        world.run_ms(2000);
+        Vec::from_iter(world.node(1).abandoned_addresses().into_iter().map(|(address, _)| address))
+    };
+    assert!(move_to(["new", "new", "host"]).is_empty(), "one node is still there to object");
+    assert_eq!(move_to(["new"; 3]), ["host0:1"]);
+    assert_eq!(move_to(["newest"; 3]), ["host0:1", "new0:1"]);
+    assert_eq!(move_to(["host"; 3]), ["new0:1", "newest0:1"]);
+}
