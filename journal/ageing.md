@@ -39,7 +39,15 @@ The script let both pass, so we have since halved what it allows memory to rise 
 
 ## With the fixes of H111 and S95
 
-A node this small now [lends its caches nothing](bugs/S95-long-reads-exceed-a-small-budget.md). One
-node alone took the same kind of load at about ten times the pace, with no pauses. Over 1.7 million
-answers it had between 139 and 155 MB, with no trend: 145 at the first sample and 143 at the last.
-The C library held 55 MB in the end, of which 33 were in use.
+A node this small now [lends its caches nothing](bugs/S95-long-reads-exceed-a-small-budget.md). We
+had time for only six cycles, in which all 1,222,225 answers were right. The log never took more
+than 72 MB, and the other figures were level as before. Memory was level from the third cycle:
+
+| Cycle | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| us-east | 133 | 147 | 149 | 152 | 150 | 151 |
+| eu | 82 | 102 | 107 | 106 | 108 | 107 |
+
+One node alone also took the same kind of load at about ten times the pace, with no pauses. Over
+1.7 million answers it had between 139 and 155 MB, with no trend: 145 at the first sample and 143 at
+the last. The C library held 55 MB in the end, of which 33 were in use.
