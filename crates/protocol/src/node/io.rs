@@ -108,6 +108,8 @@ pub struct Holding {
     pub is_voter: bool,
     /// See [`Status::is_doubted`](crate::replica::Status::is_doubted).
     pub is_doubted: bool,
+    /// See [`Status::is_electing`](crate::replica::Status::is_electing).
+    pub is_electing: bool,
 }
 
 /// What the host measures of its own machine.

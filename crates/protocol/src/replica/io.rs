@@ -351,6 +351,8 @@ pub struct Status {
     pub is_voter: bool,
     /// It has restarted, and does not count towards a majority until a later term has let it in.
     pub is_doubted: bool,
+    /// It knows of no leader, or has no entry of that leader's term yet.
+    pub is_electing: bool,
     /// It votes, and its log ends short of what its leader last said was committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.

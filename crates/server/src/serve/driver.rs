@@ -228,7 +228,9 @@ impl Driver {
             let status = statuses.iter().find(|it| it.id == id && it.shard == shard);
             let status = status.map(|replica| &replica.status);
             let is_voter = status.is_some_and(|status| status.is_voter);
-            Holding { shard, is_voter, is_doubted: status.is_none_or(|status| status.is_doubted) }
+            let is_doubted = status.is_none_or(|status| status.is_doubted);
+            let is_electing = status.is_none_or(|status| status.is_electing);
+            Holding { shard, is_voter, is_doubted, is_electing }
         };
         self.server.disk.replicas().into_iter().map(holding).collect()
     }

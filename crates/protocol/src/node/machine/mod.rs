@@ -58,6 +58,8 @@ pub struct Node {
     held: BTreeMap<ShardId, bool>,
     /// The shards whose local replicas are doubted.
     doubted: Vec<ShardId>,
+    /// One of the local voters is in the middle of an election.
+    is_electing: bool,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -112,6 +114,7 @@ impl Node {
             lsn,
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),
+            is_electing: false,
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
@@ -275,6 +278,7 @@ impl Node {
         if self.phase == Phase::Running {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
         }
+        self.is_electing = holdings.iter().any(|holding| holding.is_voter && holding.is_electing);
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;

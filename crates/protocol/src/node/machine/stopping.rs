@@ -58,10 +58,23 @@ impl Node {
         self.broadcast(now_us, out);
     }
 
-    /// False from [`Node::leave`] until the peers that stay have answered, or are taken for down.
+    /// False from [`Node::leave`] until the peers that stay have answered and the note would be of
+    /// use, but for no longer than it takes to find a peer down.
     pub fn may_stop(&self, now_us: u64) -> bool {
         self.left_us.is_none_or(|left_us| now_us >= left_us + self.settings.down_after_us)
             || self.staying(now_us).all(|(_, peer)| self.has_news_of_us(peer))
+                && !self.would_strand_a_shard(now_us)
+    }
+
+    /// The regions that stay can elect nobody without us, so our replicas will have to resume. One
+    /// that is doubted, or whose last entry is of an earlier term than its peers are in, cannot.
+    fn would_strand_a_shard(&self, now_us: u64) -> bool {
+        let staying = self.staying(now_us).filter_map(|(node, _)| self.map()?.node(node));
+        let regions: Regions = staying.map(|node| node.region).collect();
+        self.phase == Phase::Running
+            && regions != Regions::NONE
+            && regions.len() == self.regions() / 2
+            && (self.is_electing || !self.doubted.is_empty())
     }
 
     /// What to leave on the disk, if anything. Call it once the replicas have stopped for good and

@@ -175,12 +175,18 @@ impl World {
                             shard,
                             is_voter: true,
                             is_doubted: false,
+                            is_electing: false,
                         });
                     }
                 }
                 Action::Join(shard) => {
                     host.disk.lsn += 1;
-                    host.disk.holdings.push(Holding { shard, is_voter: false, is_doubted: false });
+                    host.disk.holdings.push(Holding {
+                        shard,
+                        is_voter: false,
+                        is_doubted: false,
+                        is_electing: false,
+                    });
                 }
                 Action::SetAside(_) => {
                     self.restart_with(id, Disk { has_lost_data: true, ..Disk::default() })
