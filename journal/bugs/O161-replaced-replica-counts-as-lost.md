@@ -60,3 +60,10 @@ region, even for one that is drained but not yet removed, or was added and never
 `onetrip trust-disks` ends that wait, and the simulator's operator now does so if such a node is gone
 for good. The answer takes one hop for each node of the region. It has a new form, so `WIRE_VERSION`
 is 12. Requests cost nothing more.
+
+## The review
+
+The proof holds for any rule under which a power cut that costs a disk mends itself. A rule that
+always waited for the operator then would be safe, so this is a choice between two promises. The
+review found that a node can also forget its successor after it has heard of it, and that one old
+disk then suffices ([O280](O280-removed-node-answers-as-lost.md)).

@@ -65,3 +65,10 @@ The note is void if any custodian has died or restarted, if the node was doubted
 if its first start was cut short. It does not help a shard that was in the middle of an election or
 of a change of voters. The node then counts as crashed. It still costs each shard an election when
 it returns, which its replicas merely need not wait for.
+
+## The review
+
+It tried copies of two nodes that had stopped at once, and random schedules with `--forgetful`,
+`--meddling`, `--restless` and `--harsh`, and found no way to make a note vouch for an old disk. It
+found that restarts in turn often met an election
+([O281](O281-stop-during-an-election-strands-a-shard.md)).

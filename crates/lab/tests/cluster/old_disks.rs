@@ -125,3 +125,33 @@ fn a_clean_stop_beside_a_lost_region_serves_again_but_its_copy_does_not() {
     assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
     cluster.assert_settles();
 }
+
+#[test]
+fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
+    let cluster = with_wallet();
+    let (data, copy) = (cluster.node("us-east-1").data, cluster.dir().join("copy"));
+    cluster.apply(Fault::kill(["eu-1"]));
+    cluster.apply(Fault::pause(["us-east-1"]));
+    disks::copy(&data, &copy).unwrap();
+    cluster.apply(Fault::resume(["us-east-1"]));
+    cluster.apply(Fault::Add { region: "us-west".into() });
+    let peer = cluster.node("us-west-2").peer;
+    let replace = ["node", "replace", "us-west-1", "--with", "us-west-2", "--peer", &peer];
+    let output = cluster.onetrip("us-east-1", &replace).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    cluster.apply(Fault::wipe(["us-west-1"]));
+    let paid = cluster.insist("us-east-1", &["ONCE", "2", "DECRBY", "wallet", "30"]);
+    assert_eq!(paid.int(), Some(70), "{paid}");
+
+    // Only us-west-2 knows of the payment now, and none of the others knows of us-west-2.
+    cluster.apply(Fault::kill(["us-east-1", "us-west-2"]));
+    disks::copy(&copy, &data).unwrap();
+    cluster.apply(Fault::start(["us-east-1", "us-west-1", "eu-1"]));
+    eventually("the copy runs, and the emptied node stays out", || {
+        let [old, emptied] = ["us-east-1", "us-west-1"].map(|node| get(&cluster, node, "/readyz"));
+        (!old.contains("starting:") && emptied.contains("there is a cluster")).then_some(())
+    });
+    cluster.assert_silent("us-east-1", "wallet");
+    cluster.apply(Fault::start(["us-west-2"]));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
+}

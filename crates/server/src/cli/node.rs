@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         watch(&mut connection, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
         connection.change_map(&["REMOVE", name])?;
         println!(
-            "{name} is no longer in the cluster; stop it, and delete its data folder when you like"
+            "{name} is no longer in the cluster; stop it for good, and then delete its data folder"
         );
     }
     Ok(())

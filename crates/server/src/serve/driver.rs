@@ -287,6 +287,7 @@ impl Driver {
                     "cluster map"
                 );
                 super::grown::note(&server.config, map);
+                super::drained::note(&server.config, map);
                 server.take_map(map);
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();

@@ -17,9 +17,10 @@ pub fn beside(path: &Path) -> PathBuf {
     path.components().collect::<PathBuf>().with_added_extension("grown")
 }
 
-/// The config outlives the data's disk, but its folder may be read-only.
-fn places(config: &Config) -> [PathBuf; 2] {
-    [beside(&config.path), beside(&config.data_dir)]
+/// Where a node may keep a note with this extension. The config outlives the data's disk, but its
+/// folder may be read-only.
+pub fn places(config: &Config, extension: &str) -> [PathBuf; 2] {
+    [&config.path, &config.data_dir].map(|path| beside(path).with_extension(extension))
 }
 
 /// A note that cannot be looked for may be there.
@@ -28,14 +29,14 @@ pub fn exists(note: &Path) -> bool {
 }
 
 pub fn find(config: &Config) -> Option<PathBuf> {
-    places(config).into_iter().find(|note| exists(note))
+    places(config, "grown").into_iter().find(|note| exists(note))
 }
 
 /// Leaves the note, if the map calls for it.
 pub fn note(config: &Config, map: &ClusterMap) {
     let has_grown = map.nodes.len() > config.nodes.len();
     if has_grown && config.bootstrap_id().is_some() && find(config).is_none() {
-        let [first, second] = places(config);
+        let [first, second] = places(config, "grown");
         if let Err(error) = write(&first).or_else(|_| write(&second)) {
             tracing::warn!(
                 %error,
@@ -48,13 +49,17 @@ pub fn note(config: &Config, map: &ClusterMap) {
 }
 
 pub fn write(note: &Path) -> io::Result<()> {
-    let mut file = File::create(note)?;
-    writeln!(
-        file,
+    write_durably(
+        note,
         "This cluster has gained nodes, and may live on in them when its first nodes are empty.\n\
          So `onetrip bootstrap` is refused while this file exists. Delete it only once every node\n\
-         of the cluster has been stopped and emptied."
-    )?;
+         of the cluster has been stopped and emptied.\n",
+    )
+}
+
+pub fn write_durably(note: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create(note)?;
+    file.write_all(text.as_bytes())?;
     file.sync_all()?;
     File::open(note.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()
 }

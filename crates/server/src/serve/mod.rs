@@ -9,6 +9,7 @@
 
 mod announce;
 mod dispatcher;
+mod drained;
 mod driver;
 mod fail_stop;
 mod folder;
@@ -146,6 +147,7 @@ async fn start_node(
     let settings = NodeSettings {
         has_lost_data: !folder.copies_aside()?.is_empty(),
         grown_note: grown::find(&config).map(|note| note.display().to_string()),
+        drained_in: drained::find(&config),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         stop_note: folder.load_stop_note()?,
         ..config.node_settings(id)
