@@ -125,7 +125,6 @@ impl Node {
             marks_unsaved: false,
             next_save_us: now_us,
         };
-        node.note_listed_addresses();
         if node.phase == Phase::Unformed && lsn > 0 {
             node.stop(
                 Action::SetAside(

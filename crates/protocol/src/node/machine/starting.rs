@@ -44,13 +44,13 @@ impl Node {
         self.has_heard_of_move |= config_hash == self.config_hash;
     }
 
-    /// The map has only the first addresses, and the cluster may move again.
-    pub(super) fn note_listed_addresses(&mut self) {
+    /// The map has only the first addresses, and the cluster may move again. This waits until the
+    /// node runs, since a folder of another cluster must be left as it is.
+    fn note_listed_addresses(&mut self) {
         let listed = addresses_of(&self.settings.bootstrap_config.bootstrap_nodes);
         if !self.record.listed_addresses.contains(&listed) {
             self.record.listed_addresses.push(listed);
-            // A node that has no cluster yet saves its record when it gets one.
-            self.marks_unsaved |= self.record.formed.is_some();
+            self.marks_unsaved = true;
         }
     }
 
@@ -242,6 +242,7 @@ impl Node {
         assert_eq!(self.phase, Phase::Checking, "a disk is checked before it is used");
         self.phase = Phase::Running;
         out.push(Action::Run);
+        self.note_listed_addresses();
         let bootstrap_record =
             &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;
         // A log that has ever held the initial replicas has an LSN, even if they have all
