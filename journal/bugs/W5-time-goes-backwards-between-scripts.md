@@ -6,35 +6,42 @@ for 7,975 ms.
 **Cause.** `TIME` answered when the request had reached its gateway, and a request from a nearer
 region can overtake it on the way to the leader.
 
-**The first fix.** A request that asks the time leaves it in the header of each key that it changes,
-and `TIME` answers no less than what the request's keys hold. That kept the fast path. But a script
-that changed nothing or deleted its key left no time behind, so an auction could be reported as
-over and then take a bid. `EVAL_RO` cannot leave anything in a key.
+**Two fixes that fell short.** The first left the time in the header of each key that a script
+changed. That kept the fast path, but a script that changed nothing or deleted its key left no time
+behind. The second had `TIME` answer the leader's date, and logged that in one cell of the shard. A
+script across shards still left no time in the other shards.
 
-**The fix.** `TIME` now answers the leader's date. The leader logs the answer in one cell of the
-shard, even for a read, and never answers less than that cell holds. So it holds across leaders,
-whatever becomes of the key. No client's clock enters the cell, and no key changes for a read. The
-headers remain, for a later script that another shard decides. A time over ten minutes ahead is
-ignored, so that a wrong date does not stick. A read without locks goes by the date of its last peek.
+**The fix.** `TIME` answers the leader's date, but no less than it has answered on any of the
+request's keys. Each key's shard keeps that time in one of 65,536 cells, chosen by the key's hash,
+and logs it even for a read. Locks carry it to the deciding shard, and releases carry the new time
+back. A read across shards that asks the time takes locks. A time over ten minutes ahead is ignored,
+so that a wrong date does not stick. Headers no longer hold a time.
 
 The date is another in each try of a transaction. So a script that names a field after the time, in
-a large key of another shard, would never have the field that it needs. If a run lacks something,
-and would lack something else a second later, the script goes by the time in its request and its
-keys, as it did before.
+a large key of another shard, would never have the field that it needs. It is told when it was sent,
+or else [a later time that is rounded up](W330-script-that-names-a-field-after-the-time-starves.md).
+That is why a shard has many cells: with one, any script on the shard would overtake it.
 
-**Test.** `crates/sim/tests/expiry/times.rs`,
+**Test.** `crates/sim/tests/expiry/times.rs`, `crates/commands/tests/times.rs`,
 `time_does_not_go_back_from_one_script_on_a_key_to_the_next`,
 `time_does_not_go_back_when_the_key_is_replaced`, and
 `a_script_may_name_fields_and_members_of_large_keys_after_the_time`.
 
 **Cost.** A request that asks the time completes by the ordered path: from asia, in 160 ms instead of
-150. It waits while the log is stalled, and if it only reads it now costs a log entry. The headers
-of the keys that it changes grow by 7 bytes (`FORMAT_VERSION` 8). Other requests pay nothing.
+150. It waits while the log is stalled, and if it only reads it costs a log entry, and locks if it
+spans shards. It reads and writes a cell of 11 bytes for each key. Those cells stay, and come to
+720 kB a shard at most. A script across shards is searched for a call of `TIME`. One that has such a
+call pays for its locks even if it does not reach it, and one that hides it takes a try or two more.
+Steps that carry no time are encoded as before.
 
-## What is still open
+## The review
 
-A script across shards leaves its time only in the deciding shard and in the keys that it changes.
-For its other keys, the next script is as far behind as its leader's clock is. The script that names
-fields after the time can be overtaken by one that changed nothing.
-`time_does_not_go_back_in_a_shard_whose_leader_is_behind_the_one_that_decided` shows the first, and
-is expected to fail.
+The review of the second fix finished it as above, and found W330. It also saw that the time in a
+header fed the shard's cell, and could have come from a client's clock, or from a wrong date long
+before. That went with the headers' times.
+
+No way was found to keep the fast path for scripts that write. Such a script must know what was told
+to reads on its keys, which no witness has seen, and its replay must come to the same time.
+
+A writer that forges a step can set `TIME` up to ten minutes ahead on keys that it could overwrite
+anyway, and on those that share their cells. A restore leaves the cells behind.

@@ -5,15 +5,17 @@
 //! outcome is noted here, and such a request completes by the ordered path only.
 //!
 //! TIME answers that date too, since a request from a nearer region may overtake one with an
-//! earlier time in it. The shard keeps the last time that it has told, for a later leader whose
-//! date is behind.
+//! earlier time in it. But the next leader's date may be behind, and so may another shard's. So a
+//! key's shard keeps the last time that was told to a request on it, whatever became of the key.
+//! Keys share those cells by their hashes, so that they are few and need never be deleted.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use crate::keyspace::layout::TOLD_TIME;
-use crate::{Cells, Effects};
+use crate::{Cells, Effects, Key, transaction};
 
 /// A time that was told and is further ahead than this came from a wrong date, and must not stick.
 const MAX_AHEAD_MS: u64 = 600_000;
@@ -23,59 +25,75 @@ pub struct Date<'a> {
     pub now_ms: u64,
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
-    dating: Cell<Dating>,
+    has_mattered: Cell<bool>,
+    /// What the command has told so far, by cell.
+    told_ms: RefCell<BTreeMap<[u8; 3], u64>>,
 }
 
 /// What a command has made of the date.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Dating {
     /// The outcome might have been another by an earlier date.
     pub has_mattered: bool,
-    /// What TIME has answered, if it was asked.
-    told_ms: Option<u64>,
+    /// The effects that keep what TIME has answered.
+    pub told_time: Effects,
 }
 
-impl Dating {
-    /// The effects that keep what TIME has answered.
-    pub fn told_time(self) -> Option<Effects> {
-        let time = Bytes::copy_from_slice(&self.told_ms?.to_be_bytes());
-        Some(vec![(vec![TOLD_TIME], Some(time))])
-    }
+/// `None` for a hidden key, on which no script runs.
+fn cell_of(key: &Key) -> Option<[u8; 3]> {
+    let [.., high, low] = transaction::hash(key.user_name()?).to_be_bytes();
+    Some([TOLD_TIME, high, low])
 }
 
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
-        Date { now_ms, cells, dating: Cell::default() }
+        Date { now_ms, cells, has_mattered: Cell::new(false), told_ms: RefCell::default() }
     }
 
     pub fn dating(&self) -> Dating {
-        self.dating.get()
+        Dating { has_mattered: self.has_mattered.get(), told_time: self.take_told_time() }
     }
 
     /// Whether `at_ms` has come, for a command that was sent at `sent_ms`.
     pub fn has_reached(&self, at_ms: u64, sent_ms: u64) -> bool {
         let has_come_since = sent_ms < at_ms && at_ms <= self.now_ms;
-        if has_come_since {
-            self.dating.update(|dating| Dating { has_mattered: true, ..dating });
-        }
+        self.has_mattered.update(|before| before || has_come_since);
         at_ms <= sent_ms || has_come_since
     }
 
-    /// The latest of those of these told times that can be right, or zero.
-    pub fn latest_right_ms(&self, told_ms: impl IntoIterator<Item = u64>) -> u64 {
-        let last_ms = self.now_ms.saturating_add(MAX_AHEAD_MS);
-        told_ms.into_iter().filter(|&ms| ms <= last_ms).max().unwrap_or(0)
+    /// The least that TIME may answer on these keys. Each comes with what its own shard has told,
+    /// if that is another, or else with zero.
+    pub fn floor_ms<'k>(&self, keys: impl IntoIterator<Item = (&'k Key, u64)>) -> u64 {
+        // Other keys share the cells, so a replay might find other times there.
+        self.has_mattered.set(true);
+        let stored_ms = |key| {
+            let cell = cell_of(key)?;
+            self.told_ms(key).or_else(|| {
+                let time = self.cells?.get(&cell)?;
+                Some(u64::from_be_bytes(time[..].try_into().expect("a stored time is well formed")))
+            })
+        };
+        let times_ms = keys.into_iter().flat_map(|(key, ms)| [ms, stored_ms(key).unwrap_or(0)]);
+        times_ms.filter(|&ms| ms <= self.now_ms.saturating_add(MAX_AHEAD_MS)).max().unwrap_or(0)
     }
 
-    /// What TIME answers, which is at least `keys_ms`, and no less than this shard has told before.
-    pub fn tell_ms(&self, keys_ms: u64) -> u64 {
-        let stored_ms = || {
-            let cell = self.cells?.get(&[TOLD_TIME])?;
-            Some(u64::from_be_bytes(cell[..].try_into().expect("a stored time is well formed")))
+    /// Keeps `time_ms`, which must be at least the [floor](Date::floor_ms) of these keys.
+    pub fn keep<'k>(&self, keys: impl IntoIterator<Item = &'k Key>, time_ms: u64) {
+        let cells = keys.into_iter().filter_map(cell_of);
+        self.told_ms.borrow_mut().extend(cells.map(|cell| (cell, time_ms)));
+    }
+
+    /// What this command has kept for the key.
+    pub fn told_ms(&self, key: &Key) -> Option<u64> {
+        let told_ms = self.told_ms.borrow();
+        if told_ms.is_empty() { None } else { told_ms.get(&cell_of(key)?).copied() }
+    }
+
+    /// The effects that store what has been kept.
+    pub fn take_told_time(&self) -> Effects {
+        let effect = |(cell, ms): ([u8; 3], u64)| {
+            (cell.to_vec(), Some(Bytes::copy_from_slice(&ms.to_be_bytes())))
         };
-        let shards_ms = self.latest_right_ms(self.dating.get().told_ms.or_else(stored_ms));
-        let time_ms = self.now_ms.max(shards_ms).max(keys_ms);
-        self.dating.set(Dating { has_mattered: true, told_ms: Some(time_ms) });
-        time_ms
+        self.told_ms.take().into_iter().map(effect).collect()
     }
 }

@@ -45,7 +45,6 @@ pub fn run<'a>(
             undo(scope.slots);
             error
         });
-    scope.keep_told_time();
     let reply = reply.encode();
 
     if let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {

@@ -28,9 +28,6 @@ pub struct Header {
     /// Which of the key's field cells are its hash's. Those of earlier generations are
     /// [garbage](super::garbage).
     pub generation: u64,
-    /// What TIME answered the last request that asked it and changed the key, or zero. It is for
-    /// another shard's leader, whose date may be behind.
-    pub told_time_ms: u64,
 }
 
 /// How many transactions have lately been decided on a key. It warns a gateway that has seen none
@@ -107,7 +104,8 @@ const SORTED_SET: u8 = u8::MAX - 2;
 /// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
 /// timed hash.
 const GENERATION: u8 = u8::MAX;
-/// The same for a told time, which comes before any generation.
+/// The same for a number that comes before any generation, and is ignored. A backup of format 8 may
+/// have what TIME had answered there.
 const TOLD_TIME: u8 = u8::MAX - 1;
 
 impl Header {
@@ -183,19 +181,17 @@ impl Header {
             prefix.put_number(self.generation);
             out.splice(..0, prefix);
         }
-        if self.told_time_ms > 0 || out[0] == TOLD_TIME {
-            let mut prefix = vec![TOLD_TIME];
-            prefix.put_number(self.told_time_ms);
-            out.splice(..0, prefix);
+        if out[0] == TOLD_TIME {
+            out.splice(..0, [TOLD_TIME, 0]);
         }
         Some(out.into())
     }
 
     pub fn decode(cell: &Bytes) -> Option<Header> {
         let mut reader = Reader(cell);
-        let (told_time_ms, flags) = match reader.byte()? {
-            TOLD_TIME => (reader.number()?, reader.byte()?),
-            flags => (0, flags),
+        let flags = match reader.byte()? {
+            TOLD_TIME => reader.number().and_then(|_| reader.byte())?,
+            flags => flags,
         };
         let (generation, flags) = match flags {
             GENERATION => (reader.number()?, reader.byte()?),
@@ -232,17 +228,7 @@ impl Header {
                 name_bytes: size(&mut reader)?,
             }),
         };
-        Some(Header {
-            value,
-            expire_at_ms,
-            timer,
-            mark,
-            holder,
-            claimant,
-            traffic,
-            generation,
-            told_time_ms,
-        })
+        Some(Header { value, expire_at_ms, timer, mark, holder, claimant, traffic, generation })
     }
 
     /// The store checksums its cells, so one that does not decode is our own bug.

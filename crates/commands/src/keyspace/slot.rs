@@ -23,6 +23,9 @@ pub struct Slot<'a> {
     /// Where to note the calls on a collection that is partial, so that they can be rehearsed on
     /// its own shard.
     pub calls: Option<&'a Calls>,
+    /// If its cells stand in for another shard's: the least that TIME may answer on it there, or
+    /// `None` if that has not travelled. Otherwise zero.
+    pub told_elsewhere_ms: Option<u64>,
     pub(super) cell: Cell,
     /// The header as it was read.
     pub(super) stored: Header,
@@ -52,6 +55,7 @@ impl<'a> Slot<'a> {
             changed: false,
             is_partial: false,
             calls: None,
+            told_elsewhere_ms: Some(0),
             cell,
             stored,
             cells,
@@ -61,6 +65,10 @@ impl<'a> Slot<'a> {
     /// What reading it took.
     pub fn load_steps(&self) -> usize {
         cost::LOOKUP + cost::reading(self.cell.len() + self.stored.value.string_bytes())
+    }
+
+    pub fn told_elsewhere(&self) -> (&'a Key, u64) {
+        (self.key, self.told_elsewhere_ms.unwrap_or(0))
     }
 
     pub fn exists(&self) -> bool {
@@ -96,7 +104,6 @@ impl<'a> Slot<'a> {
         self.header.value = Value::Absent;
         self.header.expire_at_ms = None;
         self.header.traffic = Default::default();
-        self.header.told_time_ms = 0;
     }
 
     /// Comes before every change, and tells watchers of it.

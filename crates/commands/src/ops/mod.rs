@@ -34,10 +34,8 @@ pub struct Scope<'s, 'a> {
     date: &'s Date<'s>,
     /// The request is one command, so nothing in it can look at what that command has left.
     pub is_one_command: bool,
-    /// A time for TIME to go by in place of the date.
+    /// A time for TIME to go by in place of the date. The keys' own times still count.
     pub fixed_time_ms: Option<u64>,
-    /// The latest of the times that the keys have kept.
-    keys_time_ms: u64,
     /// What TIME has answered. It stands still from then on.
     pub told_ms: Option<u64>,
 }
@@ -63,30 +61,17 @@ impl<'s, 'a> Scope<'s, 'a> {
         moment: Moment,
         date: &'s Date<'s>,
     ) -> Scope<'s, 'a> {
-        // Read now, since the request may delete a key before it asks.
-        let keys_time_ms = date.latest_right_ms(slots.iter().map(|slot| slot.header.told_time_ms));
         let (is_one_command, fixed_time_ms, told_ms) = (false, None, None);
-        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, keys_time_ms, told_ms }
-    }
-
-    /// Call this when the request has run. If it asked the time, the keys that it changed keep it.
-    pub fn keep_told_time(&mut self) {
-        let Some(told_ms) = self.told_ms else { return };
-        for slot in self.slots.iter_mut() {
-            if slot.changed && slot.exists() && slot.key.user_name().is_some() {
-                slot.header.told_time_ms = told_ms;
-            }
-        }
+        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, told_ms }
     }
 
     fn tell_time_ms(&mut self) -> u64 {
-        *self.told_ms.get_or_insert_with(|| match self.fixed_time_ms {
-            Some(time_ms) => time_ms.max(self.keys_time_ms),
-            None => {
-                // A script may work out deadlines from the answer, so spans count from it too.
-                self.moment.now_ms = self.date.now_ms;
-                self.date.tell_ms(self.keys_time_ms)
-            }
+        *self.told_ms.get_or_insert_with(|| {
+            let floor_ms = self.date.floor_ms(self.slots.iter().map(Slot::told_elsewhere));
+            let time_ms = self.fixed_time_ms.unwrap_or(self.date.now_ms).max(floor_ms);
+            // A script may work out deadlines from the answer, so spans count from it too.
+            self.moment.now_ms = time_ms.min(self.date.now_ms);
+            time_ms
         })
     }
 

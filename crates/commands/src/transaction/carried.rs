@@ -10,10 +10,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::missed::{Foresight, Missed};
 use super::rehearsal::{Calls, Rehearsal, Rehearser};
+use crate::date::Date;
 use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
 use crate::keyspace::{Fields, Header, Slot, Value, layout};
@@ -41,16 +42,34 @@ pub struct Wanted {
     fields: BTreeSet<Bytes>,
     #[serde(deserialize_with = "crate::bounded::list")]
     whole: BTreeSet<Key>,
-    /// No call is expected to look at a value, so only the keys' types and times travel.
-    leaves_values: bool,
+    parts: Parts,
     #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) rehearsals: Vec<Rehearsal>,
     pub(super) missed: Missed,
 }
 
+/// What travels of each key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Parts {
+    #[default]
+    Values,
+    /// No call is expected to look at a value, so only the keys' types and deadlines travel.
+    Headers,
+    /// With the times that were told on the keys.
+    ValuesAndTimes,
+}
+
+impl Parts {
+    fn add(&mut self, more: Parts) {
+        if *self == Parts::Headers || more == Parts::ValuesAndTimes {
+            *self = more;
+        }
+    }
+}
+
 impl Wanted {
     pub fn guess(request: &Command) -> Wanted {
-        let mut wanted = Wanted { leaves_values: true, ..Wanted::default() };
+        let mut wanted = Wanted { parts: Parts::Headers, ..Wanted::default() };
         let Some(program) = Program::decode(&request.program) else { return wanted };
         wanted.rehearsals = Rehearsal::guess(&program, &request.program);
         for call in &program.calls {
@@ -58,7 +77,10 @@ impl Wanted {
             if ignores_values(spec.verb) {
                 continue;
             }
-            wanted.leaves_values = false;
+            wanted.parts.add(Parts::Values);
+            if spec.verb == Verb::Time || spec.is_script() && calls_time(args[0]) {
+                wanted.add_times();
+            }
             if spec.is_for_one_collection() {
                 continue;
             }
@@ -90,13 +112,22 @@ impl Wanted {
         wanted
     }
 
+    /// Whether the request asks the time. It then needs locks even if it only reads: they keep
+    /// others from being told a later time meanwhile, and their releases bring its own back.
+    pub fn has_times(&self) -> bool {
+        self.parts == Parts::ValuesAndTimes
+    }
+
+    pub(super) fn add_times(&mut self) {
+        self.parts.add(Parts::ValuesAndTimes);
+    }
+
     /// Says whether that added anything. Rehearsals do not count: one that was lacking comes with
     /// missed fields.
     pub fn add(&mut self, more: &Wanted) -> bool {
-        let extent =
-            |it: &Wanted| (it.fields.len(), it.whole.len(), it.missed.count(), it.leaves_values);
+        let extent = |it: &Wanted| (it.fields.len(), it.whole.len(), it.missed.count(), it.parts);
         let before = extent(self);
-        self.leaves_values &= more.leaves_values;
+        self.parts.add(more.parts);
         // Those that come with missed names were foreseen, and may be what made it too large.
         if !self.missed.is_narrow() || more.missed.count() == 0 {
             self.fields.extend(more.fields.iter().cloned());
@@ -133,6 +164,12 @@ fn quoted_arguments(script: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// Only a guess: a script that spells it otherwise finds the times missing, and is tried again.
+fn calls_time(script: &[u8]) -> bool {
+    let is_call = |text: &[u8]| text[0] == b'(' && text[7] == b')' && b"'\"".contains(&text[1]);
+    script.windows(8).any(|text| is_call(text) && text[2..6].eq_ignore_ascii_case(b"time"))
+}
+
 /// Only a guess: a call that does look at a value finds it missing, and is tried again.
 fn ignores_values(verb: Verb) -> bool {
     use Verb::*;
@@ -152,36 +189,31 @@ fn ignores_values(verb: Verb) -> bool {
     )
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Carried {
     pub(super) key: Key,
-    header: Option<Bytes>,
-    #[serde(deserialize_with = "crate::bounded::fields")]
-    fields: Fields,
+    pub(super) header: Option<Bytes>,
+    pub(super) fields: Fields,
     /// There are no other fields.
-    whole: bool,
+    pub(super) whole: bool,
+    /// The least that TIME may answer on the key, if that was wanted.
+    pub(super) told_ms: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Change {
     pub key: Key,
     /// The new header, and the fields to set or delete. `None` if the key was only read.
-    #[serde(deserialize_with = "bounded_update")]
     pub(super) update: Option<(Option<Bytes>, Fields)>,
-}
-
-fn bounded_update<'de, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Option<(Option<Bytes>, Fields)>, D::Error> {
-    #[derive(Deserialize)]
-    struct Update(Option<Bytes>, #[serde(deserialize_with = "crate::bounded::fields")] Fields);
-    Ok(Option::deserialize(from)?.map(|Update(header, edits)| (header, edits)))
+    /// What TIME has answered a request on the key.
+    pub(super) told_ms: Option<u64>,
 }
 
 impl Change {
-    pub(super) fn of(slot: Slot) -> Change {
+    pub(super) fn of(slot: Slot, date: &Date) -> Change {
         Change {
             key: slot.key.clone(),
+            told_ms: date.told_ms(slot.key),
             update: slot.changed.then(|| (slot.header.encode(), slot.edits)),
         }
     }
@@ -195,7 +227,7 @@ impl Change {
     /// a header or a size that the rest of the node does not expect.
     pub(super) fn are_possible(changes: &[Change]) -> bool {
         // The name of each field's cell repeats its key.
-        let name_bytes = changes.iter().map(|Change { key, update }| {
+        let name_bytes = changes.iter().map(|Change { key, update, .. }| {
             update.as_ref().map_or(0, |(_, edits)| edits.len() * key.as_bytes().len())
         });
         name_bytes.sum::<usize>() <= 3 * limits::EFFECT_BYTES
@@ -243,16 +275,20 @@ impl Carried {
     ) -> Result<Carried, Reply> {
         let mut header = Header { holder: None, claimant: None, ..slot.header.clone() };
         let (mut fields, mut whole) = (Fields::new(), true);
-        if wanted.leaves_values && slot.exists() && slot.key.user_name().is_some() {
-            if let Ok(length) = slot.string_length() {
-                header.value = Value::LongString { length };
-            }
-            return Ok(Carried {
+        let carry = |header: Header, fields, whole| {
+            Ok(Carried {
                 key: slot.key.clone(),
                 header: header.encode(),
                 fields,
-                whole: false,
-            });
+                whole,
+                told_ms: None,
+            })
+        };
+        if wanted.parts == Parts::Headers && slot.exists() && slot.key.user_name().is_some() {
+            if let Ok(length) = slot.string_length() {
+                header.value = Value::LongString { length };
+            }
+            return carry(header, fields, false);
         }
         if header.value.is_long_string() {
             fields.insert(Bytes::from_static(STRING_FIELD), slot.string(meter)?);
@@ -261,7 +297,7 @@ impl Carried {
         if let Value::Collection(summary) = header.value {
             let (fields, whole) =
                 rehearser.read(slot, summary, &wanted.fields, unasked_bytes, meter)?;
-            return Ok(Carried { key: slot.key.clone(), header: header.encode(), fields, whole });
+            return carry(header, fields, whole);
         }
         if header.value.is_hash() {
             let mut room = if wanted.whole.contains(slot.key) {
@@ -283,7 +319,11 @@ impl Carried {
             // With a count, HLEN and HDEL need not see the other fields.
             header.value = slot.counted(meter)?;
         }
-        Ok(Carried { key: slot.key.clone(), header: header.encode(), fields, whole })
+        carry(header, fields, whole)
+    }
+
+    pub(super) fn with_time(self, wanted: &Wanted, date: &Date) -> Carried {
+        Carried { told_ms: wanted.has_times().then(|| date.floor_ms([(&self.key, 0)])), ..self }
     }
 
     pub fn key(&self) -> &Key {
@@ -347,6 +387,7 @@ impl<'a> StandIn<'a> {
     pub fn slot(&'a self) -> Slot<'a> {
         let mut slot = Slot::load(&self.carried.key, self);
         (slot.is_partial, slot.calls) = (!self.carried.whole, self.calls.as_ref());
+        slot.told_elsewhere_ms = self.carried.told_ms;
         slot
     }
 

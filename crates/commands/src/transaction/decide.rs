@@ -148,11 +148,11 @@ impl<'a> Run<'a> {
                 traffic.extend((count > 2).then(|| (slot.key.clone(), count)));
             }
             if own_keys.binary_search(slot.key).is_err() {
-                write_back.push(Change::of(slot));
+                write_back.push(Change::of(slot, self.date));
                 continue;
             }
             if is_staged {
-                write_back.push(Change::of(slot.clone()));
+                write_back.push(Change::of(slot.clone(), self.date));
                 slot.reset();
                 slot.header.holder = Some(id.clone());
             }

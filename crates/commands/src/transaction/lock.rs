@@ -72,7 +72,7 @@ impl Run<'_> {
                     return Ok(StepReply::TooLarge);
                 };
                 bytes += value.size();
-                carried.push(value);
+                carried.push(value.with_time(wanted, self.date));
             }
             // The header is written again, with any short string that is in it.
             let is_written = meter.charge_write(slot.header.value.string_bytes()).is_ok();
@@ -94,6 +94,8 @@ impl Run<'_> {
         id: &AttemptId,
         changes: Vec<Change>,
     ) -> Result<StepReply, Stop> {
+        let told = changes.iter().filter_map(|change| Some((change.key.clone(), change.told_ms?)));
+        let times_ms: BTreeMap<_, _> = told.collect();
         let named = changes.into_iter().filter(|it| self.keys.binary_search(&it.key).is_ok());
         let mut updates: BTreeMap<_, _> =
             named.filter_map(|change| Some((change.key, change.update?))).collect();
@@ -139,14 +141,18 @@ impl Run<'_> {
             }
             given_up.push(key.clone());
             slot.header.claimant.take_if(|claimant| claimant == id);
-            if slot.header.holder.take_if(|holder| holder == id).is_some()
-                && let Some((header, edits)) = update
-            {
-                slot.adopt(header, edits);
+            if slot.header.holder.take_if(|holder| holder == id).is_some() {
+                if let Some((header, edits)) = update {
+                    slot.adopt(header, edits);
+                }
+                if let Some(&told_ms) = times_ms.get(key) {
+                    self.date.keep([key], self.date.floor_ms([(key, told_ms)]));
+                }
             }
             slot.flush(&mut self.effects);
         }
         self.strike_keys(id, &given_up);
+        self.effects.extend(self.date.take_told_time());
         Ok(StepReply::Done)
     }
 }

@@ -22,6 +22,7 @@
 mod beneath;
 mod carried;
 mod decide;
+mod encoding;
 mod heading;
 pub(crate) mod horizon;
 pub(crate) mod ledger;
@@ -43,7 +44,7 @@ pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
 pub use self::missed::Tries;
-pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED};
+pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED, hash};
 pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;

@@ -16,6 +16,20 @@ use crate::{limits, request};
 
 /// Both of the numbers that TIME answers are others this much later.
 const LATER_MS: u64 = 1_001;
+/// A [steady time](steady_ms) is less than this ahead of the date.
+const COARSEST_MS: u64 = 1_024;
+
+/// A time that is likely to be the same in the next try, and no less than `floor_ms`.
+///
+/// That is the request's own, unless it has been overtaken on one of its keys, or its clock is
+/// ahead. Either may go on from try to try, so the time is then rounded up, and more coarsely the
+/// further off it is. Each step is a multiple of the finer ones, so that requests which round up
+/// one another's times cannot run ever further ahead.
+fn steady_ms(sent_ms: u64, floor_ms: u64, date_ms: u64) -> u64 {
+    let least_ms = sent_ms.min(date_ms).max(floor_ms);
+    let step_ms = least_ms.abs_diff(sent_ms).saturating_mul(4).min(COARSEST_MS).next_power_of_two();
+    least_ms.checked_next_multiple_of(step_ms).unwrap_or(least_ms)
+}
 
 pub struct Trial<'t, 'a, 'p> {
     program: &'t Program<'p>,
@@ -24,7 +38,8 @@ pub struct Trial<'t, 'a, 'p> {
     date: &'t Date<'t>,
     lua: &'t mut Interpreter,
     fixed_time_ms: Option<u64>,
-    has_asked_time: bool,
+    /// What TIME answered in the last run.
+    told_ms: Option<u64>,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
     pub bytes: usize,
@@ -38,29 +53,30 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         date: &'t Date<'t>,
         lua: &'t mut Interpreter,
     ) -> Self {
-        let (fixed_time_ms, has_asked_time, steps, bytes) = (None, false, 0, 0);
-        Trial {
-            program,
-            originals,
-            stand_ins,
-            date,
-            lua,
-            fixed_time_ms,
-            has_asked_time,
-            steps,
-            bytes,
-        }
+        let (fixed_time_ms, told_ms, steps, bytes) = (None, None, 0, 0);
+        Trial { program, originals, stand_ins, date, lua, fixed_time_ms, told_ms, steps, bytes }
     }
 
     /// Gives the reply and the changed keys, and adds what it lacked to `missing`. `encoded` is the
     /// program.
     pub fn run(&mut self, encoded: &[u8], missing: &mut Option<Wanted>) -> (Bytes, Vec<Slot<'a>>) {
         let mut outcome = self.run_once();
-        if self.has_asked_time && self.needs_move_with_time() {
+        let told_ms = self.told_ms;
+        if let Some(told_ms) = told_ms
+            && self.needs_move_with_time(told_ms)
+        {
             // The date is another in each try, so it would never have what it needs.
-            outcome = self.run_again_at(self.program.moment.now_ms);
+            let floor_ms = self.date.floor_ms(self.originals.iter().map(|it| it.told_elsewhere()));
+            let sent_ms = self.program.moment.now_ms;
+            outcome = self.run_again_at(steady_ms(sent_ms, floor_ms, self.date.now_ms));
+        }
+        if told_ms.is_some() && self.originals.iter().any(|it| it.told_elsewhere_ms.is_none()) {
+            missing.get_or_insert_default().add_times();
         }
         self.stand_ins.iter().for_each(|stand_in| stand_in.report(missing));
+        if let (None, Some(told_ms)) = (&missing, self.told_ms) {
+            self.date.keep(self.originals.iter().map(|slot| slot.key), told_ms);
+        }
         if let Some(missing) = missing {
             let request = rehearsal::hash(encoded);
             self.stand_ins.iter().for_each(|stand_in| stand_in.report_calls(request, missing));
@@ -71,12 +87,12 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
 
     /// Whether the last run lacked something, and would lack something else a moment later, as one
     /// does that names a field after the time.
-    fn needs_move_with_time(&mut self) -> bool {
+    fn needs_move_with_time(&mut self, told_ms: u64) -> bool {
         let stand_ins = self.stand_ins;
         let misses = || Vec::from_iter(stand_ins.iter().map(StandIn::misses));
         let first = misses();
         first.iter().any(Option::is_some) && {
-            self.run_again_at(self.date.now_ms.saturating_add(LATER_MS));
+            self.run_again_at(told_ms.saturating_add(LATER_MS));
             misses() != first
         }
     }
@@ -109,7 +125,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         self.stand_ins.iter().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
-        self.has_asked_time = scope.told_ms.is_some();
+        self.told_ms = scope.told_ms;
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
         self.bytes += meter.written_bytes() + reply.len();
         (reply, copies)

@@ -92,7 +92,8 @@ impl Shard {
             match self.executor.execute(command, writer, self.now_ms, &self.cells) {
                 Outcome::Done { reply, mut effects } => {
                     start_timers(&mut effects, self.now_ms);
-                    self.apply(self.executor.told_time().unwrap_or_default());
+                    let told_time = self.executor.take_told_time();
+                    self.apply(told_time);
                     self.apply(effects);
                     return Reply::decode(&reply);
                 }

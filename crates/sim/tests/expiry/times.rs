@@ -86,20 +86,48 @@ fn a_time_is_told_only_once_it_is_committed() {
     }
 }
 
-/// Known issue W5. The first script is decided in one shard, and leaves no time in the other. One
-/// node leads both here, so its date changes in between.
+/// One node leads both shards here, so its date changes in between.
 #[test]
-#[should_panic(expected = "W5")]
-fn time_does_not_go_back_in_a_shard_whose_leader_is_behind_the_one_that_decided() {
+fn time_does_not_go_back_in_a_shard_whose_leader_is_behind_the_one_that_told_it() {
+    let both: &[&str] = &["{a}k", "{b}k"];
+    for first in LEAVE_NO_TRACE {
+        for one in both.chunks(1) {
+            for (first_keys, second_keys) in [(both, one), (one, both)] {
+                in_cluster(two_shards(), |world| {
+                    let leader = Host::Node(world.leader(0).unwrap().0);
+                    world.set_date_error(leader, 1_500);
+                    ask(world, 2, first, first_keys);
+                    let first_ms = told_ms(world, 2);
+                    world.set_date_error(leader, 0);
+                    ask(world, 3, first, second_keys);
+                    assert!(told_ms(world, 3) >= first_ms, "{first:?} {first_keys:?} {one:?}");
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn time_does_not_go_back_after_a_read_that_ran_beneath_a_lock() {
     for key in ["{a}k", "{b}k"] {
-        in_cluster(two_shards(), |world| {
+        let mut setup = two_shards();
+        setup.client.leaders_stage = false;
+        in_cluster(setup, |world| {
+            call(world, 0, "MSET {a}k 1 {b}k 1");
+            call(world, 1, "MGET {a}k {b}k");
+            wait(world, 1_000);
             let leader = Host::Node(world.leader(0).unwrap().0);
+            let stall = Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL);
+            world.env.network.add_filter(Filter { holds: true, ..stall });
+            ask(world, 0, WRITES, &["{a}k", "{b}k"]);
+            wait(world, 120);
             world.set_date_error(leader, 1_500);
-            ask(world, 2, ("EVAL", ""), &["{a}k", "{b}k"]);
-            let first_ms = told_ms(world, 2);
+            ask(world, 1, ("EVAL_RO", ""), &[key]);
+            wait(world, 120);
             world.set_date_error(leader, 0);
-            ask(world, 2, ("EVAL", ""), &[key]);
-            assert!(told_ms(world, 2) >= first_ms, "W5");
+            world.heal();
+            let read_ms = told_ms(world, 1);
+            assert!(told_ms(world, 0) >= read_ms, "{key}");
         });
     }
 }

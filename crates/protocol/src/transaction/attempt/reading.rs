@@ -46,6 +46,7 @@ impl<T> Coordinator<T> {
             && can_run(&job.command)
             && job.unassisted < TRIES
             && !job.must_lock
+            && !job.to_peek.has_times()
     }
 
     /// Starts the job unless its stream has something on its keys that it cannot follow. Reads

@@ -66,7 +66,7 @@ impl Pipeline<'_, '_> {
                     depends_on_our_clock |=
                         self.cx.executor.went_by_date() && !broken(Break::DatedWriteIsFast);
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
-                    let told_time = self.cx.executor.told_time();
+                    let told_time = self.cx.executor.take_told_time();
                     return Ok(Output { reply, effects, depends_on_our_clock, told_time });
                 }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),

@@ -4,6 +4,8 @@
 //! uncommitted write of another session, its reply is final only once the log so far is committed.
 //! So it is if it has asked the time, which the log notes for the next leader.
 
+use onetrip_commands::{Command, Effects};
+
 use super::{ExecutionMode, Pipeline, commit_rule};
 use crate::message::{ClientBody, Position, Read, WriteResult};
 use crate::replica::leader::parked::Blocker;
@@ -19,7 +21,7 @@ impl Pipeline<'_, '_> {
             return Ok(());
         }
         self.check_follows(read.session, &read.follows)?;
-        let mut told_time = None;
+        let mut told_time = Vec::new();
         let result = if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
             let output = self.execute(&read.command, None, mode)?;
             told_time = output.told_time;
@@ -32,7 +34,7 @@ impl Pipeline<'_, '_> {
         let is_open =
             self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);
         let commit_rule = commit_rule::for_read(self.core, self.shard, is_open, read);
-        let position = match commit_rule.filter(|_| told_time.is_none()) {
+        let position = match commit_rule.filter(|_| told_time.is_empty()) {
             Some(commit_rule) => {
                 Position { view: self.shard.views.version(), index: None, commit_rule }
             }
@@ -41,7 +43,7 @@ impl Pipeline<'_, '_> {
                 return Ok(());
             }
             None => {
-                told_time.into_iter().for_each(|effects| self.shard.tail.log_effects(effects));
+                self.log_told_time(&read.command, told_time);
                 self.after_all_logged(client)
             }
         };
@@ -51,5 +53,15 @@ impl Pipeline<'_, '_> {
         let body = ClientBody::ReadValue { ticket: read.ticket, result, position, logged_up_to };
         self.core.tell_client(self.cx, client, body);
         Ok(())
+    }
+
+    fn log_told_time(&mut self, command: &Command, told_time: Effects) {
+        if told_time.is_empty() {
+            return;
+        }
+        // A lock that it ran beneath has read an earlier time.
+        let passed_locks = self.transactions.passable_locks(command);
+        self.transactions.note_write_beneath(&passed_locks, self.shard.tail.open_index(self.core));
+        self.shard.tail.log_effects(told_time);
     }
 }

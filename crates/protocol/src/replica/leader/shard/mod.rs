@@ -61,13 +61,18 @@ pub struct Output {
     /// A replay, which goes by another clock, might come to something else.
     pub depends_on_our_clock: bool,
     /// If it asked the time: what must be committed before its reply counts, even if it only reads.
-    pub told_time: Option<Effects>,
+    pub told_time: Effects,
 }
 
 impl Output {
     /// The output of a command that changes nothing.
     pub fn reply_only(reply: Bytes) -> Output {
-        Output { reply, effects: Effects::new(), depends_on_our_clock: false, told_time: None }
+        Output {
+            reply,
+            effects: Effects::new(),
+            depends_on_our_clock: false,
+            told_time: Effects::new(),
+        }
     }
 }
 
@@ -145,7 +150,7 @@ impl Shard {
         watermarks: Watermarks,
         Output { reply, mut effects, told_time, .. }: Output,
     ) {
-        told_time.into_iter().for_each(|effects| self.tail.log_effects(effects));
+        self.tail.log_effects(told_time);
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         self.tail.count_write();
         self.tail.log_date_lead(core, cx.now);

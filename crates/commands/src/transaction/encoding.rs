@@ -1,0 +1,74 @@
+//! How a carried key and its change are encoded.
+//!
+//! A told time is a third case of what is otherwise a `bool` or an `Option`. So a transaction that
+//! does not ask the time pays no byte for it, and the records in older backups can be read.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Carried, Change};
+use crate::keyspace::Fields;
+
+#[derive(Deserialize)]
+struct Bounded(#[serde(deserialize_with = "crate::bounded::fields")] Fields);
+
+/// What follows the fields of a [`Carried`].
+#[derive(Serialize, Deserialize)]
+enum Extent {
+    Part,
+    Whole,
+    Told { told_ms: u64, whole: bool },
+}
+
+/// What follows the key of a [`Change`].
+#[derive(Serialize, Deserialize)]
+enum Update<U> {
+    None,
+    Some(U),
+    Told { told_ms: u64, update: Option<U> },
+}
+
+impl Serialize for Carried {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let extent = match (self.told_ms, self.whole) {
+            (None, false) => Extent::Part,
+            (None, true) => Extent::Whole,
+            (Some(told_ms), whole) => Extent::Told { told_ms, whole },
+        };
+        (&self.key, &self.header, &self.fields, extent).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Carried {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Carried, D::Error> {
+        let (key, header, Bounded(fields), extent) = Deserialize::deserialize(from)?;
+        let (told_ms, whole) = match extent {
+            Extent::Part => (None, false),
+            Extent::Whole => (None, true),
+            Extent::Told { told_ms, whole } => (Some(told_ms), whole),
+        };
+        Ok(Carried { key, header, fields, whole, told_ms })
+    }
+}
+
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let update = match (self.told_ms, self.update.as_ref()) {
+            (None, update) => update.map_or(Update::None, Update::Some),
+            (Some(told_ms), update) => Update::Told { told_ms, update },
+        };
+        (&self.key, update).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Change, D::Error> {
+        let (key, update): (_, Update<(Option<Bytes>, Bounded)>) = Deserialize::deserialize(from)?;
+        let (told_ms, update) = match update {
+            Update::None => (None, None),
+            Update::Some(update) => (None, Some(update)),
+            Update::Told { told_ms, update } => (Some(told_ms), update),
+        };
+        Ok(Change { key, update: update.map(|(header, Bounded(edits))| (header, edits)), told_ms })
+    }
+}
