@@ -115,3 +115,73 @@ That of D3 failed to connect twice more. The kept log had seven starts where nin
 and no error. `onetrip-lab fault start` does nothing while the lab has yet to notice that a node has
 just died, and its code for that is as at b542b10. With a pause of a second before that start, three
 runs of three lost none of 500 keys. **The lab's race is not fixed.**
+
+## The second batch of fixes
+
+A third outsider made these runs on a8cc957 on the same day, at load averages of 110 to 270. **None
+lost a write or gave a wrong answer.** Three failed on time limits.
+
+The runs marked as starved shared one terminal session by our mistake. The kernel divides cores
+among sessions, so for the first ten minutes four clusters had about five cores, where each needs
+five. The other runs had a session for each cluster.
+
+| Seed | Regions x nodes | Episodes | Starved | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|---|
+| 91204 | 5 x 2 | All 35 but `stop-in-turn` | Yes | 112 | 724,053 | 63,288 | **Failed:** P14, and 8 waits were excused |
+| 91208 | 3 x 3 | The same | Yes | 115 | 605,393 | 57,725 | Passed, but 8 waits were excused |
+| 91211 | 5 x 1 | The three with old disks | Yes | 34 | 126,039 | 21,789 | **Failed:** two waits, counted under P7 |
+| 91214 | 5 x 1 | The same | Yes | 34 | 131,364 | 22,229 | **Failed:** two waits, counted under P7, and one was excused |
+| 91212 | 5 x 1 | The same | No | 35 | 135,459 | 6,887 | Passed |
+| 91213 | 5 x 1 | The same | No | 35 | 137,141 | 7,000 | Passed |
+| 91215 | 5 x 1 | The same | No | 35 | 127,958 | 7,887 | Passed |
+| 91216 | 5 x 1 | `outlast-tokens` | No | 3 | 60,004 | 2,978 | Passed |
+| 91227 | 5 x 1 | 34 turns of the 31 that share a cluster | No | 88 | 496,092 | 20,133 | Passed, and nothing was excused |
+
+The last was added to judge time limits without starvation, and takes no failure away. The separate
+clusters of the first two runs were 5 x 1. A first start of seed 91212 was stopped before it had a
+cluster, to give it its own session. `stop-in-turn` was not run.
+
+| Program | Seed | What it saw, and all passed |
+|---|---|---|
+| `check` | 91218 | Five regions, 1,498 tracked writes, 264 mixed requests, 5,880 changes, 16 faults, 2 changes of members, 4 flushes and 5 backups. Two more backups failed. |
+| `check-extremes` | 91219 | A backup of 37 MiB at the size limits, restored through 6 kills |
+| `check-retention` | 91220 | 5,939 changes, 42 faults and 7 changes of members |
+| `check-changes` | 91221 | 338 comparisons over 2,895 requests |
+
+These four were starved too, and so did less work than before.
+
+### What the waits were
+
+- **Seed 91204, `stall-then-kill-all`:** shard 0 took no write through one node for 27.6 s. It had
+  three elections meanwhile, since its leaders stalled for lack of cores.
+- **Seed 91211, `roll-back-two-beside-hung-disks`:** the cluster was not whole after 90 s, and shard
+  5 took no write for 21.9 s. Both old disks were noticed at once. Every node then stalled again and
+  again, and leaders lost office as soon as they had replayed.
+- **Seed 91214:** after `roll-back-two-at-once` both old disks were refilled within 16 s, but nodes
+  stayed slow or stalled for the 90 s, which `status --wait` does not accept. After
+  `roll-back-two-beside-hung-disks` shard 0 waited 20.3 s. Its leader stalled in its replay, and
+  took 6 s over the next.
+- **Ten excused waits of P14 and P15.** One is [O5](bugs/O5-four-regions-wait-for-the-fifth.md): in
+  `kill-all` with seed 91204, four regions waited 12.6 s for the fifth. During each of the others,
+  the logs show stalled nodes and elections.
+- **Six excused waits of P18, with seed 91208,** are the checker's doing. It held those nodes
+  stopped for 6.4 s to copy their disks, just as the requests' 10 s ran out.
+- **One excused wait of P18, with seed 91204,** is not explained by load
+  ([H301](bugs/H301-read-answered-after-sixteen-seconds.md)).
+
+The record also showed that many reads across shards time out, even with no fault, which the checker
+does not judge ([H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md)).
+
+### Runs that were made to study these
+
+| Commit | Seed | What ran | Verdict |
+|---|---|---|---|
+| f25aecf | 91211 | `roll-back-two-beside-hung-disks`, sharing four cores with the next | Passed. The episode ended 17 s after the last start. |
+| a8cc957 | 91211 | The same | Passed. It ended after 30 s. |
+| b542b10 | 91233 | 30 s with no episode | **Failed:** P10 and P12, as is known of that commit |
+| f25aecf | 91233 | The same | Passed |
+| a8cc957 | 91233 | The same | Passed |
+| a8cc957 | 91233 | The same, with the probes and two clients | Passed |
+
+One pair of runs cannot tell whether a8cc957 recovers more slowly than f25aecf when it is short of
+cores.
