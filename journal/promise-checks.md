@@ -122,8 +122,8 @@ A third outsider made these runs on a8cc957 on the same day, at load averages of
 lost a write or gave a wrong answer.** Three failed on time limits.
 
 The runs marked as starved shared one terminal session by our mistake. The kernel divides cores
-among sessions, so for the first ten minutes four clusters had about five cores, where each needs
-five. The other runs had a session for each cluster.
+among sessions, so for eight minutes four clusters had about five cores, where each needs five. The
+two long runs shared theirs to the end. The other runs had a session for each cluster.
 
 | Seed | Regions x nodes | Episodes | Starved | Faults | Requests | In doubt | Verdict |
 |---|---|---|---|---|---|---|---|
