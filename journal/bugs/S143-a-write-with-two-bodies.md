@@ -41,3 +41,9 @@ to stall, which it no longer is. It now expects no stall, and
 
 `WIRE_VERSION` is 12. A listed record takes about 26 bytes in place of 17, and a witness decodes each
 record that it lists. Nothing changes on the way of a write.
+
+## The review
+
+The salt could be worked out from the feed's cursors ([S311](S311-feed-cursors-give-away-the-salt.md)).
+Nothing else was found. `a_read_that_stalls_does_not_keep_a_decision_from_being_replayed` fails with
+S142 put back. The reproducers of hostile users, with attempts in their own names, all pass.

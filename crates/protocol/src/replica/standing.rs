@@ -17,6 +17,8 @@
 //!
 //! After a clean stop there is a second way, which needs no election: [`super::resuming`].
 
+use siphasher::sip::SipHasher13;
+
 use crate::ids::Term;
 use crate::message::PeerBody;
 use crate::node::BootId;
@@ -57,6 +59,12 @@ impl Standing {
             }
             Stage::Trusted => true,
         }
+    }
+
+    /// Stands for this run in the log. The feed's cursors give that number away, so it must say
+    /// nothing of `boot`, which salts the witnesses' lists.
+    pub fn nonce(&self) -> u64 {
+        SipHasher13::new_with_keys(self.boot, 1).hash(b"nonce")
     }
 
     /// What it tells the others until it is sure.

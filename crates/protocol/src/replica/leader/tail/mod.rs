@@ -98,7 +98,7 @@ impl Tail {
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,
-            nonce: Some(Op::Nonce(core.standing.boot)),
+            nonce: Some(Op::Nonce(core.standing.nonce())),
             close_at_us: None,
             is_awaited: false,
             has_ended: false,

@@ -30,6 +30,19 @@ fn reads_see_closed_entries_and_the_open_one() {
     assert_eq!(seen, b"b2c3");
 }
 
+/// Whoever reads the feed can work the nonce out from its cursors.
+#[test]
+fn the_nonce_tells_runs_apart_and_is_not_the_salt_of_the_witnesses_lists() {
+    let nonces = [1, 2].map(|boot| {
+        let mut host = Host::new();
+        host.core.standing.boot = boot;
+        let Some(Op::Nonce(nonce)) = Tail::inherit(&mut host.core, at(0)).nonce else { panic!() };
+        assert_ne!(nonce, boot);
+        nonce
+    });
+    assert_ne!(nonces[0], nonces[1]);
+}
+
 #[test]
 fn an_entry_closes_at_its_earliest_deadline_or_when_it_is_full() {
     let (mut host, mut tail) = tail();
