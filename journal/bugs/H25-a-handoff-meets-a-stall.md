@@ -41,3 +41,11 @@ A stall that begins in the two round trips or so between the last commit and the
 barrier still closes the fast path. Waiting for more evidence only moves that window, since some
 entry must be the one that passes the lead. The shard then waits as it does when a leader dies
 during a stall. The scenario `stall_that_begins_in_a_handoff_stops_the_shard` shows that.
+
+## The review
+
+In the simulator, leaders with slow links, cores, disks or logs were watched on idle and busy shards,
+with the fix and without it. One with a slow disk never left, which was an older bug
+([H310](H310-a-leader-with-a-slow-disk-never-hands-off.md)). A stopping leader whose busy log moves,
+but always lags by over an election timeout, stays for its 8 s and leaves an election. It did so
+before the fix too.

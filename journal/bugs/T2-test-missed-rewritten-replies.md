@@ -25,3 +25,7 @@ the state, as before the fix, it finds a state of 16 MB and fails.
 ## The cost
 
 None.
+
+## The review
+
+The test fails if the state takes every reply, and also if an idle session's replies never leave it.

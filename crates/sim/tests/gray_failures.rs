@@ -137,6 +137,16 @@ fn a_lagging_log_does_not_keep_the_lead_from_regions_that_are_cut_off() {
     }
 }
 
+/// Its own view of the log then stands still for longer than an election timeout, again and again.
+#[test]
+fn a_leader_whose_disk_is_slow_but_not_stalled_hands_off_under_load() {
+    for (regions, sync_us) in [(3, 700_000), (5, 600_000), (5, 950_000)] {
+        let slow = Lasting::Slow(0, Slowness { cores_us: 0, sync_us, link_us: 0 });
+        let healthy = (1..regions).collect();
+        assert_ne!(endure(&Setup::calm(regions.into()), &[slow], healthy, WATCHED_US), 0);
+    }
+}
+
 /// With us-west counted as up, asia looks better than sa, and without it sa looks better.
 #[test]
 fn leaders_do_not_trade_a_shard_while_each_in_turn_takes_a_paused_node_for_up() {

@@ -118,8 +118,9 @@ impl Rebalancer {
 
         // The backlog of a stall drains by itself, so the wait begins only once the stall is over.
         // But if links are down, the quorum that is left may be a slow one, and its stalls never
-        // end.
-        let is_lagging = group.tail.is_lagging(core, cx.now);
+        // end. Nor do those of our own disk, for which the others do not wait.
+        let is_disk_behind = core.raft.persisted_index() < core.raft.commit_index();
+        let is_lagging = group.tail.is_lagging(core, cx.now) && !is_disk_behind;
         let reaches_all = costs::reached_from(core, cx, here).covers(alive);
         let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
         self.misplaced_since_us.take_if(|_| is_stall);
