@@ -356,6 +356,27 @@ fn a_script_that_checks_fields_one_by_one_needs_few_attempts_across_shards() {
     }
 }
 
+/// If the next link is taken to be like the last one, the chain has no end.
+#[test]
+fn foreseeing_a_chain_of_fields_does_not_make_a_brief_script_long() {
+    let follow = "local at = ARGV[1] while at do at = redis.call('HGET', KEYS[1], at) end";
+    let mut shard = Shard::default();
+    hash_of(&mut shard, 0..1_000, 40);
+    shard.run("HSET far first second second third");
+    let request =
+        Command::parse(&["EVAL_RO", follow, "1", "far", "first"], shard.moment()).unwrap();
+    let peek = Step::Peek { wanted: Wanted::guess(&request) }.on(request.keys.to_vec(), 0);
+    let Some(StepReply::Seen(seen)) = StepReply::decode(&shard.submit(&peek).encode()) else {
+        panic!("the peek was refused")
+    };
+    let step = Step::Evaluate { requests: vec![request], seen: vec![seen], at: Default::default() };
+    let step = step.on(vec![], 0);
+    let outcome = shard.executor.execute_briefly(&step, Version::default(), 0, &shard.cells);
+    let Ok(Outcome::Done { reply, .. }) = outcome else { panic!("{:?}", outcome.err()) };
+    let reply = StepReply::decode(&reply);
+    assert!(matches!(reply, Some(StepReply::Evaluated { missing: Some(_), .. })), "{reply:?}");
+}
+
 #[test]
 fn of_a_hash_too_large_to_travel_only_the_fields_that_are_read_do() {
     let mut shard = Shard::default();

@@ -33,6 +33,8 @@ const MAX_OTHER_TRIES: u16 = 8;
 const FEWEST_FORESEEN: usize = 32;
 const MOST_FORESEEN: usize = 2_048;
 const FORESEEN_NAME_BYTES: usize = 128;
+/// A script may look at a field again, to change it or to delete it.
+const REPEATS_PER_NAME: usize = 3;
 /// Nor more than would have values of this size, if they were like the last one.
 const FORESEEN_BYTES: usize = limits::TRANSACTION_BYTES / 4;
 
@@ -143,6 +145,9 @@ pub struct Foresight {
     sample: RefCell<Option<Bytes>>,
     /// How many more names it may make up a value for.
     left: Cell<usize>,
+    /// How often it may do so again for one of them. A chain of fields in which each value names
+    /// the next would otherwise go round one made-up link until the script ran out of steps.
+    repeats_left: Cell<usize>,
     names: RefCell<BTreeSet<Bytes>>,
 }
 
@@ -157,13 +162,16 @@ impl Foresight {
         let fitting = self.sample.borrow().as_ref().map_or(0, |it| FORESEEN_BYTES / (1 + it.len()));
         let most = MOST_FORESEEN.saturating_sub(travelled).min(fitting);
         self.left.set((3 * travelled).max(FEWEST_FORESEEN).min(most));
+        self.repeats_left.set(REPEATS_PER_NAME * self.left.get());
         self.left.get() > 0
     }
 
     /// The value that a missing field is taken to have.
     pub fn make_up(&self, name: &[u8]) -> Option<Bytes> {
         let mut names = self.names.borrow_mut();
-        if !names.contains(name) {
+        if names.contains(name) {
+            self.repeats_left.set(self.repeats_left.get().checked_sub(1)?);
+        } else {
             let left = self.left.get().checked_sub(1);
             self.left.set(left.filter(|_| name.len() <= FORESEEN_NAME_BYTES)?);
             names.insert(Bytes::copy_from_slice(name));
