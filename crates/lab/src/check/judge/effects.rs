@@ -21,8 +21,14 @@ pub fn check(group: &Group) -> Vec<Violation> {
 type Fault = Option<(Promise, &'static str)>;
 
 fn no_error(request: &Request) -> Fault {
-    let failed =
-        request.attempts.iter().any(|attempt| matches!(attempt.outcome, Outcome::Failed(_)));
+    // A long script is limited by time, which a machine that stalls can use up.
+    let is_excused = |error: &str| {
+        matches!(request.op, Op::Ponder(_))
+            && error.contains("the script's")
+            && error.contains("in milliseconds is over the limit")
+    };
+    let mut outcomes = request.attempts.iter().map(|attempt| &attempt.outcome);
+    let failed = outcomes.any(|it| matches!(it, Outcome::Failed(error) if !is_excused(error)));
     failed.then_some((
         Promise::HonestErrors,
         "a valid command got an error other than TRYAGAIN or UNKNOWN",

@@ -80,6 +80,20 @@ fn a_write_in_doubt_may_take_effect_but_a_refused_one_may_not() {
 }
 
 #[test]
+fn only_a_long_script_may_run_out_of_time() {
+    let late = "ERR the script's processor time in milliseconds is over the limit of 50";
+    let failing = |op, error: &str| {
+        broken(&history([
+            (ms(0, 1), op, Outcome::Failed(error.into())),
+            (ms(2, 3), Op::Get(Slot::Diary), NIL),
+        ]))
+    };
+    assert_eq!(failing(Op::Ponder("[a]".into()), late), []);
+    assert_eq!(failing(Op::Ponder("[a]".into()), "ERR"), [HonestErrors]);
+    assert_eq!(failing(Op::Append("[a]".into()), late), [HonestErrors]);
+}
+
+#[test]
 fn a_read_may_not_go_back_in_time() {
     let reads = |first, second| {
         let read = Op::Get(Slot::Counter);
