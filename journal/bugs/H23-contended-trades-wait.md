@@ -59,6 +59,19 @@ an older one on it is stuck. Trades that meet nobody are not affected, and no fo
 ## What is still open
 
 Turns serve 400 to 900 such trades a second. If the queue is longer than the timeout, trades get
-`TRYAGAIN`, and a repeat is a new request at its back. We did not try to give it the old place, since
-a gateway's queue is also the order of its pipelines.
+`TRYAGAIN`, and a repeat is a new request at its back. We did not try to give it the old place,
+since a gateway's queue is also the order of its pipelines.
 `no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out` is expected to fail.
+
+## The review
+
+It ran such loads in the simulator under faults, with and without the fix.
+
+- One shard was silent for 25 s, and a few clients traded between its keys and the others'. Trades
+  that did not touch it timed out less often with the fix, in each of five loads: 57 against 167
+  times in one. They do still time out, when they queue or share an attempt with one that does.
+- A leading node crashed three times in 25 s. Over three seeds, 60 clients on 30 keys had 35
+  timeouts with the fix and 53 without, 150 had 342 and 750, and 400 had 12 and 3,655.
+- Under those crashes, 48 pipelines of reads beside 40 traders had no timeout either way. With 12
+  beside 60, the fix was worse: in three seeds, 47 trades timed out against 4, and 8 reads against
+  none. Gathering costs a small crowd about a quarter of its trades while leaders change.

@@ -42,3 +42,10 @@ after it.
 Each lock and peek is three bytes longer, within wire version 11. A second try may carry up to 64
 KiB where it carried one field, and later tries more. A script that lacks a field after it has
 found one runs twice in that try.
+
+## The review
+
+A chain of fields never ended in the run that is thrown away, since the made-up link named itself.
+So each try of a harmless script took all the steps that a long script may have, and held its
+thread meanwhile. That run now gets three repeats for each name that it may make up.
+`foreseeing_a_chain_of_fields_does_not_make_a_brief_script_long` fails without this.
