@@ -26,8 +26,7 @@ Three siblings judged two keys by different times too.
 A batch now ends by the leader's date, and a date that a block or script sets is compared with it
 too. Whenever that makes a difference, the request takes the ordered path and is never replayed
 (`crates/commands/src/date.rs`). A write that finds a key overdue in its replay cannot have
-completed, so it is left for its client to send again. The date of an early expiry is logged with
-the barrier.
+completed, so it is left for its client to send again. Nothing expires before the barrier.
 
 A span, as in `SET k v PX 50`, may also run out on the way. The rest of that same block or script
 still finds the key, as it would in Redis. No later request does.
@@ -43,3 +42,11 @@ and `EarlyExpiryIsUndated`; `crates/commands/tests/dates.rs`; and
 
 Only a request that meets such a deadline pays: it takes the ordered path, the rest of its batch
 takes another attempt, or it is sent again after a failover. No format changes.
+
+## The review
+
+It looked for a completed write that a replay would now drop, and found none. The first run of a
+fast write goes by the latest date that its replay can have, and one that follows an expiry
+completes only once that is committed. 1,500 schedules of `--assorted` passed, a third each plain,
+with `--meddling` and with `--restless`. The third sibling came back if a leader died before its
+barrier ([W320](W320-replay-sees-a-key-past-its-time-after-two-failovers.md)).

@@ -173,7 +173,7 @@ breaks! {
     ReplayBeforeLastExpiry,
     /// A write may be fast though it found a key alive that has expired by its client's clock.
     KeptKeyIsFast,
-    /// The date of an expiry before the barrier is never logged, so a replay may go by an earlier.
+    /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
     /// Deadlines that a request sets are judged by the time in it, though its keys have expired by
     /// the leader's date.

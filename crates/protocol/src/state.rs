@@ -50,8 +50,8 @@ pub struct State {
     /// How long the shard has had leaders, as far as they have logged it. Each counts on from here
     /// by its monotonic clock, so the age can fall behind the true time but never gains on it.
     pub age_ms: u64,
-    /// The latest date by which keys were expired after a barrier. A replay by an earlier one could
-    /// find a key alive beside one that has gone, though that one was to last longer.
+    /// The latest date by which keys were expired. A replay by an earlier one could find a key
+    /// alive beside one that has gone, though that one was to last longer.
     pub expired_by_ms: u64,
     /// The furthest that any leader's date has been beyond the age. Sessions are dated by the sum
     /// of the two, so that those born under a date which was later put back still grow old.

@@ -410,8 +410,8 @@ impl Leader {
     /// Ends recovery. The barrier says that every write which completed under an earlier leader
     /// lies before it in the log, so a successor that has it asks only for this term's records.
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
-        let Shard { tail, views, .. } = &mut self.shard;
-        tail.log_deferred_expiring(core);
+        let Shard { tail, views, parked, .. } = &mut self.shard;
+        parked.wake(&Blocker::Barrier);
         self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };
         self.rebalance(core, cx);
     }

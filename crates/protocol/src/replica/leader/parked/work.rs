@@ -132,6 +132,8 @@ pub enum Blocker {
     Leader,
     /// A write on one of its keys is yet to be replayed, and waits for a lock.
     StalledReplay,
+    /// One of its keys is overdue, and nothing expires before the barrier is logged.
+    Barrier,
     /// It follows this write of its session, which is not logged.
     Write(RequestId),
     /// A transaction has locked this key.

@@ -5,7 +5,7 @@
 //! past their time to live, and those that a FLUSHDB has not reached yet.
 
 use onetrip_commands::restore::Gate;
-use onetrip_commands::transaction::{AttemptId, Beneath, StepReply};
+use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
 use onetrip_commands::{Cells, Command, Key, Outcome, Postponed};
 
 use super::Pipeline;
@@ -90,8 +90,11 @@ impl Pipeline<'_, '_> {
             };
             if self.phase.has_logged_barrier() {
                 self.shard.tail.log_expiring(self.core, now);
-            } else {
-                self.shard.tail.defer_expiring(now);
+            } else if !broken(Break::EarlyExpiryIsUndated) {
+                // Our date cannot be logged yet, so a successor might replay by an earlier one. A
+                // lock or a decision cannot wait, since the barrier may need a release behind it.
+                let gives_way = Step::heading(command).map(|_| StepReply::GaveWay.encode());
+                return gives_way.map(Output::reply_only).ok_or(Blocker::Barrier);
             }
             if let Err(error) =
                 self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)

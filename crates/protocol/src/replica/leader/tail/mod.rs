@@ -70,8 +70,6 @@ pub struct Tail {
     is_awaited: bool,
     /// The last entry is a handoff entry. The transferee appends to the log after it, in our term.
     has_ended: bool,
-    /// The date of the last expiry before the barrier, until that is logged.
-    deferred_expiring_ms: Option<u64>,
     /// The entries that we have closed and that are not committed, oldest first.
     uncommitted: VecDeque<Proposed>,
     /// The sum of their `overhead_bytes`.
@@ -102,7 +100,6 @@ impl Tail {
             close_at_us: None,
             is_awaited: false,
             has_ended: false,
-            deferred_expiring_ms: None,
             uncommitted: VecDeque::new(),
             overhead_bytes: 0,
         };
@@ -214,24 +211,10 @@ impl Tail {
         }
     }
 
-    /// Call this before keys are expired by today's date, unless writes are yet to be replayed.
+    /// Call this before keys are expired by today's date, which none may be before the barrier.
     pub fn log_expiring(&mut self, core: &Core, now: Now) {
         if now.wall_ms > self.state.expired_by_ms {
             self.log(core, Op::Expiring(now.wall_ms));
-        }
-    }
-
-    /// Call this instead while they are, since those that completed must not go by today's date.
-    pub fn defer_expiring(&mut self, now: Now) {
-        self.deferred_expiring_ms = self.deferred_expiring_ms.max(Some(now.wall_ms));
-    }
-
-    /// Notes the date of the expiries since the election, in the entry that will have the barrier.
-    pub fn log_deferred_expiring(&mut self, core: &Core) {
-        if let Some(date_ms) = self.deferred_expiring_ms.take()
-            && !broken(Break::EarlyExpiryIsUndated)
-        {
-            self.log(core, Op::Expiring(date_ms));
         }
     }
 
