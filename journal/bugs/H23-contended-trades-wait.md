@@ -75,3 +75,9 @@ It ran such loads in the simulator under faults, with and without the fix.
 - Under those crashes, 48 pipelines of reads beside 40 traders had no timeout either way. With 12
   beside 60, the fix was worse: in three seeds, 47 trades timed out against 4, and 8 reads against
   none. Gathering costs a small crowd about a quarter of its trades while leaders change.
+
+So a gateway now gathers only while 24 of its jobs have waited that long
+(`old_jobs_wait_for_one_another_only_if_they_are_many`). Under the crashes, over four seeds, the
+timeouts of 60, 75 and 100 clients fell from 47, 173 and 600 to 19, 49 and 260, and no read timed
+out. Those of 150 clients rose from 540 to 703. Contended trades do still time out while leaders
+change.

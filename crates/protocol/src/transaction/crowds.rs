@@ -14,21 +14,31 @@ use crate::ids::Now;
 
 /// A job that has waited this long has missed a turn.
 const OLD_AFTER_US: u64 = 500_000;
+/// While fewer have, the turns keep up. Waiting for one another then only costs time, and most
+/// while leaders change, since a large attempt needs every shard.
+const FEWEST_OLD: usize = 24;
 /// It waits no longer than this for its crowd, some of which may be stuck for another reason.
 const LONGEST_HOLD_US: u64 = 3_000_000;
 
 impl<T> Coordinator<T> {
     /// The jobs that should go with this one, which could start now. `None` if it should wait.
     pub(super) fn crowd_to_take(&mut self, now: Now, id: JobId) -> Option<BTreeSet<JobId>> {
+        if !self.queue.nth_oldest(FEWEST_OLD - 1).is_some_and(|id| self.is_old(now, id)) {
+            return Some(BTreeSet::new());
+        }
         let (crowd, is_ready) = self.crowd_of(now, id);
         let since_us = *self.queue[id].held_since_us.get_or_insert(now.mono_us);
         (is_ready || now.mono_us >= since_us + LONGEST_HOLD_US).then_some(crowd)
     }
 
+    fn is_old(&self, now: Now, id: JobId) -> bool {
+        now.mono_us >= self.queue[id].born.mono_us + OLD_AFTER_US
+    }
+
     /// The old jobs that are tied to this one by contended keys, and whether it is the oldest of
     /// them and all their keys are free.
     fn crowd_of(&self, now: Now, first: JobId) -> (BTreeSet<JobId>, bool) {
-        let is_old = |&id: &JobId| now.mono_us >= self.queue[id].born.mono_us + OLD_AFTER_US;
+        let is_old = |&id: &JobId| self.is_old(now, id);
         let (mut crowd, mut seen) = (BTreeSet::new(), BTreeSet::new());
         let mut next = BTreeSet::from_iter(Some(first).filter(is_old));
         while crowd.len() < BATCH_JOBS
@@ -50,5 +60,26 @@ impl<T> Coordinator<T> {
             crowd.extend(Some(id).filter(|&id| id > first));
         }
         (crowd, true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_commands::{Command, Key, Moment};
+
+    use super::*;
+
+    #[test]
+    fn old_jobs_wait_for_one_another_only_if_they_are_many() {
+        let mut coordinator = Coordinator::new(Default::default(), 8, Default::default());
+        coordinator.hot_keys.note(&Key::user(b"a"));
+        coordinator.hot_keys.note_contention(&Key::user(b"a"));
+        let later = Now { mono_us: OLD_AFTER_US, ..Now::default() };
+        for count in 1..=2 * FEWEST_OLD {
+            let command =
+                Command::parse(&["DEL", "a", &count.to_string()], Moment::default()).unwrap();
+            let id = coordinator.queue.push(Now::default(), count as u64, command, ());
+            assert_eq!(coordinator.crowd_to_take(later, id).is_none(), count >= FEWEST_OLD);
+        }
     }
 }

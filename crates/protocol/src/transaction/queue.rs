@@ -217,6 +217,11 @@ impl<T> Queue<T> {
         self.jobs.iter().filter(|(_, job)| job.attempt.is_none()).map(|(&id, _)| id)
     }
 
+    /// The job that has so many before it.
+    pub fn nth_oldest(&self, before: usize) -> Option<JobId> {
+        self.jobs.keys().nth(before).copied()
+    }
+
     /// The jobs that arrived by that time, and whose callers are still waiting.
     pub fn unanswered_since(&self, born_by_us: u64) -> Vec<JobId> {
         let old = self.jobs.iter().take_while(|(_, job)| job.born.mono_us <= born_by_us);
