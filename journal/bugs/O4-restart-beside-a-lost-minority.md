@@ -55,8 +55,8 @@ Of the first, second, third and fifth, 2,000 random schedules caught only the fi
 
 - A stop takes two more fsyncs, and waits for the peers' answers: one round trip, or up to 2.5 s if
   a peer has just died.
-- `onetrip trust-disks` has no effect on a cleanly stopped node until one of its custodians answers.
-  If they are all gone for good, the operator must delete the note.
+- `onetrip trust-disks` fails on a cleanly stopped node while all its custodians are silent
+  ([O282](O282-trust-disks-succeeds-and-nothing-serves.md)).
 - Heartbeats and two new messages make `WIRE_VERSION` 12. Writes cost the same.
 
 ## What still waits

@@ -127,6 +127,30 @@ fn a_clean_stop_beside_a_lost_region_serves_again_but_its_copy_does_not() {
 }
 
 #[test]
+fn trust_disks_starts_nodes_that_stopped_in_turn_once_the_last_is_seen_to_have_ended() {
+    let cluster = with_wallet();
+    let trust = || cluster.onetrip("us-west-1", &["trust-disks"]).unwrap();
+    // Only eu sees us-west stop, and it could still confirm a copy of that disk when it wakes.
+    cluster.apply(Fault::kill(["us-east-1"]));
+    assert!(cluster.insist("eu-1", &["ONCE", "2", "DECRBY", "wallet", "10"]).int().is_some());
+    cluster.apply(Fault::term(["us-west-1"]));
+    cluster.apply(Fault::pause(["eu-1"]));
+    cluster.apply(Fault::start(["us-east-1", "us-west-1"]));
+    eventually("the tool fails, and says why", || {
+        let output = trust();
+        let why = String::from_utf8_lossy(&output.stderr);
+        (!output.status.success() && why.contains("us-west-1 still waits")).then_some(())
+    });
+    cluster.assert_silent("us-west-1", "wallet");
+
+    cluster.apply(Fault::kill(["eu-1"]));
+    eventually("both are trusted", || {
+        let is_served = || cluster.client("us-west-1").call(&["GET", "wallet"]).ok()?.int();
+        trust().status.success().then(is_served)?.map(|gold| assert_eq!(gold, 90))
+    });
+}
+
+#[test]
 fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
     let cluster = with_wallet();
     let (data, copy) = (cluster.node("us-east-1").data, cluster.dir().join("copy"));

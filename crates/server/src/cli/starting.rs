@@ -5,14 +5,17 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::ids::majority;
+use onetrip_protocol::node::StopNote;
 
-use super::connection::{Rejection, Target};
+use super::connection::{Connection, Rejection, Target};
 use super::progress::Notice;
 use crate::admin::ShardStatus;
 use crate::serve::grown;
 
 /// Well within the time for which a node keeps the request.
 const ASK_EVERY: Duration = Duration::from_millis(200);
+/// Time for a node to find out whether the peers that saw it stop have ended.
+const OBEY_WITHIN: Duration = Duration::from_secs(10);
 const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
 
 #[derive(clap::Args)]
@@ -104,14 +107,34 @@ fn keep_trying<T>(
 
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     let mut node = args.target.connect()?;
-    let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
-    let names = args.names.iter().map(String::as_str);
-    let request: Vec<&str> = ["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names).collect();
-    let trusted: Vec<String> = node.poll(&request)?;
+    let trusted = send_trust(&mut node, &args.names)?;
+    let deadline = Instant::now() + OBEY_WITHIN;
+    while let Some((name, why)) = first_to_disobey(&mut node, &trusted)? {
+        ensure!(Instant::now() < deadline, "{name} still waits: {why}");
+        std::thread::sleep(ASK_EVERY);
+        send_trust(&mut node, &[name])?;
+    }
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
     } else {
         println!("these were told to run on their disks as they are: {}", trusted.join(", "));
     }
     Ok(())
+}
+
+/// Gives the names of the nodes that were waiting.
+fn send_trust(node: &mut Connection, names: &[String]) -> anyhow::Result<Vec<String>> {
+    let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
+    let names = names.iter().map(String::as_str);
+    node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
+}
+
+/// One of those nodes that the note of its last stop still holds back, and what it says.
+fn first_to_disobey(
+    node: &mut Connection,
+    trusted: &[String],
+) -> anyhow::Result<Option<(String, String)>> {
+    let nodes = node.status()?.nodes.into_iter().filter(|node| trusted.contains(&node.name));
+    let mut waiting = nodes.filter_map(|node| Some((node.name, node.waiting_for?)));
+    Ok(waiting.find(|(_, why)| why.starts_with(StopNote::NOT_TRUSTED)))
 }

@@ -147,6 +147,7 @@ impl Driver {
                 }
                 _ = answer.try_send(was_waiting);
             }
+            Event::Ended(node) => self.node.handle_ended(node, &mut self.actions),
             Event::Leave => self.node.leave(now_us, &mut self.actions),
             Event::MayStop(answer) => _ = answer.try_send(self.node.may_stop(now_us)),
             Event::Stopped(answer) => {
@@ -268,6 +269,7 @@ impl Driver {
         let new = NodeState {
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
+            awaited_custodians: node.awaited_custodians(),
             map: match node.map() {
                 Some(map) if map_is_new => Some(Arc::new(server.config.with_listed_addresses(map))),
                 _ => old.map.clone(),

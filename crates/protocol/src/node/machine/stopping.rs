@@ -10,7 +10,7 @@
 //! A run in between matters only if its replicas took part, which they can in three ways:
 //!
 //! - By this note. Then every custodian has heard it.
-//! - By the operator's word. That waits until a custodian has heard it.
+//! - By the operator's word. That waits until a custodian has heard it, or is seen to have ended.
 //! - By an election, which each replica rules out for itself (`replica/resuming.rs`).
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ struct Custodian {
 impl StopNote {
     /// The name of the file in the data folder.
     pub const FILE: &str = "stopped";
+    /// How a node begins to say that the note keeps it from obeying the operator.
+    pub const NOT_TRUSTED: &str = "its disk cannot be trusted";
 
     /// The nodes that saw the stop.
     pub fn custodians(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -141,11 +143,29 @@ impl Node {
         if note.custodians().any(|node| self.has_answered(node))
             || self.phase == Phase::Running && self.doubted.is_empty()
         {
-            self.has_note = false;
-            out.push(Action::DropStopNote);
-            if self.is_trust_put_off {
-                self.trust_disk(out);
-            }
+            self.drop_note(out);
+        }
+    }
+
+    /// The nodes for one of which the operator's word would wait.
+    pub fn awaited_custodians(&self) -> Vec<NodeId> {
+        let note = self.settings.stop_note.iter().filter(|_| self.has_note);
+        note.flat_map(StopNote::custodians).collect()
+    }
+
+    /// The operator says that the missing nodes are gone, and no process listens at this one's
+    /// address. So it is not merely cut off, and can confirm no copy of the note.
+    pub fn handle_ended(&mut self, node: NodeId, out: &mut Vec<Action>) {
+        if self.is_trust_put_off && self.awaited_custodians().contains(&node) {
+            self.drop_note(out);
+        }
+    }
+
+    fn drop_note(&mut self, out: &mut Vec<Action>) {
+        self.has_note = false;
+        out.push(Action::DropStopNote);
+        if self.is_trust_put_off {
+            self.trust_disk(out);
         }
     }
 
@@ -153,9 +173,10 @@ impl Node {
         let note = self.settings.stop_note.as_ref()?;
         let names = self.names(|id, _| note.custodians().any(|node| node == id));
         Some(format!(
-            "its disk cannot be trusted until a node that saw it stop has heard it again. If all \
-             those have ended, and are not merely cut off, delete the file `{}` in its data \
-             folder, restart it, and run `onetrip trust-disks` again; no answer from: {}",
+            "{} until a node that saw it stop has heard it again. If one of those has ended, and \
+             is not merely cut off, delete the file `{}` in its data folder, restart it, and run \
+             `onetrip trust-disks` again; no answer from: {}",
+            StopNote::NOT_TRUSTED,
             StopNote::FILE,
             names.unwrap_or("nodes that have been removed".into())
         ))
