@@ -71,6 +71,5 @@ it returns, which its replicas merely need not wait for.
 It tried copies of two nodes that had stopped at once, and random schedules with `--forgetful`,
 `--meddling`, `--restless` and `--harsh`, and found no way to make a note vouch for an old disk. It
 found that restarts in turn often met an election
-([O281](O281-stop-during-an-election-strands-a-shard.md)). And if three regions are stopped in turn
-and the last never returns, `onetrip trust-disks` no longer suffices: the second must have its note
-deleted. It cannot tell that case from a custodian that is cut off and would still confirm a copy.
+([O281](O281-stop-during-an-election-strands-a-shard.md)), and that `onetrip trust-disks` no longer
+ended every wait ([O282](O282-trust-disks-succeeds-and-nothing-serves.md)).
