@@ -32,3 +32,10 @@ took 62 MB in two runs, and 275 MB at f25aecf.
 
 One more rename for each file, off the path of writes, and four bytes of memory for each entry of
 the log.
+
+## The review
+
+It found no way in which a power cut or a restart harms the spare files. `storage/tests/faults` ran
+over 10,000 cases with fresh seeds, and now also cuts the power at the log's own renames. But a spare
+that an operator had deleted stopped the node when it came to delete it too, which
+`a_spare_that_is_gone_is_no_error` now covers. It also found [H340](H340-a-slow-reader-gets-a-reused-file.md).

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -288,11 +288,6 @@ impl Read for Cursor {
         let mut filled = 0;
         while filled < buffer.len() {
             match self.handle.read_at(&mut buffer[filled..], self.offset + filled as u64) {
-                // A purged file may be truncated under a slow reader. raft-engine panics on a block
-                // that is too short, but after an error the entry is looked up again.
-                Ok(0) if self.handle.file.metadata().is_ok_and(|facts| facts.nlink() == 0) => {
-                    return Err(io::ErrorKind::NotFound.into());
-                }
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -302,6 +297,11 @@ impl Read for Cursor {
                     self.handle.alarm.halt(StorageError::io("reading the write-ahead log", &error))
                 }
             }
+        }
+        // A purged file may be cut or reused under a slow reader. raft-engine would panic on a
+        // short block, and trust another batch's. After an error the entry is looked up again.
+        if !self.handle.space.is_in_use(&self.handle.path) {
+            return Err(io::ErrorKind::NotFound.into());
         }
         self.offset += filled as u64;
         Ok(filled)
@@ -431,7 +431,7 @@ mod tests {
     #[test]
     fn a_read_of_a_deleted_file_that_was_truncated_meanwhile_fails_instead_of_being_short() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("1.rewrite");
+        let path = dir.path().join("0000000000000001.rewrite");
         fs::write(&path, [1; 100]).unwrap();
         let files = files_in(dir.path());
         let handle = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
@@ -441,5 +441,21 @@ mod tests {
         assert_eq!(read(), Some(60));
         files.delete(&path).unwrap();
         assert_eq!(read(), None);
+    }
+
+    /// The new batch at the same place has a good checksum, so nothing else would notice.
+    #[test]
+    fn a_slow_reader_of_a_purged_file_never_gets_what_its_reuse_has_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |number: u64| dir.path().join(format!("{number:016}.raftlog"));
+        fs::write(path(1), [1; 100]).unwrap();
+        let files = files_in(dir.path());
+        let handle = Arc::new(files.open(path(1), Permission::ReadOnly).unwrap());
+        let mut slow = files.new_reader(handle).unwrap();
+
+        files.delete(path(1)).unwrap();
+        let mut writer = files.new_writer(Arc::new(files.create(path(2)).unwrap())).unwrap();
+        writer.write_all(&[2; 100]).unwrap();
+        assert!(slow.read(&mut [0; 100]).is_err());
     }
 }

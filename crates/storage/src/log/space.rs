@@ -35,6 +35,11 @@ impl Space {
         self.in_use.lock().extend(FileName::of(path).zip(Some(bytes.max(self.file_bytes))));
     }
 
+    /// A file is neither overwritten nor shortened until after this has become false.
+    pub fn is_in_use(&self, path: &Path) -> bool {
+        FileName::of(path).is_some_and(|name| self.in_use.lock().contains_key(&name))
+    }
+
     /// The files in use that hold the purges' copies.
     pub fn copies_bytes(&self) -> u64 {
         let in_use = self.in_use.lock();
@@ -82,7 +87,27 @@ impl Space {
             let Some((spare, _)) = spares.pop_if(|_| is_over) else { return Ok(()) };
             // The writer must not wait for a deletion.
             drop(spares);
-            fs::remove_file(spare)?;
+            match fs::remove_file(spare) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An operator who is short of disk may well delete them.
+    #[test]
+    fn a_spare_that_is_gone_is_no_error() {
+        let (dir, space) = (tempfile::tempdir().unwrap(), Space::new(1));
+        let path = dir.path().join("0000000000000001.raftlog");
+        fs::write(&path, [1]).unwrap();
+        space.note_length(&path, 1);
+        space.retire(&path).unwrap();
+        fs::remove_file(path.with_extension(SPARE)).unwrap();
+        space.trim_spares(0).unwrap();
     }
 }

@@ -261,6 +261,16 @@ fn a_power_cut_while_a_log_file_is_reused_is_no_damage() {
     run(0..6, |run| cut_power_at(run, (Call::Sync, "/log/.", 90)));
 }
 
+/// Until the folder is synced, any of the purged files may get its old name back.
+#[test]
+fn a_power_cut_while_spare_files_come_and_go_is_no_damage() {
+    let tally = run(0..6, |run| {
+        run.log_bytes = run.log_bytes.min(512 << 10);
+        cut_power_at(run, (Call::Rename, "/log/", 40))
+    });
+    assert!(tally.keys().any(|case| case.contains("Rename")), "no file was renamed");
+}
+
 #[test]
 fn a_power_cut_in_a_purge_is_no_damage() {
     run(0..6, |run| {
