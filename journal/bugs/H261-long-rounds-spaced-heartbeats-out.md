@@ -25,9 +25,17 @@ A tick that comes 100 ms or more after the last one always sends a heartbeat.
 
 A leader that is late sends up to twice as many heartbeats.
 
+## The review
+
+The overdue heartbeat left only at the end of the next round, and that round could run another script
+first. So could the long round itself, so the gap was up to three runs. Now nothing costly begins
+after a run of 100 ms by the clock until the next round has ended
+(`after_a_run_that_held_the_thread_no_other_comes_before_the_heartbeats`). That costs costly requests
+one round's wait, after a run that is far longer.
+
 ## What is left
 
-With twelve to 24 loops, two runs of six still had elections, on a machine that had a load of over
-100 besides. Those are too few runs to show a gain. One round and the waits for a core around it can
-still add up to the timeout. Stopping scripts sooner would fail honest ones on any busy machine, so
-we have not. A node whose threads get a twelfth of a core needs a longer `election_timeout_ms`.
+One run and the waits for a core around it can still add up to the timeout. A script is not stopped
+before it has had 10 ms of a core, since that would fail honest ones on any busy machine. So a node
+whose threads get only a few hundredths of a core needs a longer `election_timeout_ms`.
+`one_script_on_a_starved_thread_unseats_no_leader` shows that, and is expected to fail.

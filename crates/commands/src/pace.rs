@@ -22,6 +22,8 @@ pub const BRIEF_MS: usize = 10;
 /// send no heartbeat meanwhile. So a run is also stopped after this long by the clock, once it has
 /// had a fifth of its processor time.
 const HELD_MS: usize = 200;
+/// A run that holds the thread for this long has made heartbeats overdue.
+const OVERDUE: Duration = Duration::from_millis(100);
 /// Reading the thread's processor time is a system call, so it waits until a run is this old.
 const TIMED_FROM: Duration = Duration::from_millis(1);
 
@@ -33,6 +35,8 @@ pub struct Pace {
     /// The same for runs on a tiny ration that were given up.
     wasted_repaid_at: Instant,
     long_repaid_at: Instant,
+    /// Nothing costly runs until so many rounds have ended.
+    rounds_of_rest: u8,
 }
 
 /// The start of one rationed run.
@@ -51,6 +55,19 @@ impl Pace {
             heavy_repaid_at: Instant::now(),
             wasted_repaid_at: Instant::now(),
             long_repaid_at: Instant::now(),
+            rounds_of_rest: 0,
+        }
+    }
+
+    pub fn end_round(&mut self) {
+        self.rounds_of_rest = self.rounds_of_rest.saturating_sub(1);
+    }
+
+    /// The overdue heartbeats go out only at the end of the next round. On a starved thread, one
+    /// more run before that could make them later than an election timeout.
+    fn rest_if_overdue(&mut self, began: Instant) {
+        if began.elapsed() >= OVERDUE {
+            self.rounds_of_rest = 2;
         }
     }
 
@@ -65,7 +82,7 @@ impl Pace {
     pub fn begin(&self) -> Lap {
         let began = Instant::now();
         let ration = match [self.brief_repaid_at, self.heavy_repaid_at]
-            .map(|at| at < began + BRIEF_BURST / 4)
+            .map(|at| self.rounds_of_rest == 0 && at < began + BRIEF_BURST / 4)
         {
             [true, true] => Ration::HEAVY,
             [true, false] => Ration::LIGHT,
@@ -92,17 +109,19 @@ impl Pace {
     }
 
     pub fn allows_long(&self) -> bool {
-        self.long_repaid_at <= Instant::now()
+        self.rounds_of_rest == 0 && self.long_repaid_at <= Instant::now()
     }
 
     /// Brief scripts get four fifths of the thread at most.
     pub fn note_brief(&mut self, began: Instant) {
         self.brief_repaid_at = self.brief_repaid_at.max(began) + began.elapsed() * 5 / 4;
+        self.rest_if_overdue(began);
     }
 
     /// Long ones get a third.
     pub fn note_long(&mut self, began: Instant) {
         self.long_repaid_at = self.long_repaid_at.max(began) + began.elapsed() * 3;
+        self.rest_if_overdue(began);
     }
 }
 
@@ -158,5 +177,20 @@ mod tests {
         assert!(stopwatch.check().is_ok());
         while thread_time() < began + Duration::from_millis(limits::SCRIPT_MS as u64 / 4) {}
         assert!(stopwatch.check().is_err());
+    }
+
+    #[test]
+    fn after_a_run_that_held_the_thread_no_other_comes_before_the_heartbeats() {
+        let (mut after_long, mut after_brief) = (Pace::new(), Pace::new());
+        let began = Instant::now();
+        std::thread::sleep(OVERDUE);
+        after_long.note_long(began);
+        after_brief.note_brief(began);
+        for _ in 0..2 {
+            assert!(!after_long.allows_brief() && !after_brief.allows_long());
+            after_long.end_round();
+            after_brief.end_round();
+        }
+        assert!(after_long.allows_brief() && after_brief.allows_long());
     }
 }

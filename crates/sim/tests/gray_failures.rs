@@ -260,19 +260,30 @@ fn a_node_that_stops_cleanly_beside_a_lost_minority_serves_again() {
 }
 
 /// On a starved thread, costly scripts can make every round that long. One tick passes in each.
-#[test]
-fn a_leader_whose_rounds_are_shorter_than_the_timeout_is_not_unseated() {
-    const ROUND_US: u64 = 400_000;
+fn keeps_the_lead_with_rounds_of(round_us: u64) -> bool {
     let (setup, mut executor) = (Setup::calm(3), Executor::default());
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
     let (leader, before) = world.leader(0).unwrap();
     for _ in 0..10 {
         world.pause(leader);
-        world.run_until(world.env.now_us + ROUND_US);
+        world.run_until(world.env.now_us + round_us);
         world.resume(leader);
         world.run_until(world.env.now_us + 1_000);
     }
     world.run_until(world.env.now_us + 2_000_000);
-    assert_eq!(world.leader(0).unwrap().1.term, before.term);
+    world.leader(0).unwrap().1.term == before.term
+}
+
+#[test]
+fn a_leader_whose_rounds_are_shorter_than_the_timeout_is_not_unseated() {
+    assert!(keeps_the_lead_with_rounds_of(400_000));
+}
+
+/// Known issue H261. No script is stopped before it has had 10 ms of a core, which takes this long
+/// on an eightieth of one. Heartbeats wait for it, since they come from the same thread.
+#[test]
+#[should_panic(expected = "H261")]
+fn one_script_on_a_starved_thread_unseats_no_leader() {
+    assert!(keeps_the_lead_with_rounds_of(800_000), "H261: there was an election");
 }

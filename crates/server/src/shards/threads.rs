@@ -119,6 +119,7 @@ impl Rounds<'_> {
         for worker in workers {
             has_more |= worker.work(&mut self.executor);
         }
+        self.executor.end_round();
         if !has_more {
             self.pacer.end_round();
         }
