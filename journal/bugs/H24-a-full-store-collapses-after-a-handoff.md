@@ -28,10 +28,16 @@ warm. In the imitation nothing moves any more. We have not repeated the run on f
 
 ## The cost
 
-A busy node whose active data never fits in memory keeps its shards even if it really lacks cores or
-network. It still hands them over for slow syncs, or if its host stops it.
+A busy node whose active data never fits in memory keeps its shards even if it really lacks cores.
+It still hands them over for slow syncs, for a slow network, or if its host stops it.
 
 ## What is left
 
 The silence that began the run's first handoff is unexplained. A leader is still slow while its
 cache fills, which the README lists.
+
+## The review
+
+A busy node with a cold cache kept its shards for good behind a slow network, which no read of the
+disk explains. Now the excuse ends 30 s after its links come to lag more than its cores do
+(`a_cold_cache_does_not_excuse_a_slow_network`).

@@ -367,6 +367,17 @@ fn a_shard_whose_cache_is_cold_stays_until_it_is_warm() {
 }
 
 #[test]
+fn a_cold_cache_does_not_excuse_a_slow_network() {
+    at_peak(|world| {
+        world.machines[usize::from(VICTIM)].cold_share = 0.2;
+        run(world, 3);
+        world.slow_down(VICTIM, Slowness { link_us: 100_000, ..Slowness::default() });
+        run(world, 40);
+        assert_eq!(led_in(world, US_EAST), [0, 4, 4]);
+    });
+}
+
+#[test]
 fn an_overload_of_every_leader_moves_nothing() {
     at_peak(|world| {
         world.env.load = 1.2;

@@ -237,7 +237,9 @@ impl LoadTracker {
         self.mean_offered += (latest.offered as f32 - self.mean_offered) * OFFERED_MOVES_BY;
         let is_surging = recent > SURGE_FACTOR * self.mean_offered;
         let cold = self.samples.iter().filter(|(sample, _)| sample.cold_share >= COLD_FROM);
-        let is_cold = cold.count() > WINDOW / 2;
+        // They take cores, and so hold messages up no more than they do the rest.
+        let is_cold =
+            cold.count() > WINDOW / 2 && self.lag.links_us < self.lag.cores_us + BUSY_MARGIN_US;
         let has_more_work = is_surging || is_cold || now_us < self.has_new_shard_until_us;
         if self.load > Load::Light && has_more_work {
             self.excused_until_us = now_us + LONGEST_EXCUSE_US;
