@@ -27,4 +27,9 @@ refused, on one node or through all the nodes of three regions. The slowest writ
 ## The cost
 
 Waiting requests may take twice their share of memory. Under an overload, read-only users are refused
-first. They can still have each other refused, and a read-only Rust client does not pass a gateway.
+first. They can still have each other refused.
+
+## The review
+
+The counters neither leak nor underflow. But the fix ended at the gateway, and readers could still
+fill the leader: see [S342](S342-readers-fill-the-leader.md).

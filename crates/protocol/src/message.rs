@@ -200,6 +200,59 @@ pub enum ToReplica<B = Bytes> {
     },
     /// Asks the leader for the shard's age.
     AskAge,
+    /// A `Write` for the leader that logs a read of a user who may not write.
+    ReadersWrite {
+        /// An encoded [`Request`].
+        request: B,
+        /// Set if the receiver should record it as a witness.
+        record: bool,
+        /// What the leader is told with it.
+        execute: Execute,
+    },
+    /// A `Read` of a user who may not write.
+    ReadersRead {
+        /// The read to run.
+        read: Read,
+        /// The view that the client has.
+        view: ViewVersion,
+    },
+}
+
+/// Whose a request is, which decides what room the leader has for it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Class {
+    /// Anybody's.
+    Plain,
+    /// It is known to come from a user who may not write.
+    Readers,
+}
+
+impl<B> ToReplica<B> {
+    /// The message as it is sent for a user of that class.
+    pub fn in_class(self, class: Class) -> ToReplica<B> {
+        match (self, class) {
+            (ToReplica::Write { request, record, execute: Some(execute) }, Class::Readers) => {
+                ToReplica::ReadersWrite { request, record, execute }
+            }
+            (ToReplica::Read { read, view }, Class::Readers) => {
+                ToReplica::ReadersRead { read, view }
+            }
+            (message, _) => message,
+        }
+    }
+
+    /// Undoes [`ToReplica::in_class`].
+    pub fn split_class(self) -> (ToReplica<B>, Class) {
+        match self {
+            ToReplica::ReadersWrite { request, record, execute } => {
+                (ToReplica::Write { request, record, execute: Some(execute) }, Class::Readers)
+            }
+            ToReplica::ReadersRead { read, view } => {
+                (ToReplica::Read { read, view }, Class::Readers)
+            }
+            message => (message, Class::Plain),
+        }
+    }
 }
 
 impl ToReplica {

@@ -72,6 +72,10 @@ pub trait Handler: Send + Sync + 'static {
     /// The sender has been checked to be `from`, and to be allowed everything in the frame. Only
     /// the items for [`Addressee::Node`] are for the handler.
     fn client_frame(&self, from: ClientId, frame: Frame);
+    /// The same from a client that may not write.
+    fn reader_frame(&self, from: ClientId, frame: Frame) {
+        self.client_frame(from, frame);
+    }
     /// From now on [`Endpoint::send_to_client`] reaches it.
     fn client_connected(&self, client: ClientId);
     /// The other end of an [`Endpoint::open_stream`].

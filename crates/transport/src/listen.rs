@@ -278,7 +278,10 @@ async fn serve(
                         }
                         .check(&frame)?;
                     }
-                    handler.client_frame(client, frame);
+                    match access < Access::ReadWrite {
+                        true => handler.reader_frame(client, frame),
+                        false => handler.client_frame(client, frame),
+                    }
                     Ok(())
                 })
                 .await;

@@ -55,7 +55,7 @@ impl Validator {
             earlier_bytes += MIN_ITEM_HEADER_BYTES + message.len();
             require(shard < self.shards, "a message for a shard that does not exist")?;
             match codec::decode::<ToReplica<&[u8]>>(message)? {
-                ToReplica::Write { request, .. } => {
+                ToReplica::Write { request, .. } | ToReplica::ReadersWrite { request, .. } => {
                     let Request { id, completed_below, follows, region, origin, command } =
                         codec::decode::<Request>(request)?;
                     require(origin.is_none(), FORWARDED)?;
@@ -66,7 +66,7 @@ impl Validator {
                     require(!command.keys.is_empty(), "a write with no keys")?;
                     self.check_request(shard, id.session, id.seq, &follows, &command)?;
                 }
-                ToReplica::Read { read, .. } => {
+                ToReplica::Read { read, .. } | ToReplica::ReadersRead { read, .. } => {
                     require(read.origin.is_none(), FORWARDED)?;
                     require(read.command.read_only, "a write as a read")?;
                     self.check_request(

@@ -4,6 +4,7 @@ use std::io::{ErrorKind::WouldBlock, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use onetrip_client::{Client, Options, Secret};
 use onetrip_commands::limits;
 use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::encode;
@@ -12,6 +13,7 @@ use onetrip_transport::PasswordHash;
 
 use crate::Cluster;
 use crate::budgets::process_counter;
+use crate::monitoring::get;
 use crate::wire::Wire;
 
 fn small_node() -> Cluster {
@@ -246,6 +248,39 @@ fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
     };
     assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
     (1..=20).for_each(|count| writer.expect(&[("INCR n", &format!(":{count}"))]));
+}
+
+/// Such a client passes no gateway, so it is the leader's room for waiting requests that it fills.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_only_rust_client_has_no_writer_refused() {
+    let cluster = Cluster::start("single-node", |options| {
+        with_readers(
+            options.set("memory_mb", 128).set("shards", 1).set("request_timeout_ms", 60_000),
+        )
+    });
+    let mut options = Options::new([&cluster.node(0).peer]);
+    options.login = Some(("reader".into(), Secret::new("reads")));
+    options.settings.give_up_after_us = 600_000_000;
+    let (reader, padding) = (Client::connect(options).await.unwrap(), "x".repeat(1000));
+    let script = |key: usize| {
+        reader.pipeline().call(&["EVAL_RO", "while true do end", "1", &key.to_string(), &padding])
+    };
+    let mut waiting = Vec::new();
+    let is_full = || {
+        // A few at a time, since a burst would be dropped before it reached the leader.
+        waiting.extend((waiting.len()..waiting.len() + 50).map(script));
+        let page = get(&cluster, "/metrics");
+        let mut refused = page.lines().filter(|it| it.starts_with("onetrip_refused_requests"));
+        Ok(refused.any(|line| !line.ends_with(" 0")).then_some(()))
+    };
+    assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
+    // A long script has to wait its turn, which must not come after all of those.
+    let mut writer = Wire::open(&cluster.node(0).resp);
+    let script = "EVAL \"for i = 1, 100000 do end return redis.call('INCR', KEYS[1])\" 1 n";
+    writer.expect(&[("AUTH secret", "+OK")]);
+    for count in [1, 3, 5] {
+        writer.expect(&[(script, &format!(":{count}")), ("INCR n", &format!(":{}", count + 1))]);
+    }
 }
 
 #[test]

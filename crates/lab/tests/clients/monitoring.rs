@@ -15,7 +15,7 @@ use crate::wire::Wire;
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/onetrip.json");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
-fn get(cluster: &Cluster, path: &str) -> String {
+pub fn get(cluster: &Cluster, path: &str) -> String {
     let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     std::io::read_to_string(socket).unwrap().split_once("\r\n\r\n").unwrap().1.into()

@@ -7,9 +7,10 @@
 
 use super::hints::Hint;
 use super::pending::{Id, Kind, Pending, Waiter};
+use super::readers::is_readers;
 use super::{Failure, Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Regions};
-use crate::message::{CommitRule, Execute, ToReplica, View};
+use crate::message::{Class, CommitRule, Execute, ToReplica, View};
 use crate::settings::WritePath;
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
@@ -20,6 +21,7 @@ impl<T> ShardClient<T> {
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         pending.sent_us = now.mono_us;
+        let class = if is_readers(pending.stream()) { Class::Readers } else { Class::Plain };
         match &pending.kind {
             // The leader has it. Asking for the view also tells us how far the log has committed.
             Kind::Write { .. } if pending.answer.is_some() => {}
@@ -44,7 +46,10 @@ impl<T> ShardClient<T> {
                 let asked = view.counted().filter(|voter| witnesses.contains(voter.region()));
                 let leader_records = asked.clone().any(|voter| voter == view.leader);
                 let execute = Execute { view: view.version, witnesses };
-                out.to_nodes.push((view.leader.node(), write(leader_records, Some(execute))));
+                out.to_nodes.push((
+                    view.leader.node(),
+                    write(leader_records, Some(execute)).in_class(class),
+                ));
                 let others = asked.filter(|&voter| voter != view.leader);
                 out.to_nodes.extend(others.map(|voter| (voter.node(), write(true, None))));
             }
@@ -52,7 +57,7 @@ impl<T> ShardClient<T> {
                 if pending.answer.is_none() {
                     out.to_nodes.push((
                         view.leader.node(),
-                        ToReplica::Read { read: read.clone(), view: view.version },
+                        ToReplica::Read { read: read.clone(), view: view.version }.in_class(class),
                     ));
                 }
                 // All are asked, not just the nearest, so that a dead one delays no read.

@@ -79,3 +79,14 @@ fn a_voter_that_confirmed_a_read_in_one_term_must_and_can_do_so_again_in_the_nex
     assert!(!reader.hear_value(version(2, 5)) && !reader.hear_probed(1));
     assert!(reader.hear_probed(2));
 }
+
+#[test]
+fn the_leader_is_told_which_requests_are_a_readers() {
+    let (Reader(mut client), mut out) = (Reader::new(), Outbox::default());
+    let get = Command::parse(&["GET", "gold"], Moment { now_ms: 0, seed: 0 }).unwrap();
+    // The second has the first logged.
+    (0..2).for_each(|_| client.submit(NOW, FIRST_READERS_STREAM, get.clone(), (), &mut out));
+    let sent = || out.to_nodes.iter().map(|(_, message)| message);
+    assert!(sent().any(|it| matches!(it, ToReplica::ReadersRead { .. })));
+    assert!(sent().any(|it| matches!(it, ToReplica::ReadersWrite { .. })));
+}

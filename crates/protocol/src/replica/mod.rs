@@ -251,7 +251,11 @@ impl Replica {
         if !core.has_state() {
             return;
         }
+        let (message, class) = message.split_class();
         match message {
+            ToReplica::ReadersWrite { .. } | ToReplica::ReadersRead { .. } => {
+                unreachable!("the class has been split off")
+            }
             ToReplica::Write { request: bytes, record, execute } => {
                 let bytes = bytes.as_ref();
                 let Ok(request) = codec::decode::<Request<CommandRef>>(bytes) else { return };
@@ -265,7 +269,7 @@ impl Replica {
                 }
                 match (execute, &mut self.leader) {
                     (Some(execute), Some(leader)) => {
-                        leader.handle_write(&mut self.core, cx, request.into(), execute)
+                        leader.handle_write(&mut self.core, cx, request.into(), execute, class)
                     }
                     (Some(_), None) => {
                         let request = Bytes::copy_from_slice(bytes);
@@ -277,7 +281,7 @@ impl Replica {
             }
             ToReplica::Read { read, .. } if read.session.client != from => {}
             ToReplica::Read { read, view } => match &mut self.leader {
-                Some(leader) => leader.handle_read(core, cx, read, view),
+                Some(leader) => leader.handle_read(core, cx, read, view, class),
                 None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }),
             },
             // It may have forgotten a later term.

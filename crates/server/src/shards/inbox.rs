@@ -1,8 +1,9 @@
 //! What waits for one worker.
 //!
-//! Messages wait undecoded, in three queues with a bound each. A worker takes all the control
+//! Messages wait undecoded, in four queues with a bound each. A worker takes all the control
 //! traffic in every round but only a portion of the rest, so a flood of requests can neither push
-//! out a heartbeat nor delay it by more than a round.
+//! out a heartbeat nor delay it by more than a round. Rust clients that may not write have a queue
+//! apart, so that theirs cannot push out a write.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::thread::{self, Thread};
 use std::time::Instant;
 
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
-use onetrip_protocol::message::Lane;
+use onetrip_protocol::message::{Class, Lane};
 use onetrip_transport::{Addressee, Frame};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -28,7 +29,7 @@ const CLIENT_BYTES_A_ROUND: usize = 128 << 10;
 #[derive(Clone, Copy)]
 pub enum Source {
     Peer(NodeId, Lane),
-    Client(ClientId),
+    Client(ClientId, Class),
 }
 
 /// A frame with at least one message for this worker. Other workers may hold it too.
@@ -91,6 +92,7 @@ struct Waiting {
     control: Queue,
     log: Queue,
     clients: Queue,
+    readers: Queue,
     /// The worker's thread, if it has found nothing to do.
     sleeper: Option<Thread>,
 }
@@ -98,7 +100,8 @@ struct Waiting {
 impl Waiting {
     fn has_nothing_for(&self, round: &RoundInput) -> bool {
         let log_bytes = if round.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
-        let data_bytes = if round.is_control_only { 0 } else { log_bytes + self.clients.bytes };
+        let client_bytes = self.clients.bytes + self.readers.bytes;
+        let data_bytes = if round.is_control_only { 0 } else { log_bytes + client_bytes };
         self.events.is_empty() && self.control.bytes + data_bytes == 0
     }
 }
@@ -111,9 +114,9 @@ impl Inbox {
     pub fn new(bound_bytes: usize) -> Inbox {
         // Clients let a queue of over a second build up before they refuse, and a dropped request
         // costs more.
-        let [control, log, clients] =
-            [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
-        let waiting = Waiting { events: Vec::new(), control, log, clients, sleeper: None };
+        let [control, log, clients, readers] =
+            [1, 5, 6, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
+        let waiting = Waiting { events: Vec::new(), control, log, clients, readers, sleeper: None };
         Inbox { waiting: Mutex::new(waiting) }
     }
 
@@ -128,7 +131,8 @@ impl Inbox {
         match arrival.source {
             Source::Peer(_, Lane::Control) => waiting.control.push(arrival),
             Source::Peer(..) => waiting.log.push(arrival),
-            Source::Client(_) => waiting.clients.push(arrival),
+            Source::Client(_, Class::Plain) => waiting.clients.push(arrival),
+            Source::Client(_, Class::Readers) => waiting.readers.push(arrival),
         }
         wake(waiting);
     }
@@ -152,12 +156,13 @@ impl Inbox {
         waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(round.log_bytes), &mut round.arrivals);
         round.log_bytes += log_bytes - waiting.log.bytes;
         waiting.clients.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
+        waiting.readers.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
         !waiting.has_nothing_for(round)
     }
 
     pub fn count_drops(&self, stats: &mut ShardsStats) {
         let waiting = self.waiting.lock();
-        stats.dropped_client_batches += waiting.clients.dropped;
+        stats.dropped_client_batches += waiting.clients.dropped + waiting.readers.dropped;
         stats.dropped_peer_batches += waiting.control.dropped + waiting.log.dropped;
     }
 }
@@ -197,7 +202,7 @@ mod tests {
     fn a_flood_of_requests_neither_drops_nor_delays_a_heartbeat() {
         let inboxes = [Arc::new(Inbox::new(2 << 20))];
         let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
-        (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7), &request));
+        (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7, Class::Plain), &request));
         deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
 
         let (mut round, mut stats) = (RoundInput::default(), ShardsStats::default());
@@ -207,5 +212,18 @@ mod tests {
         inboxes[0].count_drops(&mut stats);
         assert!(stats.dropped_client_batches > 3900);
         assert_eq!(stats.dropped_peer_batches, 0);
+    }
+
+    #[test]
+    fn a_readers_flood_neither_drops_nor_delays_a_write() {
+        let inboxes = [Arc::new(Inbox::new(2 << 20))];
+        let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
+        let send = |class| deliver(&inboxes, |_| 0, Source::Client(7, class), &request);
+        (0..5000).for_each(|_| send(Class::Readers));
+        send(Class::Plain);
+
+        let mut round = RoundInput::default();
+        inboxes[0].take(&mut round);
+        assert!(matches!(round.arrivals[0].source, Source::Client(_, Class::Plain)));
     }
 }

@@ -169,8 +169,9 @@ impl Message {
             Message::Connect => Kind::Connect,
             Message::Request(_, _, request) => match request {
                 ToReplica::Write { execute: Some(_), .. } => Kind::Execute,
+                ToReplica::ReadersWrite { .. } => Kind::Execute,
                 ToReplica::Write { .. } => Kind::Record,
-                ToReplica::Read { .. } => Kind::Read,
+                ToReplica::Read { .. } | ToReplica::ReadersRead { .. } => Kind::Read,
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
                 ToReplica::AskDate { .. } => Kind::AskDate,

@@ -59,7 +59,9 @@ use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::entry::{Marker, Op};
 use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
-use crate::message::{ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion};
+use crate::message::{
+    Class, ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion,
+};
 use crate::sabotage::{Break, broken};
 
 /// One replica's time as the leader of its shard.
@@ -139,13 +141,17 @@ impl Leader {
         cx: &mut Context,
         request: Request,
         execute: Execute,
+        class: Class,
     ) {
+        // A connection keeps its stream if it logs in again, as a writer.
+        let class = if request.command.read_only { class } else { Class::Plain };
         self.rebalancer.note_write(request.region);
-        if self.shard.parked.is_full(&core.settings) {
+        if self.shard.parked.is_full(&core.settings, class) {
             self.shard.parked.note_no_room(request.id, cx.now);
         }
         self.shard.views.update_client(core, cx, request.id.session.client, execute.view);
-        self.pipeline(core, cx).admit(Work::Write(Write::new(request, execute.witnesses)));
+        let write = Write { class, ..Write::new(request, execute.witnesses) };
+        self.pipeline(core, cx).admit(Work::Write(write));
     }
 
     /// Handles a client's read. `view` is the version that the client has.
@@ -155,9 +161,10 @@ impl Leader {
         cx: &mut Context,
         read: Read,
         view: ViewVersion,
+        class: Class,
     ) {
         self.shard.views.update_client(core, cx, read.session.client, view);
-        self.pipeline(core, cx).admit(Work::Read(read));
+        self.pipeline(core, cx).admit(Work::Read(read, class));
     }
 
     /// Tells a client the view and the commit index.
@@ -380,7 +387,7 @@ impl Leader {
     /// The requests that have yet to run, as their clients sent them, for the transferee to run.
     pub fn into_unserved(self) -> impl Iterator<Item = (ClientId, ToReplica)> {
         let view = self.view().version;
-        let reads = self.transactions.into_reads().map(Work::Read);
+        let reads = self.transactions.into_reads().map(|read| Work::Read(read, Class::Readers));
         self.shard.parked.into_work().chain(reads).filter_map(move |work| work.into_message(view))
     }
 

@@ -11,7 +11,7 @@ use onetrip_commands::{Cell, Cells, Command, Executor, Moment, Reply};
 use super::Leader;
 use crate::codec;
 use crate::ids::{Index, Now, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
-use crate::message::{ClientBody, CommitRule, Execute, Read, Request, WriteResult};
+use crate::message::{Class, ClientBody, CommitRule, Execute, Read, Request, WriteResult};
 use crate::replica::raft::Entry;
 use crate::replica::{Context, Core, LogReader, Outbox, Replica, Saved, Store, Surroundings};
 use crate::settings::ReplicaSettings;
@@ -177,7 +177,7 @@ impl Leading {
     /// Sends the leader a write.
     pub fn write(&mut self, request: Request) -> Vec<Answer> {
         let execute = Execute { view: self.leader.view().version, witnesses: Regions::all(3) };
-        self.step(|leader, core, cx| leader.handle_write(core, cx, request, execute))
+        self.step(|leader, core, cx| leader.handle_write(core, cx, request, execute, Class::Plain))
     }
 
     /// Sends the leader a read by a client that has written nothing.
@@ -190,7 +190,7 @@ impl Leading {
         let (session, view) = (id(99, 0).session, self.leader.view().version);
         let follows = Default::default();
         let read = Read { session, ticket: 0, began_at: 0, follows, origin: None, command };
-        self.step(|leader, core, cx| leader.handle_read(core, cx, read, view))
+        self.step(|leader, core, cx| leader.handle_read(core, cx, read, view, Class::Plain))
     }
 
     /// Closes the open entry and commits it. Returns its index.

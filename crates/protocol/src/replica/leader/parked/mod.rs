@@ -5,6 +5,7 @@
 //! often is harmless, since a request that is still blocked is parked again.
 //!
 //! The room here is bounded. Dropping a request costs only time, since its client retries.
+//! What users who may not write have parked takes no room from anybody else.
 
 mod lock_queue;
 #[cfg(test)]
@@ -20,6 +21,7 @@ pub use self::lock_queue::{LockQueue, Rank};
 use self::work::WorkId;
 pub use self::work::{Address, Blocker, RemoteStep, Work, Write};
 use crate::ids::{Now, RequestId, Seq, SessionId};
+use crate::message::Class;
 use crate::settings::ReplicaSettings;
 
 /// Invariant: each id in `work` is in exactly one of the queues in `waiting`, or else in `woken`.
@@ -31,14 +33,27 @@ pub struct Parked {
     woken: VecDeque<WorkId>,
     lock_queue: LockQueue,
     bytes: usize,
+    /// The part of that in [`Class::Readers`].
+    readers_bytes: usize,
     /// When each session's client last sent a write for which there was no room here.
     refused_us: BTreeMap<SessionId, u64>,
 }
 
 struct Queue {
     since_us: u64,
-    /// In order of arrival.
+    /// In order of arrival, but for those that have passed readers.
     ids: VecDeque<WorkId>,
+    /// From here on there are only readers. It is kept only for the rate limiter's queues.
+    readers_from: usize,
+}
+
+impl Queue {
+    /// Readers may have minutes of costly work waiting, so others take turns with them.
+    fn pass_readers(&mut self, id: WorkId) {
+        let at = self.ids.len().min(self.readers_from + 1);
+        self.ids.insert(at, id);
+        self.readers_from = at + 1;
+    }
 }
 
 /// That write, and all later ones of its session.
@@ -54,29 +69,48 @@ impl Parked {
 
     /// Files the work under its blocker, whether or not there is room.
     pub fn park(&mut self, work: Work, blocker: Blocker, now: Now) {
-        let (id, empty) = (work.id(), Queue { since_us: now.mono_us, ids: VecDeque::new() });
+        let (id, empty) =
+            (work.id(), Queue { since_us: now.mono_us, ids: VecDeque::new(), readers_from: 0 });
         self.bytes += work.bytes();
-        self.waiting.entry(blocker).or_insert(empty).ids.push_back(id);
+        let is_rate_limit = Blocker::RATE_LIMITS.contains(&blocker);
+        let queue = self.waiting.entry(blocker).or_insert(empty);
+        match work.class() {
+            Class::Plain if is_rate_limit => queue.pass_readers(id),
+            Class::Plain => queue.ids.push_back(id),
+            Class::Readers => {
+                self.readers_bytes += work.bytes();
+                queue.ids.push_back(id);
+            }
+        }
         assert!(
             self.work.insert(id, work).is_none(),
             "retries of parked work are dropped on arrival"
         );
     }
 
-    /// Whether the room is used up.
-    pub fn is_full(&self, settings: &ReplicaSettings) -> bool {
-        self.bytes > settings.tail_bytes / 2
+    fn bytes_against(&self, class: Class) -> usize {
+        self.bytes - if class == Class::Plain { self.readers_bytes } else { 0 }
+    }
+
+    /// Whether the room for that class is used up.
+    pub fn is_full(&self, settings: &ReplicaSettings, class: Class) -> bool {
+        self.bytes_against(class) > settings.tail_bytes / 2
     }
 
     /// Whether there is room for a transaction's step that could also be sent back to its client.
     pub fn has_room_to_spare(&self, settings: &ReplicaSettings) -> bool {
-        self.bytes <= settings.tail_bytes / 4
+        self.bytes_against(Class::Plain) <= settings.tail_bytes / 4
     }
 
     /// Whether there is room for work that has met `blocker`. The room may be full of writes that
     /// follow that very work, so a wait that ends by itself always has one place.
-    pub fn has_room_for(&self, settings: &ReplicaSettings, blocker: &Blocker) -> bool {
-        !self.is_full(settings) || blocker.ends_by_itself() && !self.waits_for(blocker)
+    pub fn has_room_for(
+        &self,
+        settings: &ReplicaSettings,
+        class: Class,
+        blocker: &Blocker,
+    ) -> bool {
+        !self.is_full(settings, class) || blocker.ends_by_itself() && !self.waits_for(blocker)
     }
 
     /// Drops later writes of `work`'s session, last first, until there is room. Returns false if
@@ -86,8 +120,8 @@ impl Parked {
     /// run would be turned away, and only a few would get through each time that the client tries
     /// again.
     pub fn make_room_for(&mut self, settings: &ReplicaSettings, work: &Work) -> bool {
-        while self.is_full(settings) && self.drop_a_later_write(work).is_some() {}
-        !self.is_full(settings)
+        while self.is_full(settings, work.class()) && self.drop_a_later_write(work).is_some() {}
+        !self.is_full(settings, work.class())
     }
 
     /// Drops the last parked write of `work`'s session, if it is later than `work` and waits for an
@@ -180,15 +214,16 @@ impl Parked {
         Blocker::RATE_LIMITS.iter().any(|blocker| self.waits_for(blocker))
     }
 
-    /// The work that has waited longest for `blocker`.
+    /// The work that is first in line for `blocker`.
     pub fn oldest(&self, blocker: &Blocker) -> Option<&Work> {
         Some(&self.work[self.waiting.get(blocker)?.ids.front()?])
     }
 
-    /// Takes out the work that has waited longest for `blocker`.
+    /// Takes out the work that is first in line for `blocker`.
     pub fn take_oldest(&mut self, blocker: &Blocker) -> Option<Work> {
-        let ids = &mut self.waiting.get_mut(blocker)?.ids;
+        let Queue { ids, readers_from, .. } = self.waiting.get_mut(blocker)?;
         let id = ids.pop_front().expect("no queue is empty");
+        *readers_from = readers_from.saturating_sub(1);
         if ids.is_empty() {
             self.waiting.remove(blocker);
         }
@@ -198,6 +233,9 @@ impl Parked {
     fn take(&mut self, id: WorkId) -> Work {
         let work = self.work.remove(&id).expect("queued work is parked");
         self.bytes -= work.bytes();
+        if work.class() == Class::Readers {
+            self.readers_bytes -= work.bytes();
+        }
         assert_eq!(
             self.bytes == 0,
             self.work.is_empty(),

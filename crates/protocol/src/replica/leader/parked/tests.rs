@@ -68,3 +68,16 @@ fn a_freed_key_goes_to_plain_commands_then_decisions_then_the_oldest_lock() {
     let clients = std::iter::from_fn(|| Some(parked.take_woken()?.session()?.client));
     assert_eq!(Vec::from_iter(clients), [4, 3, 2, 1]);
 }
+
+#[test]
+fn others_take_turns_with_readers_at_the_rate_limiter() {
+    let mut parked = Parked::default();
+    let classes = [Class::Readers; 4].into_iter().chain([Class::Plain; 2]);
+    for (client, class) in (1..).zip(classes) {
+        let write = Write { class, ..Write::new(request(id(client, 1), "GET x"), Regions::NONE) };
+        parked.park(Work::Write(write), Blocker::LongScript, at(0));
+    }
+    let next = || Some(parked.take_oldest(&Blocker::LongScript)?.session()?.client);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [1, 5, 2, 6, 3, 4]);
+    assert_eq!(parked.readers_bytes, 0);
+}

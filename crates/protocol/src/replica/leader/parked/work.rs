@@ -1,11 +1,11 @@
 //! What the leader is asked to run, and what can be in its way.
 
-use onetrip_commands::transaction::AttemptId;
+use onetrip_commands::transaction::{AttemptId, Step};
 use onetrip_commands::{Command, Key};
 
 use crate::codec;
 use crate::ids::{ClientId, Index, NodeId, Regions, RequestId, SessionId, ShardId};
-use crate::message::{Execute, Read, Request, ToReplica, ViewVersion};
+use crate::message::{Class, Execute, Read, Request, ToReplica, ViewVersion};
 use crate::replica::WarmId;
 use crate::shard_message::Serial;
 
@@ -15,7 +15,7 @@ const OVERHEAD: usize = 384;
 /// One command to run, and whom to tell of its result.
 pub enum Work {
     Write(Write),
-    Read(Read),
+    Read(Read, Class),
     /// A step of a transaction that is run for a shard's leader, and so belongs to no session.
     /// `number` is unique among those of this leader.
     Remote {
@@ -33,6 +33,7 @@ pub struct Write {
     /// If it is an early decision: the same with the values that the other shards have sent, once
     /// they all have. This runs in its place.
     pub completed: Option<Command>,
+    pub class: Class,
 }
 
 /// Why a command is run for a shard's leader.
@@ -65,7 +66,7 @@ pub(super) enum WorkId {
 impl Write {
     /// A write as it arrives.
     pub fn new(request: Request, witnesses: Regions) -> Write {
-        Write { request, witnesses, completed: None }
+        Write { request, witnesses, completed: None, class: Class::Plain }
     }
 
     /// The command to run.
@@ -79,7 +80,7 @@ impl Work {
     pub fn session(&self) -> Option<SessionId> {
         match self {
             Work::Write(write) => Some(write.request.id.session),
-            Work::Read(read) => Some(read.session),
+            Work::Read(read, _) => Some(read.session),
             Work::Remote { .. } => None,
         }
     }
@@ -88,7 +89,17 @@ impl Work {
     pub fn command(&self) -> &Command {
         match self {
             Work::Write(write) => write.command(),
-            Work::Read(Read { command, .. }) | Work::Remote { command, .. } => command,
+            Work::Read(Read { command, .. }, _) | Work::Remote { command, .. } => command,
+        }
+    }
+
+    /// Nothing says for whom a read of several shards is made, so it may be for a reader.
+    pub fn class(&self) -> Class {
+        match self {
+            Work::Read(read, _) if Step::is_step(&read.command) => Class::Readers,
+            Work::Remote { step: RemoteStep::Peek { .. }, .. } => Class::Readers,
+            Work::Write(Write { class, .. }) | Work::Read(_, class) => *class,
+            Work::Remote { .. } => Class::Plain,
         }
     }
 
@@ -103,7 +114,7 @@ impl Work {
                     ToReplica::Write { request: codec::encode(&request), record: false, execute },
                 ))
             }
-            Work::Read(read) => Some((read.session.client, ToReplica::Read { read, view })),
+            Work::Read(read, _) => Some((read.session.client, ToReplica::Read { read, view })),
             Work::Remote { .. } => None,
         }
     }
@@ -112,7 +123,7 @@ impl Work {
     pub(super) fn id(&self) -> WorkId {
         match self {
             Work::Write(write) => WorkId::Write(write.request.id),
-            Work::Read(read) => WorkId::Read(read.session, read.ticket),
+            Work::Read(read, _) => WorkId::Read(read.session, read.ticket),
             Work::Remote { number, .. } => WorkId::Remote(*number),
         }
     }

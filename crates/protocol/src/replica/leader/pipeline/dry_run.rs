@@ -17,7 +17,7 @@ impl Pipeline<'_, '_> {
         let (command, tail) = (work.command().clone(), &self.shard.tail);
         let mut also_read = tokens::cells_to_warm(self.core, tail, &command.keys);
         // A read needs no witnesses, and so no home.
-        if !matches!(work, Work::Read(_)) {
+        if !matches!(work, Work::Read(..)) {
             let mut tags: Vec<_> = command.keys.iter().map(|key| tag_cell(key.tag())).collect();
             tags.dedup();
             also_read.extend(tags.into_iter().filter(|cell| tail.in_memory(cell).is_none()));

@@ -34,7 +34,7 @@ use super::phase::Phase;
 use super::shard::{Flusher, Shard};
 use super::transactions::{Prepared, Transactions};
 use crate::ids::ClientId;
-use crate::message::ClientBody;
+use crate::message::{Class, ClientBody};
 use crate::replica::{Context, Core, Task, Warm};
 use crate::sabotage::{Break, broken};
 
@@ -105,7 +105,7 @@ impl Pipeline<'_, '_> {
         }
         match work {
             Work::Write(write) => self.write(write, mode)?,
-            Work::Read(read) => self.read(read, mode)?,
+            Work::Read(read, _) => self.read(read, mode)?,
             Work::Remote { step, .. } => self.run_remote_step(command, step, mode)?,
         }
         if let Phase::Replaying(replay) = self.phase {
@@ -135,7 +135,7 @@ impl Pipeline<'_, '_> {
     fn park(&mut self, work: Work, blocker: Blocker) {
         let is_long =
             self.throttles.costly.warming_long().is_some_and(|id| blocker == Blocker::Disk(id));
-        if !self.shard.parked.has_room_for(&self.core.settings, &blocker) {
+        if !self.shard.parked.has_room_for(&self.core.settings, work.class(), &blocker) {
             // Everything that is parked may be waiting for this request, so it must not be dropped
             // merely because its cells are cold. It waits for the disk on this thread instead.
             if let Blocker::Disk(_) = blocker {
@@ -143,7 +143,7 @@ impl Pipeline<'_, '_> {
             }
             // Either this request or a later one of its session is dropped.
             if let Some(session) = work.session() {
-                self.refuse(session.client);
+                self.refuse_in(work.class(), session.client);
             }
             if !self.shard.parked.make_room_for(&self.core.settings, &work) {
                 return;
@@ -155,6 +155,14 @@ impl Pipeline<'_, '_> {
             self.cx.out.tasks.push(Task::Warm(Warm { id, work }));
         }
         self.shard.parked.park(work, blocker, self.cx.now);
+    }
+
+    /// Of readers' requests the client is not told, since a gateway would refuse all its users.
+    fn refuse_in(&mut self, class: Class, client: ClientId) {
+        match class {
+            Class::Plain => self.refuse(client),
+            Class::Readers => self.core.counters.refused_full += 1,
+        }
     }
 
     /// Tells a client that a request of its was dropped for lack of room, so that it slows down.

@@ -5,7 +5,7 @@ use onetrip_commands::{Cell, Cells, Executor, Key, Reply, header_cell, tag_cell}
 
 use crate::ids::Regions;
 use crate::message::CommitRule::{Fast, FastAfter, Ordered};
-use crate::message::{Origin, Quorum, Request};
+use crate::message::{Class, ClientBody, Execute, Origin, Quorum, Request};
 use crate::replica::Task;
 use crate::replica::leader::testing::{Host, Leading, at, id, request};
 
@@ -75,6 +75,28 @@ fn a_write_that_arrives_early_runs_after_the_one_that_it_follows() {
     assert_eq!(shard.write(second), []);
     let answers = shard.write(request(id(1, 1), "SET gold 10"));
     assert_eq!(Vec::from_iter(answers.into_iter().map(|it| it.0)), [Reply::OK, Reply::Int(11)]);
+}
+
+/// One gateway sends it all, for a read-only user and a writer.
+#[test]
+fn readers_who_fill_the_leader_have_no_write_dropped_and_no_gateway_slowed() {
+    let mut shard = Leading::serving();
+    shard.host.core.settings.tail_bytes = 20_000;
+    let execute = Execute { view: shard.leader.view().version, witnesses: Regions::NONE };
+    let behind =
+        |seq, line| Request { follows: [1].into_iter().collect(), ..request(id(1, seq), line) };
+    // The first hundred wait for a write, and the others are logged.
+    let reads = (100..200).map(|seq| behind(seq, "GET gold"));
+    for read in reads.chain((1..5000).map(|seq| request(id(2, seq), "GET silver"))) {
+        let leader = &mut shard.leader;
+        shard.host.step(|core, cx| leader.handle_write(core, cx, read, execute, Class::Readers));
+    }
+    assert!(shard.host.core.counters.refused_full > 100);
+    assert!(shard.host.out.to_clients.drain(..).all(|(_, it)| it.body != ClientBody::Full));
+
+    assert_eq!(shard.write(behind(2, "INCR gold")), []);
+    let answers = shard.write(request(id(1, 1), "SET gold 10"));
+    assert!(answers.iter().any(|answer| answer.0 == Reply::Int(11)));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use onetrip_commands::{Key, deletes_a_key, token};
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
 use crate::ids::{Index, RequestId};
-use crate::message::{Advice, ClientBody, CommitRule, Position, Request, WriteResult};
+use crate::message::{Advice, Class, ClientBody, CommitRule, Position, Request, WriteResult};
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::{HomeSet, Output, Tags, Written};
 use crate::replica::leader::tail::logged_reads;
@@ -45,6 +45,11 @@ impl Pipeline<'_, '_> {
     /// Runs a write and answers it, unless something is in its way.
     pub(super) fn write(&mut self, write: &Write, mode: ExecutionMode) -> Result<(), Blocker> {
         let request = &write.request;
+        if write.class == Class::Readers && logged_reads::crowd_writers(self.core, &self.shard.tail)
+        {
+            self.refuse_in(write.class, request.id.session.client);
+            return Ok(());
+        }
         if self.deduplicate(request)? == Deduplicated::Handled {
             return Ok(());
         }

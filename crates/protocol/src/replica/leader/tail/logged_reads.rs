@@ -32,6 +32,11 @@ pub fn lacks_room(core: &Core, tail: &Tail, reply: &[u8]) -> bool {
         && tail.bytes(core) + reply.len() > room_bytes(core)
 }
 
+/// Whether the tail is too full even for short replies to users who may not write.
+pub fn crowd_writers(core: &Core, tail: &Tail) -> bool {
+    tail.bytes(core) + tail.overhead_bytes > core.settings.tail_bytes / 4 * 3
+}
+
 /// What is logged in place of such a reply.
 pub fn cut_short() -> Bytes {
     Reply::error(format!("TRYAGAIN {TOO_MANY_LONG_READS}")).encode()

@@ -7,7 +7,7 @@ use onetrip_commands::{Command, Key, limits};
 
 use crate::codec;
 use crate::ids::{Now, SessionId, ShardId};
-use crate::message::Read;
+use crate::message::{Class, Read};
 use crate::replica::leader::parked::Work;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
@@ -234,5 +234,5 @@ impl Reading {
 
 fn answer(mut read: Read, step: Step) -> Work {
     read.command = step.on(read.command.keys.clone(), read.command.clock_ms());
-    Work::Read(read)
+    Work::Read(read, Class::Readers)
 }
