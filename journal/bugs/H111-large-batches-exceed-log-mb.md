@@ -35,7 +35,8 @@ the log.
 
 ## The review
 
-It found no way in which a power cut or a restart harms the spare files. `storage/tests/faults` ran
-over 10,000 cases with fresh seeds, and now also cuts the power at the log's own renames. But a spare
-that an operator had deleted stopped the node when it came to delete it too, which
-`a_spare_that_is_gone_is_no_error` now covers. It also found [H340](H340-a-slow-reader-gets-a-reused-file.md).
+In over 10,000 cases of `storage/tests/faults` with fresh seeds, one sound disk was condemned. The
+fix had caused that: see [D341](D341-an-unsigned-log-file-was-reused.md). Those tests now also cut
+the power at the log's own renames. A spare that an operator had deleted stopped the node when it came
+to delete it too, which `a_spare_that_is_gone_is_no_error` now covers. The review also found
+[H340](H340-a-slow-reader-gets-a-reused-file.md).

@@ -448,7 +448,7 @@ mod tests {
     fn a_slow_reader_of_a_purged_file_never_gets_what_its_reuse_has_written() {
         let dir = tempfile::tempdir().unwrap();
         let path = |number: u64| dir.path().join(format!("{number:016}.raftlog"));
-        fs::write(path(1), [1; 100]).unwrap();
+        format::write_signed(&path(1));
         let files = files_in(dir.path());
         let handle = Arc::new(files.open(path(1), Permission::ReadOnly).unwrap());
         let mut slow = files.new_reader(handle).unwrap();

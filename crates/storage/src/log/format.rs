@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 /// The extensions of the two queues: the files that are appended to, and the purges' copies.
@@ -43,4 +44,18 @@ pub fn check_header(path: &Path) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, why));
     }
     Ok(())
+}
+
+/// Whether the file's batches are signed with its number, so that they are bad under any other.
+/// They are not if its header was written again after a crash.
+pub fn is_signed(path: &Path) -> bool {
+    let mut version = [0; 8];
+    let read = File::open(path).and_then(|it| it.read_exact_at(&mut version, MAGIC_BYTES as u64));
+    read.is_ok() && version == VERSION
+}
+
+/// Writes a file that passes for a signed one.
+#[cfg(test)]
+pub fn write_signed(path: &Path) {
+    std::fs::write(path, [&[1; MAGIC_BYTES][..], &VERSION, &[0; 100]].concat()).unwrap();
 }

@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 
-use super::format::FileName;
+use super::format::{self, FileName};
 
 /// No start reads a file with this extension.
 const SPARE: &str = "spare";
@@ -52,13 +52,14 @@ impl Space {
     }
 
     /// Takes a file out of the log. One that was appended to is kept as a spare, since an fsync is
-    /// quicker where blocks have been written before.
+    /// quicker where blocks have been written before. But a crash can leave a spare with its new
+    /// name and its old batches, so those must be signed.
     pub fn retire(&self, path: &Path) -> io::Result<()> {
         let (name, spare) = (FileName::of(path), path.with_extension(SPARE));
         let bytes = name.and_then(|name| self.in_use.lock().remove(&name));
-        match name.zip(bytes) {
+        match name.zip(bytes).filter(|(name, _)| !name.holds_copies() && format::is_signed(path)) {
             // A full disk may have no room for the new name.
-            Some((name, bytes)) if !name.holds_copies() && fs::rename(path, &spare).is_ok() => {
+            Some((_, bytes)) if fs::rename(path, &spare).is_ok() => {
                 self.spares.lock().push((spare, bytes));
                 Ok(())
             }
@@ -104,7 +105,7 @@ mod tests {
     fn a_spare_that_is_gone_is_no_error() {
         let (dir, space) = (tempfile::tempdir().unwrap(), Space::new(1));
         let path = dir.path().join("0000000000000001.raftlog");
-        fs::write(&path, [1]).unwrap();
+        format::write_signed(&path);
         space.note_length(&path, 1);
         space.retire(&path).unwrap();
         fs::remove_file(path.with_extension(SPARE)).unwrap();

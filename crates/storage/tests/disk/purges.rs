@@ -181,3 +181,15 @@ fn a_purged_file_is_reused() {
         names.entry(inode(&file)).or_insert((path.clone(), file)).0 != path
     });
 }
+
+/// A start gives an empty file the first format, whose batches would be good under any name.
+#[test]
+fn a_file_whose_batches_are_not_signed_is_never_reused() {
+    let dir = tempfile::tempdir().unwrap();
+    found(&open_with_bound(dir.path(), 4 << 20).unwrap(), BUSY);
+    // As a crash leaves it, before its header was written.
+    let path = dir.path().join("log/0000000000000002.raftlog");
+    let file = fs::File::create_new(&path).unwrap();
+    write_until(&open_with_bound(dir.path(), 4 << 20).unwrap(), || !path.exists());
+    assert_eq!(std::os::unix::fs::MetadataExt::nlink(&file.metadata().unwrap()), 0);
+}
