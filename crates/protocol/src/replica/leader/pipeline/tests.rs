@@ -77,16 +77,14 @@ fn a_write_that_arrives_early_runs_after_the_one_that_it_follows() {
     assert_eq!(Vec::from_iter(answers.into_iter().map(|it| it.0)), [Reply::OK, Reply::Int(11)]);
 }
 
-/// One gateway sends it all, for a read-only user and a writer.
 #[test]
 fn readers_who_fill_the_leader_have_no_write_dropped_and_no_gateway_slowed() {
     let mut shard = Leading::serving();
     shard.host.core.settings.tail_bytes = 20_000;
     let execute = Execute { view: shard.leader.view().version, witnesses: Regions::NONE };
-    let behind =
-        |seq, line| Request { follows: [1].into_iter().collect(), ..request(id(1, seq), line) };
+    let behind = |id, line| Request { follows: [1].into_iter().collect(), ..request(id, line) };
     // The first hundred wait for a write, and the others are logged.
-    let reads = (100..200).map(|seq| behind(seq, "GET gold"));
+    let reads = (100..200).map(|seq| behind(id(3, seq), "GET gold"));
     for read in reads.chain((1..5000).map(|seq| request(id(2, seq), "GET silver"))) {
         let leader = &mut shard.leader;
         shard.host.step(|core, cx| leader.handle_write(core, cx, read, execute, Class::Readers));
@@ -94,7 +92,7 @@ fn readers_who_fill_the_leader_have_no_write_dropped_and_no_gateway_slowed() {
     assert!(shard.host.core.counters.refused_full > 100);
     assert!(shard.host.out.to_clients.drain(..).all(|(_, it)| it.body != ClientBody::Full));
 
-    assert_eq!(shard.write(behind(2, "INCR gold")), []);
+    assert_eq!(shard.write(behind(id(1, 2), "INCR gold")), []);
     let answers = shard.write(request(id(1, 1), "SET gold 10"));
     assert!(answers.iter().any(|answer| answer.0 == Reply::Int(11)));
 }
