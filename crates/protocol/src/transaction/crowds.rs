@@ -23,7 +23,9 @@ const LONGEST_HOLD_US: u64 = 3_000_000;
 impl<T> Coordinator<T> {
     /// The jobs that should go with this one, which could start now. `None` if it should wait.
     pub(super) fn crowd_to_take(&mut self, now: Now, id: JobId) -> Option<BTreeSet<JobId>> {
-        if !self.queue.nth_oldest(FEWEST_OLD - 1).is_some_and(|id| self.is_old(now, id)) {
+        let are_many = self.queue.nth_oldest(FEWEST_OLD - 1).is_some_and(|id| self.is_old(now, id));
+        // Each lock makes more reads without locks fail, so those that have failed take few turns.
+        if !are_many && self.queue[id].failed_reads == 0 {
             return Some(BTreeSet::new());
         }
         let (crowd, is_ready) = self.crowd_of(now, id);

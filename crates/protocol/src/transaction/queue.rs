@@ -45,7 +45,12 @@ pub struct Job<T> {
     /// while they tried.
     pub unassisted: u8,
     pub given_way: u8,
-    /// It only reads, but is in a pipeline whose keys would not stand still.
+    /// How often a read without locks has failed. That mostly shows that its keys keep changing,
+    /// and not that the leaders cannot assist. Steps taken one by one queue nowhere, and would
+    /// lock the keys for so long that the other reads of them failed too.
+    pub failed_reads: u8,
+    /// It only reads, but peeks cannot get what it needs, or it is in a pipeline whose keys would
+    /// not stand still.
     pub must_lock: bool,
     /// It will never run, and waits only for its ONCE token to say what its answer is.
     pub is_refused: bool,
@@ -130,6 +135,7 @@ impl<T> Queue<T> {
                 is_misfit: false,
                 unassisted: 0,
                 given_way: 0,
+                failed_reads: 0,
                 must_lock: false,
                 is_refused: false,
             },

@@ -44,7 +44,7 @@ impl<T> Coordinator<T> {
         self.settings.leaders_assist
             && job.command.read_only
             && can_run(&job.command)
-            && job.unassisted < TRIES
+            && job.failed_reads < TRIES
             && !job.must_lock
             && !job.to_peek.has_times()
     }
@@ -82,7 +82,7 @@ impl<T> Coordinator<T> {
                 attempt.jobs.push(id);
                 attempt.wanted.add(&job.to_peek);
                 candidates.extend(
-                    self.queue.successors(id).filter(|_| !job.is_misfit && job.unassisted == 0),
+                    self.queue.successors(id).filter(|_| !job.is_misfit && job.failed_reads == 0),
                 );
                 self.queue.assign(id, Some(serial));
                 self.queue.wake_neighbours(id, &mut self.woken);
@@ -199,14 +199,14 @@ impl<T> Coordinator<T> {
                 if let ([job, ..], Some(missing)) = (rest, missing) {
                     let job = &mut self.queue[*job];
                     if !job.short_peeks.widen(&mut job.to_peek, &missing) {
-                        job.unassisted = TRIES;
+                        job.must_lock = true;
                     }
                 }
                 self.requeue(cx, rest);
             }
             Ok(_) => {
                 match jobs[..] {
-                    [job] => self.queue[job].unassisted += 1,
+                    [job] => self.queue[job].failed_reads += 1,
                     _ => self.lock_pipeline(jobs.clone()),
                 }
                 self.requeue(cx, &jobs);

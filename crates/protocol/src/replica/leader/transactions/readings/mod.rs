@@ -127,7 +127,7 @@ impl Readings {
             return Some(reading.give_up());
         };
         let round = mailbox.next_serial();
-        for (shard, body) in reading.begin_round(round, shards) {
+        for (shard, body) in reading.begin_round(&core.settings, cx.now, round, shards) {
             mailbox.send(core, cx, Address::of(shard), body);
         }
         self.put(round, reading);

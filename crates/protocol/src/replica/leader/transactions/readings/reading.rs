@@ -34,6 +34,8 @@ pub struct Reading {
     rounds: u32,
     /// No round begins later.
     last_round_us: u64,
+    /// When the present round is late. Each has the whole time, since among distant leaders one
+    /// round takes most of it.
     until_us: u64,
 }
 
@@ -70,7 +72,7 @@ impl Reading {
         let keys = keys_by_shard(&requests, shards).filter(|keys| keys.contains_key(&busiest))?;
         let wanted_bytes = codec::encode(&wanted).len();
         let parts = keys.into_iter().map(|(shard, keys)| (shard, Part { keys, ..Part::default() }));
-        let until_us = now.mono_us + 2 * settings.election_timeout_us;
+        let until_us = round_deadline_us(settings, now);
         // Where rounds are slow, the keys of a whole batch will not stand still, and more reads
         // pile up behind it.
         let is_batch = requests.len() > 1;
@@ -113,8 +115,15 @@ impl Reading {
     }
 
     /// Forgets what was seen, and returns the new round's first peeks.
-    pub fn begin_round(&mut self, round: Serial, shards: u16) -> Vec<(ShardId, ShardBody)> {
+    pub fn begin_round(
+        &mut self,
+        settings: &ReplicaSettings,
+        now: Now,
+        round: Serial,
+        shards: u16,
+    ) -> Vec<(ShardId, ShardBody)> {
         self.rounds += 1;
+        self.until_us = round_deadline_us(settings, now);
         // Records of earlier rounds stay, since their keys may not have been seen in the last one.
         for record in self.records().cloned().collect::<Vec<_>>() {
             let keys = &mut self.parts.entry(record.shard(shards)).or_default().keys;
@@ -230,6 +239,10 @@ impl Reading {
         let command = step.on(self.parts[&shard].keys.clone(), self.read.command.clock_ms());
         (shard, ShardBody::Peek { round, command, is_last: shard == self.busiest })
     }
+}
+
+fn round_deadline_us(settings: &ReplicaSettings, now: Now) -> u64 {
+    now.mono_us + 2 * settings.election_timeout_us
 }
 
 fn answer(mut read: Read, step: Step) -> Work {

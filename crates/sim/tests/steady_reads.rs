@@ -1,0 +1,75 @@
+//! Reads across shards arrive at a steady rate, however slowly they are answered, while their keys
+//! are written. Time here is simulated, so these limits hold on any machine.
+
+use onetrip_commands::{Command, Executor, Key, Moment};
+use onetrip_protocol::ids::Regions;
+use onetrip_sim::dice::Dice;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Notice, World};
+
+const SHARDS: u16 = 8;
+const BEGIN_US: u64 = 15_000_000;
+const END_US: u64 = BEGIN_US + 40_000_000;
+const STEP_US: u64 = 5_000;
+
+/// Each shard has one key, and each region leads some shards. A read asks for two or three keys.
+/// An answer cuts a step short, so the true rates are up to a quarter higher.
+fn assert_none_times_out(gateways: usize, reads_per_s: f64, writes_per_s: f64) {
+    let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
+    let mut setup = Setup { shards: SHARDS, ..Setup::calm(5) };
+    setup.gateways = Regions::all(5).iter().collect::<Vec<_>>().repeat(gateways / 5);
+    setup.replica.leader_regions = Regions::all(5);
+    let mut world = World::new(&setup, dice.fork(), &mut executor, false);
+    let key_in = |shard| {
+        let mut names = (0..).map(|number| format!("k{number}"));
+        names.find(|name| Key::user(name.as_bytes()).shard(SHARDS) == shard).unwrap()
+    };
+    let keys = Vec::from_iter((0..SHARDS).map(key_in));
+    world.run_until(BEGIN_US);
+    let (mut sent, mut open) = (0, 0);
+    while open > 0 || world.env.now_us < END_US {
+        let now_us = world.env.now_us;
+        for (is_read, per_s) in [(true, reads_per_s), (false, writes_per_s)] {
+            if now_us >= END_US || !dice.chance(per_s * STEP_US as f64 / 1e6) {
+                continue;
+            }
+            let mut left = Vec::from_iter(keys.iter().map(String::as_str));
+            let count = 2 + dice.below(2);
+            let mut key = || left.swap_remove(dice.below(left.len()));
+            let words: Vec<_> = match is_read {
+                true => ["MGET"].into_iter().chain((0..count).map(|_| key())).collect(),
+                false => vec!["INCR", key()],
+            };
+            let command = Command::parse(&words, Moment { now_ms: 0, seed: 0 }).unwrap();
+            world.submit(dice.below(gateways), sent as u64, command, sent);
+            sent += 1;
+            open += 1;
+        }
+        world.run_until(now_us + STEP_US);
+        // The world caps its count of events, at what a fault schedule needs.
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            let Notice::Answered(number, result) = notice else { continue };
+            assert!(result.is_ok(), "request {number} got {result:?}");
+            open -= 1;
+        }
+    }
+}
+
+#[test]
+fn reads_keep_up_among_distant_leaders() {
+    assert_none_times_out(5, 11.0, 17.0);
+}
+
+/// Most of these have to take locks.
+#[test]
+fn reads_of_keys_that_never_stand_still_keep_up() {
+    assert_none_times_out(5, 30.0, 60.0);
+}
+
+/// Known issue H300. So many gateways cannot each have a turn at the locks within the timeout.
+#[test]
+#[should_panic(expected = "in time")]
+fn reads_through_fifteen_gateways_keep_up() {
+    assert_none_times_out(15, 40.0, 60.0);
+}
