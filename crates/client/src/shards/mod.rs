@@ -207,17 +207,20 @@ impl Shards {
             Some(after) => after.as_micros() as i64,
             None => -((started - sent).as_micros() as i64),
         };
+        // Only the coordinator can count the time for which a command was held. It needs keys.
+        let taken_us = waiter.began_us;
+        let was_held = taken_us < now.mono_us && !command.keys.is_empty();
         let mut is_ready = || {
             let driver = &mut Driver { shards: self, now, done: &mut done };
             !self.transactions.is_ahead_of(stream, &command)
                 && transaction::stamp(&mut command, sent_us, self.count(), driver)
         };
-        match shard.filter(|_| is_ready()) {
+        match shard.filter(|_| !was_held && is_ready()) {
             Some(shard) => self.step(shard, now, &mut done, |machine, now, out| {
                 machine.submit(now, stream, command, Token::Caller(waiter), out);
             }),
             None => self.coordinate(now, &mut done, |coordinator, now, host| {
-                coordinator.submit_sent_at(now, sent_us, stream, command, waiter, host);
+                coordinator.submit_sent_at(now, (sent_us, taken_us), stream, command, waiter, host);
             }),
         }
         self.deliver(now, done);

@@ -237,7 +237,10 @@ impl Cleanup {
             (Purpose::ScanLedger, _) => {
                 self.resolver(shard).due_us = Some(cx.now.mono_us + SCAN_EVERY_US)
             }
-            (Purpose::Forget | Purpose::Attempt(_) | Purpose::Refusal(_), _) => {}
+            (
+                Purpose::Forget | Purpose::Attempt(_) | Purpose::Refusal(_) | Purpose::Plain(_),
+                _,
+            ) => {}
         }
     }
 

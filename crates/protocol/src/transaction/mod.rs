@@ -27,6 +27,7 @@ mod attempt;
 mod cleanup;
 mod crowds;
 mod hot_keys;
+mod passed_on;
 mod queue;
 mod schedule;
 mod sessions;
@@ -42,6 +43,7 @@ use onetrip_commands::{Command, Key};
 use self::attempt::Attempt;
 use self::cleanup::Cleanup;
 use self::hot_keys::HotKeys;
+use self::passed_on::PassedOn;
 use self::queue::{JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
@@ -84,6 +86,8 @@ pub struct Ticket {
 enum Purpose {
     /// A lock, or on the home shard the decision.
     Attempt(Serial),
+    /// No step, but a caller's own command, which has been [passed on](passed_on).
+    Plain(JobId),
     /// The question to the ONCE token of a job that cannot run.
     Refusal(JobId),
     /// The question of what became of a suspect attempt.
@@ -108,6 +112,7 @@ pub struct Coordinator<T> {
     shards: u16,
     settings: ClientSettings,
     queue: Queue<T>,
+    passed_on: BTreeMap<JobId, PassedOn<T>>,
     /// Waiting jobs that something has happened to. Empty between calls.
     woken: BTreeSet<JobId>,
     attempts: BTreeMap<Serial, Attempt>,
@@ -143,6 +148,7 @@ impl<T> Coordinator<T> {
             shards,
             settings,
             queue: Queue::default(),
+            passed_on: BTreeMap::new(),
             woken: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_serial: 0,
@@ -177,14 +183,15 @@ impl<T> Coordinator<T> {
         token: T,
         host: &mut dyn Host<T>,
     ) {
-        self.submit_sent_at(now, now.mono_us as i64, stream, command, token, host);
+        self.submit_sent_at(now, (now.mono_us as i64, now.mono_us), stream, command, token, host);
     }
 
-    /// The same for a command that the application may have sent as early as `sent_us`.
+    /// The same for a command that the application may have sent as early as `sent_us`. Its time
+    /// counts from `taken_us`, which is when the client got it.
     pub fn submit_sent_at(
         &mut self,
         now: Now,
-        sent_us: i64,
+        (sent_us, taken_us): (i64, u64),
         stream: u64,
         mut command: Command,
         token: T,
@@ -206,7 +213,7 @@ impl<T> Coordinator<T> {
             }
         }
         let is_stamped = stamp(&mut command, sent_us, self.shards, cx.host);
-        let job = self.queue.push(now, stream, command, token);
+        let job = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.woken.insert(job);
         self.correct_homes(cx, job);
@@ -222,6 +229,12 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         let cx = &mut Context { now, host };
+        if let Purpose::Plain(job) = ticket.purpose {
+            if let Some(PassedOn { token, .. }) = self.passed_on.remove(&job) {
+                cx.host.finish(token, result);
+            }
+            return;
+        }
         if let Purpose::Refusal(job) = ticket.purpose {
             self.finish(cx, job, result);
             return self.schedule(cx);
@@ -260,20 +273,16 @@ impl<T> Coordinator<T> {
         let Some(born_by_us) = cx.now.mono_us.checked_sub(self.settings.give_up_after_us) else {
             return;
         };
+        self.give_up_on_passed_on(cx, born_by_us);
         for id in self.queue.unanswered_since(born_by_us) {
             match self.queue[id].attempt {
-                // The job stays until the decision is known, so that nothing behind it can overtake
-                // it.
                 Some(serial) if self.attempts[&serial].is_deciding() => {
                     let failure = Failure::Unknown("the deciding shard did not answer in time");
-                    self.queue[id]
-                        .token
-                        .take()
-                        .into_iter()
-                        .for_each(|token| cx.host.finish(token, Err(failure)));
+                    self.answer_early(cx, id, failure);
                 }
-                // Its shard's client gives up in its own time.
-                None if self.queue[id].is_refused => {}
+                None if self.queue[id].is_refused => {
+                    self.answer_early(cx, id, Failure::timed_out())
+                }
                 attempt => {
                     attempt.into_iter().for_each(|serial| self.withdraw(cx, serial));
                     let why = match self.queue[id].unstamped_since_us {
@@ -283,6 +292,13 @@ impl<T> Coordinator<T> {
                     self.finish(cx, id, Err(Failure::TryAgain(why)));
                 }
             }
+        }
+    }
+
+    /// The job stays until its end is known, so that nothing behind it can overtake it.
+    fn answer_early(&mut self, cx: &mut Context<T>, id: JobId, failure: Failure) {
+        if let Some(token) = self.queue[id].token.take() {
+            cx.host.finish(token, Err(failure));
         }
     }
 

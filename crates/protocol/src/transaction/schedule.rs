@@ -17,7 +17,7 @@ use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
 use super::queue::JobId;
-use super::{Context, Coordinator, Serial, Token, stamp};
+use super::{Context, Coordinator, Serial, stamp};
 use crate::ids::ShardId;
 use crate::sabotage::{Break, broken};
 
@@ -78,10 +78,7 @@ impl<T> Coordinator<T> {
         if let Placement::Shard(shard) = job.command.placement(self.shards)
             && self.queue.predecessors(id).next().is_none()
         {
-            self.queue.wake_neighbours(id, &mut self.woken);
-            let job = self.queue.remove(id);
-            let token = job.token.expect("a waiting job is unanswered");
-            return cx.host.submit(shard, job.stream, job.command, Token::Caller(token));
+            return self.pass_on(cx, id, shard);
         }
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);

@@ -107,7 +107,9 @@ impl<T> Sessions<T> {
         out: &mut Outbox<Token<T>>,
     ) {
         match token {
-            Token::Caller(_) => self.submit_plain(now, stream, command, token, out),
+            Token::Caller(_) | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }) => {
+                self.submit_plain(now, stream, command, token, out);
+            }
             Token::Step(Ticket { purpose: Purpose::Attempt(_), .. }) => {
                 self.steps.submit(now, stream, command, token, out);
             }

@@ -10,7 +10,7 @@ use onetrip_commands::{
     Cell, Command, Deadlines, Effects, Executor, Key, Moment, Outcome, Placement, Reply, Version,
 };
 
-use super::{Coordinator, Host, Token};
+use super::{Coordinator, Host, Purpose, Ticket, Token};
 use crate::client::{Completion, Failure, Path};
 use crate::ids::{Now, ShardId};
 use crate::settings::ClientSettings;
@@ -25,9 +25,12 @@ struct Wire {
     finished: Vec<(usize, Result<Completion, Failure>)>,
 }
 
+fn is_plain(token: &Token<usize>) -> bool {
+    matches!(token, Token::Caller(_) | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }))
+}
+
 impl Host<usize> for Wire {
     fn is_busy(&self, _: ShardId, stream: u64, key: &Key) -> bool {
-        let is_plain = |token: &Token<usize>| matches!(token, Token::Caller(_));
         self.sent
             .iter()
             .any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
@@ -102,8 +105,7 @@ impl World {
         let (now, mut answers) = (self.now(), Vec::new());
         for (&gateway, (_, wire)) in &mut self.gateways {
             for (stream, command, token) in std::mem::take(&mut wire.sent) {
-                let is_plain = matches!(token, Token::Caller(_));
-                let is_held = is_plain
+                let is_held = is_plain(&token)
                     && wire
                         .sent
                         .iter()

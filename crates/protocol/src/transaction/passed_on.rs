@@ -1,0 +1,42 @@
+//! Commands within one shard that have waited here, and have since gone to their [`Sessions`].
+//!
+//! A session counts a command's time from when it gets it. So the caller's token stays here, or a
+//! command that had waited for most of the timeout would get all of it again.
+//!
+//! [`Sessions`]: super::Sessions
+
+use super::queue::JobId;
+use super::{Context, Coordinator, Purpose, Ticket, Token};
+use crate::client::Failure;
+use crate::ids::ShardId;
+
+/// A caller that waits for such a command.
+pub struct PassedOn<T> {
+    pub token: T,
+    born_us: u64,
+    read_only: bool,
+}
+
+impl<T> Coordinator<T> {
+    /// Takes a waiting job out of the queue, and sends it as a plain command.
+    pub(super) fn pass_on(&mut self, cx: &mut Context<T>, id: JobId, shard: ShardId) {
+        self.queue.wake_neighbours(id, &mut self.woken);
+        let job = self.queue.remove(id);
+        let token = job.token.expect("a waiting job is unanswered");
+        let (born_us, read_only) = (job.born.mono_us, job.command.read_only);
+        self.passed_on.insert(id, PassedOn { token, born_us, read_only });
+        let ticket = Ticket { purpose: Purpose::Plain(id), shard };
+        cx.host.submit(shard, job.stream, job.command, Token::Step(ticket));
+    }
+
+    /// Answers the callers of those that arrived by that time. Their sessions go on with them.
+    pub(super) fn give_up_on_passed_on(&mut self, cx: &mut Context<T>, born_by_us: u64) {
+        while let Some(oldest) = self.passed_on.first_entry()
+            && oldest.get().born_us <= born_by_us
+        {
+            let PassedOn { token, read_only, .. } = oldest.remove();
+            let failure = if read_only { Failure::READ_TIMED_OUT } else { Failure::timed_out() };
+            cx.host.finish(token, Err(failure));
+        }
+    }
+}
