@@ -1,4 +1,4 @@
-# H301: a read was answered after 16 s, where 10 are promised (open)
+# H301: a read was answered after 16 s, where 10 are promised
 
 ## How it showed
 
@@ -16,10 +16,30 @@ the tenth second and the answer, eu-2 gave 242 other replies, of which 173 were 
 
 ## The cause
 
-We do not know it. The client, the forwarder and the coordinator each count 10 s from when they take
-a request. A read that passes from one to another may get a second 10 s, but a short reading of the
-code found no such path. We cannot rule out a delay in the checker, which was short of cores too.
+The history shows what came before on that key at eu-2: a pipeline of reads across shards, which had
+just been answered `UNKNOWN`. Such a job stays in the coordinator until its decision is known, so
+that nothing overtakes it. The `STRLEN` waited there behind it. It then went to its shard's session,
+which counted 10 s afresh. So any command behind a transaction could take 20 s.
 
-## What was tried
+Three other waits came on top of the timeout in the same way: that of a command under `ONCE` for its
+stamp, that of a refused transaction before the question to its token, and that for the date.
 
-Nothing. It has not been reproduced, and there is no test.
+## The fix
+
+The coordinator keeps the caller of a command that it passes on, and answers when the first 10 s are
+up (`transaction/passed_on.rs`). A read gets `TRYAGAIN`, and a write `UNKNOWN`, since it has been
+sent. It answers for a refused transaction too. A command that was held for the date goes through
+the coordinator, with the time at which its client got it. One without keys cannot, and may still
+wait for the date and then for its shard, 10 s each.
+
+## The test
+
+`crates/sim/tests/deadlines.rs` sends a read and a write behind a transaction while no node answers.
+`a_command_that_was_held_for_the_date_gets_no_second_timeout` tests the coordinator's part of the
+wait for the date. The checker's run was not repeated, since it showed the bug once and by chance.
+
+## The cost
+
+A write that has waited for most of the timeout may now get `UNKNOWN`, where it would have got a
+late answer. A new Rust client whose first commands wait for the date now allocates its table of hot
+keys, of about 400 KB. Commands that wait for nothing are not affected, and no format changes.
