@@ -16,5 +16,21 @@ agree. A try that does not run leaves no time behind.
 `scripts_that_round_up_one_anothers_times_do_not_run_away`, in `crates/commands/tests/times.rs`.
 
 **Cost.** After such a script, `TIME` on its keys can be up to 1,024 ms ahead of the date, and stands
-still until the date has caught up. If each try takes a second or more and each is overtaken, the
-script still fails, and changes nothing.
+still until the date has caught up. If each try takes most of a second and each is overtaken, the
+script times out.
+
+## The review
+
+Eight scripts on a large sorted set were run with tries of 3 to 1,024 ms. All ended unless they were
+overtaken. Overtaken, they ended if a try took 450 ms or less. One that removes the members which
+are due failed from 700 ms on, and four others from 950 ms on. They were refused after nine tries
+for needing too much data, which was not true, and told the caller that a repeat was useless.
+
+A request that asks the time now has as many tries as one that lacks fields of a hash, which is
+1,000. So only the gateway's timeout ends such slow tries, as it does for any transaction whose keys
+others keep busy: with `TRYAGAIN`, or with an unknown outcome if a decision is under way. The test
+is `a_script_whose_slow_tries_are_overtaken_is_not_refused_as_too_large`. The cost is that a script
+which asks the time, and really can never have what it needs, takes its locks until then.
+
+Two scripts that follow one another can be told the same rounded time, and so name the same field.
+The guide now says so.

@@ -65,6 +65,21 @@ fn a_script_that_names_a_field_after_the_time_ends_though_every_try_is_overtaken
     }
 }
 
+/// It is for the gateway's timeout to end such a script, since that says that a repeat may help.
+#[test]
+fn a_script_whose_slow_tries_are_overtaken_is_not_refused_as_too_large() {
+    for note in NOTES {
+        let ((mut shard, request), mut slow_tries) = (large_key(note), 0..30);
+        let mut overtake = |shard: &mut Shard| {
+            shard.now_ms += slow_tries.next().map_or(10, |_| 1_024);
+            tell(shard);
+        };
+        overtake(&mut shard);
+        let (reply, attempts, _) = shard.submit_across_while(&request, is_far, overtake);
+        assert!(number(reply) >= shard.now_ms && attempts > 30, "{note}: {attempts}");
+    }
+}
+
 #[test]
 fn scripts_that_round_up_one_anothers_times_do_not_run_away() {
     let (mut shard, _) = large_key(NOTES[0]);

@@ -24,8 +24,9 @@ const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
 /// After this many tries no hash is read in the hope that it fits.
 const ROOMY_TRIES: u8 = 8;
-/// How often a request may go back for new fields of hashes, and how often for anything else. A
-/// busy collection lacks something new each time, though the request gets no further.
+/// How often a request may go back for new fields of hashes or because it asks the time, and how
+/// often for anything else. A busy collection lacks something new each time, though the request
+/// gets no further.
 const MAX_TRIES_FOR_NAMES: u16 = 1_000;
 const MAX_OTHER_TRIES: u16 = 8;
 /// A try foresees three times as many names as have travelled, but at least the first number, and
@@ -131,8 +132,10 @@ impl Tries {
     pub fn widen(&mut self, wanted: &mut Wanted, missing: &Wanted) -> bool {
         let names = wanted.missed.count();
         let is_wider = wanted.add(missing);
-        let count =
-            if wanted.missed.count() > names { &mut self.for_names } else { &mut self.others };
+        // One that is overtaken on its keys is told another time, and so may need other members.
+        // That says nothing of its size.
+        let is_for_names = wanted.missed.count() > names || wanted.has_times();
+        let count = if is_for_names { &mut self.for_names } else { &mut self.others };
         *count = count.saturating_add(1);
         is_wider && self.for_names <= MAX_TRIES_FOR_NAMES && self.others <= MAX_OTHER_TRIES
     }
