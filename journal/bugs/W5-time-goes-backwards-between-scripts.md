@@ -45,3 +45,9 @@ to reads on its keys, which no witness has seen, and its replay must come to the
 
 A writer that forges a step can set `TIME` up to ten minutes ahead on keys that it could overwrite
 anyway, and on those that share their cells. A restore leaves the cells behind.
+
+A second review attacked the finished fix. In the simulator, 21,892 scripts asked the time on one to
+three keys, while leaders lost power and nodes' dates jumped by up to 1.8 s. None was told less than
+an earlier one on its keys. Whatever reads a cell completes by the ordered path and is never
+replayed, so sharing cells cannot make a replay disagree. The review found
+[W360](W360-crowd-of-scripts-that-ask-the-time-times-out.md).

@@ -122,6 +122,15 @@ impl Wanted {
         self.parts.add(Parts::ValuesAndTimes);
     }
 
+    /// Guesses that the request asks the time, if another of its batch was `missing` that.
+    /// Otherwise a crowd of like scripts would find out one in each try.
+    pub fn share_times(&mut self, missing: &Wanted) {
+        // One that needs only headers is no script, and its values may be too large to travel.
+        if missing.has_times() && self.parts != Parts::Headers {
+            self.add_times();
+        }
+    }
+
     /// Says whether that added anything. Rehearsals do not count: one that was lacking comes with
     /// missed fields.
     pub fn add(&mut self, more: &Wanted) -> bool {

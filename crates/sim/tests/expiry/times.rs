@@ -3,7 +3,7 @@
 use onetrip_commands::{Command, Moment, Reply};
 use onetrip_protocol::client::Path;
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, Notice, World};
 
 use crate::{answer, call, in_cluster, outcome, wait};
 
@@ -128,6 +128,30 @@ fn time_does_not_go_back_after_a_read_that_ran_beneath_a_lock() {
             world.heal();
             let read_ms = told_ms(world, 1);
             assert!(told_ms(world, 0) >= read_ms, "{key}");
+        });
+    }
+}
+
+#[test]
+fn a_crowd_of_scripts_that_ask_the_time_unforeseen_does_not_time_out() {
+    const SCRIPTS: usize = 100;
+    for (verb, streams) in ["EVAL", "EVAL_RO"].into_iter().flat_map(|it| [(it, 1), (it, SCRIPTS)]) {
+        in_cluster(two_shards(), |world| {
+            let words = [verb, "return redis.call('TI' .. 'ME')", "2", "{a}k", "{b}k"];
+            for ticket in 0..SCRIPTS {
+                let command = Command::parse(&words, Moment { now_ms: 0, seed: 0 }).unwrap();
+                world.submit(3, (ticket % streams) as u64, command, ticket);
+            }
+            let mut answered = 0;
+            while answered < SCRIPTS {
+                world.run_until(world.env.now_us + 1_000);
+                for notice in std::mem::take(&mut world.env.notices) {
+                    let Notice::Answered(_, result) = notice else { continue };
+                    let reply = result.map(|done| Reply::decode(&done.reply));
+                    assert!(matches!(reply, Ok(Reply::Array(_))), "{verb} {streams}: {reply:?}");
+                    answered += 1;
+                }
+            }
         });
     }
 }

@@ -325,6 +325,9 @@ impl<T> Coordinator<T> {
         for (&job, reply) in ran.iter().zip(replies) {
             self.finish(cx, job, Ok(Completion { reply, path }));
         }
+        if let (Some(later), Some(missing)) = (rest.get(1..), &missing) {
+            later.iter().for_each(|&job| self.queue[job].wanted.share_times(missing));
+        }
         match (rest, missing) {
             ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());

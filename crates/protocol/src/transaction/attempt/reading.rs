@@ -201,6 +201,10 @@ impl<T> Coordinator<T> {
                     if !job.short_peeks.widen(&mut job.to_peek, &missing) {
                         job.must_lock = true;
                     }
+                    for &job in rest {
+                        self.queue[job].to_peek.share_times(&missing);
+                        self.queue[job].wanted.share_times(&missing);
+                    }
                 }
                 self.requeue(cx, rest);
             }
