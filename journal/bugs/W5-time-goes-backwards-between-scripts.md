@@ -51,3 +51,7 @@ three keys, while leaders lost power and nodes' dates jumped by up to 1.8 s. Non
 an earlier one on its keys. Whatever reads a cell completes by the ordered path and is never
 replayed, so sharing cells cannot make a replay disagree. The review found
 [W360](W360-crowd-of-scripts-that-ask-the-time-times-out.md).
+
+On a real node, a read-only user's scripts, `EVALSHA`, `MULTI`, repeats under `ONCE`, the feed,
+`DBSIZE`, `FLUSHDB` and a restore into the flushed cluster all behaved. Backups of b542b10 and
+f25aecf, each taken with 20 such scripts under way, restored with their sums intact.
