@@ -66,8 +66,11 @@ impl Site<'_> {
     }
 
     fn pass_on(&self, mut vote: Box<LostVote>) -> Option<PeerMessage> {
-        let knows_better = |replica: &Replica| {
-            replica.core.raft.is_voter() && replica.core.raft.log_end() > vote.log_end
+        let knows_better = |Replica { core, .. }: &Replica| {
+            // One that has just been opened has yet to replay the entry that made it a voter.
+            let may_be_voter =
+                core.raft.is_voter() || core.committed.index < core.raft.commit_index();
+            may_be_voter && core.raft.log_end() > vote.log_end
         };
         if self.region_nodes.is_empty()
             || self.replica.is_some_and(knows_better) && !broken(Break::ReplacedCountsAsLost)
@@ -86,5 +89,63 @@ impl Site<'_> {
         // A message must name its sender's node, which may have no replica.
         let from = ReplicaId::new(self.node, vote.lost.region(), 0);
         Some(PeerMessage { from, to, body: PeerBody::Lost(vote) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+    use crate::ids::{Index, Now};
+    use crate::replica::raft::{Entry, HardState};
+    use crate::replica::{LogReader, Saved};
+    use crate::settings::ReplicaSettings;
+    use crate::state::State;
+
+    struct OneTerm;
+
+    impl LogReader for OneTerm {
+        fn entries(&self, from: Index, until: Index, _: u64) -> Vec<Entry> {
+            (from..until).map(|index| Entry { index, term: 1, ..Entry::default() }).collect()
+        }
+
+        fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+            self.entries(from, until, max_bytes)
+        }
+    }
+
+    /// Whether the answer gets past a longer log that has just been opened with this commit index,
+    /// and whose store knows it as a learner.
+    fn passes_learner(commit: Index) -> bool {
+        let voters = Vec::from_iter((0..3).map(|region| ReplicaId::new(region.into(), region, 1)));
+        let (successor, mut state) = (ReplicaId::new(3, 1, 1), State::initial(voters.clone()));
+        state.members.learners.push(successor);
+        let saved = Saved {
+            state: Some(codec::encode(&state)),
+            hard_state: HardState { commit, ..HardState::default() },
+            log: Some((2, 5)),
+            ..Saved::default()
+        };
+        let (settings, now) = (ReplicaSettings::new(3), Now { mono_us: 0, wall_ms: 1 });
+        let replica = Replica::open(successor, 0, settings, saved, Box::new(OneTerm), 0, now);
+        let site =
+            Site { node: 3, disk: 0, region_nodes: &[1, 3], replica: Some(&replica.unwrap()) };
+        let vote = LostVote {
+            lost: voters[1],
+            candidate: voters[0],
+            boot: 0,
+            term: 2,
+            is_pre_vote: false,
+            log_end: (1, 1),
+            agreed: vec![1],
+            awaited: vec![3],
+        };
+        site.pass_on(Box::new(vote)).is_some()
+    }
+
+    #[test]
+    fn a_learner_that_has_yet_to_replay_its_log_may_be_a_voter() {
+        assert!(passes_learner(1), "a learner cannot campaign, so it must stop nobody");
+        assert!(!passes_learner(5));
     }
 }
