@@ -31,3 +31,14 @@ last node paused and then with it killed.
 ## The cost
 
 The command asks for the cluster's status once more.
+
+## The review
+
+The command could still succeed and do nothing. A node showed that it had put the word off only at
+its next tick, and a tool that asked that node alone looked sooner. The node now shows it before it
+answers, and the test allows no success while the peer is paused.
+
+By reading, a cut in either direction and a pause give silence, and a node whose disk hangs or that
+turns us away gives an answer. A closed connection proves less than a refused one. A live node closes
+some when strangers at many addresses crowd its port, and so may a proxy that cannot reach it. It
+counts because a proxy before a node that has ended does the same. PROMISES.md now names both.

@@ -136,10 +136,11 @@ fn trust_disks_starts_nodes_that_stopped_in_turn_once_the_last_is_seen_to_have_e
     cluster.apply(Fault::term(["us-west-1"]));
     cluster.apply(Fault::pause(["eu-1"]));
     cluster.apply(Fault::start(["us-east-1", "us-west-1"]));
+    // Asked of the node alone, the word and the look at its status come within one of its ticks.
     eventually("the tool fails, and says why", || {
-        let output = trust();
-        let why = String::from_utf8_lossy(&output.stderr);
-        (!output.status.success() && why.contains("us-west-1 still waits")).then_some(())
+        let output = cluster.onetrip("us-west-1", &["trust-disks", "us-west-1"]).unwrap();
+        assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+        String::from_utf8_lossy(&output.stderr).contains("us-west-1 still waits").then_some(())
     });
     cluster.assert_silent("us-west-1", "wallet");
 

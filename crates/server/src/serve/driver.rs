@@ -145,6 +145,8 @@ impl Driver {
                         "the operator says that this disk is current; it waits for no more peers"
                     );
                 }
+                // The tool's next question is whether we have put its word off.
+                self.publish();
                 _ = answer.try_send(was_waiting);
             }
             Event::Ended(node) => self.node.handle_ended(node, &mut self.actions),
