@@ -13,15 +13,19 @@ majority admits nobody, and so kept its place.
 
 ## The fix
 
-While a node has other shards to join, it neither begins nor counts those for which a majority of
-the map's owners is down. An owner that is up and empty still counts as up, since nodes do not tell
-other regions what they hold. So after a majority has lost a shard for good, others can still wait
-behind it. That cluster must be restored from a backup anyway.
+Shards for which a majority of the map's owners is down have limits of their own. A first fix let
+them wait for all others, but a review saw that a shard behind a cut link only seems to have no
+majority.
+
+An owner that is up and empty still counts as up, since nodes do not tell other regions what they
+hold. So after a majority has lost a shard for good, others can still wait behind it. That cluster
+must be restored from a backup anyway.
 
 ## The test
 
-`a_shard_without_a_majority_holds_up_the_joining_of_no_other`.
+`a_shard_without_a_majority_holds_up_the_joining_of_no_other` and
+`a_shard_that_seems_to_have_no_majority_waits_for_no_other`.
 
 ## The cost
 
-When the majority returns, a node may for a while be copying more shards than its limit.
+When the majority returns, a node may for a while be copying twice as many shards as its limit.

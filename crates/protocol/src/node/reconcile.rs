@@ -14,8 +14,8 @@ use crate::ids::{NodeId, ShardId, majority};
 /// A move loads two disks and may leave a leader with a cold cache, so shards that a live neighbour
 /// still serves go few at a time. The others are short of a copy, and go many at a time.
 ///
-/// A shard whose majority is down admits nobody, and would keep its place all that time. So it
-/// comes after all others, and is not counted until then.
+/// A shard whose majority is down admits nobody, and would keep its place all that time. So such
+/// shards have places of their own. They do not wait for the others, since they may only seem so.
 pub(super) fn shards_to_join(
     settings: &NodeSettings,
     map: &ClusterMap,
@@ -30,13 +30,14 @@ pub(super) fn shards_to_join(
         others.count() + usize::from(neighbour_serves(shard)) >= majority(owners.len())
     };
     let (able, stuck): (Vec<_>, Vec<_>) = unfinished.partition(has_majority);
-    let due = if able.is_empty() { stuck } else { able };
-    let (moves, repairs): (Vec<_>, Vec<_>) =
-        due.into_iter().partition(|&shard| neighbour_serves(shard));
     let start = |shards: Vec<ShardId>, at_once: usize| {
         let (begun, waiting): (Vec<_>, Vec<_>) =
             shards.into_iter().partition(|shard| held.contains_key(shard));
         waiting.into_iter().take(at_once.saturating_sub(begun.len()))
     };
-    start(repairs, settings.repairs_at_once).chain(start(moves, settings.moves_at_once)).collect()
+    let start_both = |shards: Vec<ShardId>| {
+        let (moves, repairs) = shards.into_iter().partition(|&shard| neighbour_serves(shard));
+        start(repairs, settings.repairs_at_once).chain(start(moves, settings.moves_at_once))
+    };
+    start_both(able).chain(start_both(stuck)).collect()
 }

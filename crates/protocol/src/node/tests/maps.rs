@@ -112,3 +112,17 @@ fn a_shard_without_a_majority_holds_up_the_joining_of_no_other() {
     assert_eq!(world.joining(3), 2);
     assert_ne!(&map.owners(joined(&world))[1..], others);
 }
+
+/// Its owners may only be cut off from this node, and the others' moves may never end.
+#[test]
+fn a_shard_that_seems_to_have_no_majority_waits_for_no_other() {
+    let mut world = World::running(3, 2, 1);
+    let old = world.node(1).map().unwrap().clone();
+    let map = old.changed(&MapChange::Drain { name: "n0".into() }).unwrap();
+    let others = &map.owners(old.shards_of(0).next().unwrap())[1..];
+    others.iter().for_each(|&node| world.kill(node.into()));
+    world.run_ms(5000);
+    world.step(3, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
+    world.run_ms(5000);
+    assert_eq!(world.joining(3), 2);
+}
