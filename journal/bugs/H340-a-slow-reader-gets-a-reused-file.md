@@ -23,3 +23,8 @@ After each read we check that the file is still in the log. If not, the entry is
 ## The cost
 
 One short lock for each read of the log.
+
+## The review
+
+The entry was looked up again only twice: see
+[D391](D391-purges-overtook-a-read-and-condemned-the-disk.md).
