@@ -37,3 +37,9 @@ Wire 12 has two more kinds of request, and the others are unchanged. Waiting req
 their share of the leader's memory, and inboxes half as much again. A reader that overloads a shard now
 waits for its timeout where it was refused at once. The class is lost for requests that a handoff
 passes on, and for records that only witnesses got.
+
+## The review
+
+The new kinds pass the same checks at a node's door as the old ones. They were not fuzzed, which
+`the_requests_meant_for_readers_allow_no_user_more` now does. Reads across shards still share the
+readers' room: see [S390](S390-readers-crowd-out-reads-across-shards.md).

@@ -6,7 +6,7 @@ use onetrip_client::moment;
 use onetrip_lab::Fault;
 use onetrip_lab::resp::Value;
 use onetrip_protocol::ids::{Regions, Seq};
-use onetrip_protocol::message::{Execute, ToReplica, ViewVersion};
+use onetrip_protocol::message::{Class, Execute, ToReplica, ViewVersion};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::forger::{self, NAMES};
 use onetrip_transport::Access;
@@ -65,7 +65,7 @@ fn envelop(sender: &mut Sender, command: onetrip_commands::Command, dice: &mut D
 }
 
 /// Goes on until each kind that the user may send has been run, and each other kind refused.
-async fn fuzz(cluster: &TestCluster, user: &str, access: Access, allowed: &[&str]) {
+async fn fuzz(cluster: &TestCluster, user: &str, access: Access, class: Class, allowed: &[&str]) {
     let (mut client, dice) = (Hostile::connect(cluster, user), &mut Dice::new(1));
     let (mut outcast, nodes) = (Sender::new(user), cluster.cluster().unwrap().nodes);
     let (mut sent, mut run, mut refused) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
@@ -82,14 +82,14 @@ async fn fuzz(cluster: &TestCluster, user: &str, access: Access, allowed: &[&str
             twin.read_only = command.read_only;
             if access.allows(own_id, &command).is_ok() {
                 let shard = shard_of(&command);
-                let message = envelop(&mut client.sender, command, dice);
+                let message = envelop(&mut client.sender, command, dice).in_class(class);
                 client.send(shard, &message);
                 sent.insert(client.sender.seq, kind);
             } else if access.allows(outcast.session.client, &twin).is_err()
                 && (refused.insert(kind) || refusals < REFUSALS_A_ROUND)
             {
                 let (shard, node) = (shard_of(&twin), &nodes[dice.below(nodes.len())]);
-                let message = envelop(&mut outcast, twin, dice);
+                let message = envelop(&mut outcast, twin, dice).in_class(class);
                 outcast.assert_refused_by(&node.peer, shard, &message).await;
                 refusals += 1;
             }
@@ -178,7 +178,7 @@ fn stocked_cluster() -> TestCluster {
 async fn a_read_only_user_changes_nothing_and_stops_no_node() {
     let cluster = stocked_cluster();
     let before = contents(&cluster);
-    fuzz(&cluster, "reader", Access::ReadOnly, READS).await;
+    fuzz(&cluster, "reader", Access::ReadOnly, Class::Plain, READS).await;
     assert_eq!((contents(&cluster), changes(&cluster)), (before.clone(), String::new()));
     assert_eq!(assert_restarts_and_restores(&cluster), before);
 }
@@ -186,8 +186,19 @@ async fn a_read_only_user_changes_nothing_and_stops_no_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_stops_no_node_and_spoils_no_backup() {
     let cluster = stocked_cluster();
-    fuzz(&cluster, "writer", Access::ReadWrite, &[READS, WRITES].concat()).await;
+    fuzz(&cluster, "writer", Access::ReadWrite, Class::Plain, &[READS, WRITES].concat()).await;
     assert_restarts_and_restores(&cluster);
     assert!(changes(&cluster).contains(NAMES[0]));
     assert_eq!(cluster.insist("eu-1", &["GET", "honest"]).int(), Some(1));
+}
+
+/// Honest gateways alone send these, but anybody can.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_requests_meant_for_readers_allow_no_user_more() {
+    let cluster = stocked_cluster();
+    let before = contents(&cluster);
+    fuzz(&cluster, "reader", Access::ReadOnly, Class::Readers, READS).await;
+    assert_eq!((contents(&cluster), changes(&cluster)), (before, String::new()));
+    fuzz(&cluster, "writer", Access::ReadWrite, Class::Readers, &[READS, WRITES].concat()).await;
+    assert_restarts_and_restores(&cluster);
 }
