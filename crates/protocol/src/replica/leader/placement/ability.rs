@@ -58,10 +58,11 @@ impl Ability {
 /// Whether the voter of `from` reaches a majority of voters that can work.
 pub fn has_quorum(core: &Core, cx: &Context, from: Region) -> bool {
     let reached = reached_from(core, cx, from);
+    let health = &cx.surroundings.health;
+    // One that we no longer hear has probably been let in since.
+    let is_mute = |node| core.mute_peers.contains(&node) && health.reaches(core.id.node(), node);
     let counts = |id: &&ReplicaId| {
-        reached.contains(id.region())
-            && cx.surroundings.health.can_work(id.node())
-            && !core.mute_peers.contains(&id.node())
+        reached.contains(id.region()) && health.can_work(id.node()) && !is_mute(id.node())
     };
     core.committed.members.voters.iter().filter(counts).count() >= majority(core.settings.regions)
 }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::geography::Geography;
-use crate::health::NodeHealth;
+use crate::health::{Health, NodeHealth};
 use crate::replica::leader::shard::Shard;
 use crate::replica::leader::testing::{Host, at, voter};
 
@@ -61,4 +61,17 @@ fn a_stalled_leader_waits_for_news_then_hands_off_or_else_resigns() {
     assert_eq!(judge(0, true), (false, false));
     assert_eq!(judge(timeout_us / 2, true), (true, false));
     assert_eq!(judge(timeout_us, false), (false, true));
+}
+
+#[test]
+fn a_stranded_leader_resigns_though_those_that_it_cannot_hear_were_once_mute() {
+    let (mut host, mut rebalancer, _, followers) = stalled(1);
+    let unreachable = [voter(2).node(), voter(3).node()];
+    let own = NodeHealth { unreachable: unreachable.into(), ..NodeHealth::default() };
+    host.surroundings.health = Arc::new(Health::from_iter([(voter(0).node(), own)]));
+    Arc::make_mut(&mut host.surroundings.health).set_condition(voter(1).node(), Condition::Stalled);
+    host.core.mute_peers.extend(unreachable);
+    host.step(|core, cx| rebalancer.tick(core, cx));
+    host.now = at(host.core.settings.election_timeout_us);
+    assert!(host.step(|core, cx| rebalancer.must_resign(core, cx, &followers)));
 }
