@@ -28,7 +28,8 @@ removed while any other is down.
 
 ## The test
 
-`a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve`.
+`a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve`. A review saw that a crash
+could empty the note while it was rewritten, so there is also `a_note_is_replaced_and_never_emptied`.
 
 ## The cost
 

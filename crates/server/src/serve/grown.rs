@@ -57,9 +57,27 @@ pub fn write(note: &Path) -> io::Result<()> {
     )
 }
 
+/// A crash leaves the old note or the new one.
 pub fn write_durably(note: &Path, text: &str) -> io::Result<()> {
-    let mut file = File::create(note)?;
+    let draft = note.with_added_extension("new");
+    let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
+    std::fs::rename(draft, note)?;
     File::open(note.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    #[test]
+    fn a_note_is_replaced_and_never_emptied() {
+        let dir = tempfile::tempdir().unwrap();
+        let (note, old) = (dir.path().join("note"), dir.path().join("old"));
+        super::write_durably(&note, "one").unwrap();
+        fs::hard_link(&note, &old).unwrap();
+        super::write_durably(&note, "two").unwrap();
+        assert_eq!([old, note].map(|file| fs::read_to_string(file).unwrap()), ["one", "two"]);
+    }
 }
