@@ -21,6 +21,20 @@ Neither refused a request or gave a wrong answer. The ranges of processor time o
 code took more in each of the three pairs, by 2 to 6%. A RAM disk hides the added syncs of folders
 and of a purge's copies (D3, D4), and we did not measure the peak rate.
 
+We measured again in the same way at 1e0594f, after the fixes of H19, H26, H111, S262, W5 and
+others. That commit lacks the bookkeeping of S342.
+
+| | b542b10 | 1e0594f |
+|---|---|---|
+| Processor time for a write, in µs | 279 (278 to 319) | 290 (285 to 308) |
+| p50 over the floor in the worst region, in ms | 5.6 (5.6 to 6.7) | 6.2 (5.6 to 6.9) |
+| p99 over the floor in the worst region, in ms | 11.7 (11.3 to 15.2) | 12.0 (11.3 to 13.5) |
+| Bytes between regions for a write | 3,641 (3,638 to 3,643) | 3,653 (3,651 to 3,654) |
+| Writes on the fast path, in % | 98.7 | 98.7 |
+
+The medians are 4% apart, as before, which is less than the runs differ among themselves. This
+workload has no trades across shards, so it does not show what the fixes of H23 and W5 cost those.
+
 ## The move from b542b10
 
 We tried the move that the changelog describes, from three nodes with four shards to three with six.
