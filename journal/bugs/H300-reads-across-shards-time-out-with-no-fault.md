@@ -80,3 +80,8 @@ second, with 3 timeouts among 15 gateways, but it starves a fifth of the reads a
 We have not tried locks that readers share. If an attempt's id said that it only reads, peeks could
 ignore its locks, which would even hold the keys still for them. That changes the argument for why a
 read without locks is right, so it needs the model as well.
+
+## The review
+
+The changed scenario catches the same four breaks as before: `StagedIsCommitted`,
+`StagedReleaseUnconfirmed`, `ResolverTrustsStaged` and `SnapshotTrustsStaged`.

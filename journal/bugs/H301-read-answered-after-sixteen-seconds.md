@@ -29,8 +29,7 @@ stamp, that of a refused transaction before the question to its token, and that 
 The coordinator keeps the caller of a command that it passes on, and answers when the first 10 s are
 up (`transaction/passed_on.rs`). A read gets `TRYAGAIN`, and a write `UNKNOWN`, since it has been
 sent. It answers for a refused transaction too. A command that was held for the date goes through
-the coordinator, with the time at which its client got it. One without keys cannot, and may still
-wait for the date and then for its shard, 10 s each.
+the coordinator, with the time at which its client got it.
 
 ## The test
 
@@ -43,3 +42,10 @@ wait for the date. The checker's run was not repeated, since it showed the bug o
 A write that has waited for most of the timeout may now get `UNKNOWN`, where it would have got a
 late answer. A new Rust client whose first commands wait for the date now allocates its table of hot
 keys, of about 400 KB. Commands that wait for nothing are not affected, and no format changes.
+
+## The review
+
+A command without keys, such as a step of a scan, could still wait for the date and then for its
+shard, 10 s each. It now passes through the coordinator too
+(`a_held_command_without_keys_gets_no_second_timeout`). By reading, a command that is passed on keeps
+its stamp and its place in its pipeline, and only a read gets `TRYAGAIN` once it has been sent.

@@ -207,9 +207,15 @@ impl Shards {
             Some(after) => after.as_micros() as i64,
             None => -((started - sent).as_micros() as i64),
         };
-        // Only the coordinator can count the time for which a command was held. It needs keys.
+        // Only the coordinator can count the time for which a command was held.
         let taken_us = waiter.began_us;
-        let was_held = taken_us < now.mono_us && !command.keys.is_empty();
+        let was_held = taken_us < now.mono_us;
+        if let Some(shard) = shard.filter(|_| was_held && command.keys.is_empty()) {
+            self.coordinate(now, &mut done, |coordinator, now, host| {
+                coordinator.submit_to_shard(now, taken_us, (shard, stream), command, waiter, host);
+            });
+            return self.deliver(now, done);
+        }
         let mut is_ready = || {
             let driver = &mut Driver { shards: self, now, done: &mut done };
             !self.transactions.is_ahead_of(stream, &command)

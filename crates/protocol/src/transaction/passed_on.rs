@@ -5,10 +5,12 @@
 //!
 //! [`Sessions`]: super::Sessions
 
+use onetrip_commands::Command;
+
 use super::queue::JobId;
-use super::{Context, Coordinator, Purpose, Ticket, Token};
+use super::{Context, Coordinator, Host, Purpose, Ticket, Token};
 use crate::client::Failure;
-use crate::ids::ShardId;
+use crate::ids::{Now, ShardId};
 
 /// A caller that waits for such a command.
 pub struct PassedOn<T> {
@@ -18,6 +20,22 @@ pub struct PassedOn<T> {
 }
 
 impl<T> Coordinator<T> {
+    /// Sends a command that has no keys to `shard`. Its time counts from `taken_us`, which is when
+    /// the client got it.
+    pub fn submit_to_shard(
+        &mut self,
+        now: Now,
+        taken_us: u64,
+        (shard, stream): (ShardId, u64),
+        command: Command,
+        token: T,
+        host: &mut dyn Host<T>,
+    ) {
+        assert!(command.keys.is_empty(), "it has nothing to stay behind");
+        let id = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
+        self.pass_on(&mut Context { now, host }, id, shard);
+    }
+
     /// Takes a waiting job out of the queue, and sends it as a plain command.
     pub(super) fn pass_on(&mut self, cx: &mut Context<T>, id: JobId, shard: ShardId) {
         self.queue.wake_neighbours(id, &mut self.woken);

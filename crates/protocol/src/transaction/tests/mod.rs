@@ -41,7 +41,7 @@ impl Host<usize> for Wire {
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
-        assert_eq!(command.placement(SHARDS), Placement::Shard(shard));
+        assert!(command.keys.is_empty() || command.placement(SHARDS) == Placement::Shard(shard));
         self.sent.push((stream, command, token));
     }
 

@@ -445,3 +445,18 @@ fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
     coordinator.tick(at(timeout_us), &|_| false, &mut wire);
     assert!(matches!(wire.finished[..], [(7, Err(super::Failure::TryAgain(_)))]));
 }
+
+#[test]
+fn a_held_command_without_keys_gets_no_second_timeout() {
+    let (settings, mut wire) = (ClientSettings::default(), super::Wire::default());
+    let at = |mono_us| Now { mono_us, wall_ms: 1 };
+    let timeout_us = settings.give_up_after_us;
+    let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
+    let command = onetrip_commands::flush::Flush::progress_command();
+    coordinator.submit_to_shard(at(timeout_us / 2), 0, (1, 0), command, 7, &mut wire);
+    assert_eq!((wire.sent.len(), coordinator.requests()), (1, 0));
+    coordinator.tick(at(timeout_us - 1), &|_| false, &mut wire);
+    assert!(wire.finished.is_empty());
+    coordinator.tick(at(timeout_us), &|_| false, &mut wire);
+    assert!(matches!(wire.finished[..], [(7, Err(super::Failure::TryAgain(_)))]));
+}
