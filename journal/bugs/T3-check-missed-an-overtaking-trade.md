@@ -36,3 +36,6 @@ A long script is stopped after 50 ms, which a machine that stalls can use up, an
 have taken that error for a broken promise. It now excuses that one error for the new team's script
 alone (`only_a_long_script_may_run_out_of_time`). We did not see it happen. The check passed four
 runs of four with the arguments of `./test`, at a load of about 200 on 32 cores.
+
+A second review found that the excused script then counted as in doubt, though a script that meets a
+limit changes nothing. The judge now reports its line if it is in the diary.

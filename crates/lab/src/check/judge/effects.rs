@@ -67,12 +67,16 @@ fn last_diary(group: &Group) -> Option<(&Request, &str)> {
 
 fn appended_once(request: &Request, read: &Request, diary: &str) -> Fault {
     let (Op::Append(line) | Op::Ponder(line)) = &request.op else { return None };
+    let is_error = |it: &Outcome| matches!(it, Outcome::Refused(_) | Outcome::Failed(_));
     match diary.matches(line.as_str()).count() {
         0 if request.answer().is_some_and(|(_, at)| at < read.sent()) => {
             Some((Promise::Durable, "an acknowledged write is missing"))
         }
         1 if request.is_refused() => {
             Some((Promise::HonestErrors, "a write that got TRYAGAIN took effect"))
+        }
+        1 if request.attempts.iter().all(|it| is_error(&it.outcome)) => {
+            Some((Promise::HonestErrors, "a write that failed took effect"))
         }
         2.. => Some((Promise::AtMostOnce, "a write took effect more than once")),
         _ => None,

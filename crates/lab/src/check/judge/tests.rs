@@ -91,6 +91,11 @@ fn only_a_long_script_may_run_out_of_time() {
     assert_eq!(failing(Op::Ponder("[a]".into()), late), []);
     assert_eq!(failing(Op::Ponder("[a]".into()), "ERR"), [HonestErrors]);
     assert_eq!(failing(Op::Append("[a]".into()), late), [HonestErrors]);
+    let took_effect = history([
+        (ms(0, 1), Op::Ponder("[a]".into()), Outcome::Failed(late.into())),
+        (ms(2, 3), Op::Get(Slot::Diary), Outcome::Answered(Answer::Text("[a]".into()))),
+    ]);
+    assert_eq!(broken(&took_effect), [HonestErrors]);
 }
 
 #[test]
