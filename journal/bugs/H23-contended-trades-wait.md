@@ -80,4 +80,4 @@ So a gateway now gathers only while 24 of its jobs have waited that long
 (`old_jobs_wait_for_one_another_only_if_they_are_many`). Under the crashes, over four seeds, the
 timeouts of 60, 75 and 100 clients fell from 47, 173 and 600 to 19, 49 and 260, and no read timed
 out. Those of 150 clients rose from 540 to 703. Contended trades do still time out while leaders
-change.
+change, so `no_trade_times_out_while_leaders_change` is expected to fail.

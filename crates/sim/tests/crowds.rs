@@ -29,6 +29,16 @@ fn assert_nobody_starves(
     keys: usize,
     prepare: impl FnOnce(&mut World) -> Option<Command>,
 ) {
+    assert_nobody_starves_under(clients, keys, prepare, |_| {});
+}
+
+/// The same, but `meddle` is called before each step of the load.
+fn assert_nobody_starves_under(
+    clients: usize,
+    keys: usize,
+    prepare: impl FnOnce(&mut World) -> Option<Command>,
+    mut meddle: impl FnMut(&mut World),
+) {
     let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
     let setup = Setup { shards: 8, ..Setup::calm(5) };
     let mut world = World::new(&setup, dice.fork(), &mut executor, false);
@@ -36,6 +46,7 @@ fn assert_nobody_starves(
     world.run_until(BEGIN_US);
     let (mut idle, mut open, mut trades) = (Vec::from_iter(0..clients), 0, [0; GATEWAYS]);
     while open > 0 || world.env.now_us < END_US {
+        meddle(&mut world);
         let now_us = world.env.now_us;
         for client in idle.drain(..).filter(|_| now_us < END_US) {
             let usual = trade(&mut dice, keys, format!("{client}.{now_us}"));
@@ -93,4 +104,22 @@ fn a_trade_of_many_keys_does_not_starve_among_small_ones() {
 #[should_panic(expected = "in time")]
 fn no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out() {
     assert_nobody_starves(5_000, 300, |_| None);
+}
+
+/// Known issue H23. A leading node crashes every 8 s, and is back after 4.
+#[test]
+#[should_panic(expected = "in time")]
+fn no_trade_times_out_while_leaders_change() {
+    let (mut dead, mut due_us) = (None, BEGIN_US + 2_000_000);
+    let crash_or_restart = |world: &mut World| {
+        if world.env.now_us < due_us || dead.is_none() && due_us >= END_US {
+            return;
+        }
+        due_us += 4_000_000;
+        match dead.take() {
+            Some(node) => world.start(node),
+            None => dead = world.leader(0).map(|(node, _)| node).inspect(|&it| world.crash(it)),
+        }
+    };
+    assert_nobody_starves_under(150, 30, |_| None, crash_or_restart);
 }
