@@ -47,5 +47,5 @@ during a stall. The scenario `stall_that_begins_in_a_handoff_stops_the_shard` sh
 In the simulator, leaders with slow links, cores, disks or logs were watched on idle and busy shards,
 with the fix and without it. One with a slow disk never left, which was an older bug
 ([H310](H310-a-leader-with-a-slow-disk-never-hands-off.md)). A stopping leader whose busy log moves,
-but always lags by over an election timeout, stays for its 8 s and leaves an election. It did so
-before the fix too.
+but always lags by over an election timeout, stayed for its 8 s and left an election. That bug was
+older too ([H380](H380-a-stopping-leader-with-a-lagging-log-leaves-an-election.md)).

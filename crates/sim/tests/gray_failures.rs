@@ -147,6 +147,28 @@ fn a_leader_whose_disk_is_slow_but_not_stalled_hands_off_under_load() {
     }
 }
 
+/// Slow disks everywhere make every commit take longer than an election timeout.
+#[test]
+fn a_stopping_leader_whose_log_lags_but_moves_hands_off() {
+    for (regions, sync_us) in [(3, 600_000), (5, 500_000), (5, 700_000)] {
+        let (mut setup, mut executor) = (Setup::calm(regions), Executor::default());
+        setup.replica.leader_regions = Regions::NONE.with(0);
+        let (mut world, mut load) =
+            (World::new(&setup, Dice::new(0), &mut executor, false), Load::default());
+        world.run_until(5_000_000);
+        for node in 0..regions as NodeId {
+            world.slow_down(node, Slowness { cores_us: 0, sync_us, link_us: 0 });
+        }
+        load.run(&mut world, RECOVERY_US);
+        let (leader, before) = world.leader(0).unwrap();
+        world.ask_to_stop(leader);
+        load.run(&mut world, 15_000_000);
+        let next = world.leader(0).filter(|(next, _)| *next != leader);
+        let term = next.map(|(_, status)| status.term);
+        assert_eq!(term, Some(before.term), "with {regions} regions and syncs of {sync_us} us");
+    }
+}
+
 /// With us-west counted as up, asia looks better than sa, and without it sa looks better.
 #[test]
 fn leaders_do_not_trade_a_shard_while_each_in_turn_takes_a_paused_node_for_up() {

@@ -154,9 +154,9 @@ impl Rebalancer {
         let is_quick =
             group.may_take_over(core, transferee) && (!is_lagging || !self.ability.can_commit());
         // But under an overload the log never stops lagging, and moving is the cure. So is it for a
-        // region that cannot write at all.
+        // region that cannot write at all. And for a leader that must leave, an election is worse.
         let is_pressed = is_swamped(core, cx) || has_waited(delay + 1.0) && needs_relief(core, cx);
-        let is_worth_a_pause = (alive != up || is_pressed)
+        let is_worth_a_pause = (alive != up || is_pressed || must_leave)
             && followers.is_log_moving(core)
             && group.may_take_over_soon(core, transferee);
         let is_due = (must_leave || has_waited(delay)) && !self.ability.awaits_news(core, cx.now);
