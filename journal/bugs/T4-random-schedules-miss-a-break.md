@@ -32,3 +32,8 @@ random schedule catches `CountAnyReplica`.
 ## The cost
 
 About a minute of one core for each of the two steps, and more if the first catch comes late.
+
+## The review
+
+The comparison had left out the whole garbage index, and so would have passed a replay that did not
+file a key's garbage at all. It now leaves out only the values of those cells.

@@ -90,15 +90,18 @@ impl Replays {
                     !is_step && [first, replay].into_iter().any(writes_a_claimed_token);
                 let is_token_timer =
                     |effect: &_| matches!(Keep::of(effect), Some(Keep::Timed { .. }));
-                // How far the sweep has got with a key's garbage is lost with the sweep's steps.
-                let is_shared = |cell: &[u8]| is_ledger(cell) || cell[0] == GARBAGE_INDEX;
                 let own = |run: &Run| {
                     let mut effects = run.effects.clone();
                     effects.retain(|effect| {
-                        !(is_shared(&effect.0) || is_claimed && is_token_timer(effect))
+                        !(is_ledger(&effect.0) || is_claimed && is_token_timer(effect))
                     });
                     for (cell, value) in effects.iter_mut().filter(|_| !is_step) {
                         *value = without_locks(cell, value.take());
+                    }
+                    // Both must file a key's garbage, but how far the sweep has got with it is lost
+                    // with the sweep's steps.
+                    for (_, place) in effects.iter_mut().filter(|it| it.0[0] == GARBAGE_INDEX) {
+                        place.iter_mut().for_each(Bytes::clear);
                     }
                     effects
                 };
