@@ -20,7 +20,8 @@ A replica counts as mute only while we can hear its node.
 ## The test
 
 `a_stranded_leader_resigns_though_those_that_it_cannot_hear_were_once_mute`. That schedule passes
-with this change alone.
+with this change alone, and so do 8811034 and 8834788 with `--forgetful`, which failed in the same
+way.
 
 ## The cost
 
