@@ -185,3 +185,43 @@ does not judge ([H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md))
 
 One pair of runs cannot tell whether a8cc957 recovers more slowly than f25aecf when it is short of
 cores.
+
+## The last check, on de59a19
+
+A fourth outsider made these runs on the same day, at load averages of about 25 to 330, with a
+terminal session for each cluster. **None lost a write or gave a wrong answer, and none showed a new
+bug.** No failed run was repeated.
+
+| Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|
+| 64203 | 5 x 1 | All 35 but `stop-in-turn` | 113 | 762,896 | 21,122 | Passed, but **it excused a breach of P14** |
+| 64207 | 7 x 1 | The same | 112 | 733,982 | 22,413 | Passed |
+| 64211 | 5 x 1 | The three with old disks | 35 | 137,969 | 7,194 | Passed |
+| 64212 | 5 x 1 | The same | 35 | 141,787 | 6,409 | Passed |
+| 64213 | 5 x 1 | The same | 35 | 119,867 | 6,422 | Passed |
+| 64214 | 5 x 1 | The same | 35 | 107,625 | 8,224 | Passed |
+| 64216 | 5 x 1 | The same | 35 | 109,198 | 7,829 | Passed |
+| 64215 | 5 x 1 | `stop-in-turn` | 6 | 24,417 | 1,583 | **Failed:** P14 and nothing else |
+
+Both breaches are [O5](bugs/O5-four-regions-wait-for-the-fifth.md), and in both the logs named the
+missing node. With seed 64215 four regions waited 21.8 s for the fifth. With seed 64203 they waited
+11.0 s in `stall-then-kill-all`, which the checker put down to load, wrongly. No other wait was
+excused. With seed 64207, `kill-all` and `stall-then-kill-all` started all seven regions again, so
+that run says nothing about O5.
+
+| Program | Seed | What it saw, and all passed |
+|---|---|---|
+| `check` | 64218 | Five regions, 3,983 tracked writes, 1,908 mixed requests, 38,595 changes, 39 faults, 6 changes of members, 8 flushes and 7 backups. Three more backups failed, and left no file. |
+| `check` | 64223 | Five regions, 4,476 tracked writes, 2,056 mixed requests, 44,619 changes, 29 faults, 11 changes of members and 10 backups. One more backup failed, and left no file. |
+| `check-extremes` | 64231 | A backup of 35 MiB at the size limits, restored through 5 kills |
+| `check-retention` | 64232 | 11,667 changes, 45 faults and 9 changes of members |
+| `check-changes` | 64233 | 1,216 comparisons over 10,609 requests |
+
+Seed 64218 ended with an empty store, so its comparison of the feed with the store proves little.
+Seed 64223, which sends no `FLUSHDB`, was added for that reason, and ended with 661 keys.
+
+Of the reproducers for lost data and old disks, 26 cases ran, and each said that its bug is gone.
+That of D4 found no moment at which to cut the power. A port of D6's found the damage noticed in
+three tries, and missed its moment in four. Of the 13 reproducers that speak to the peer port, ported
+to wire version 12, 6 finished, and said the same. Time ran out for the others, and we stopped those
+under way. The Rust reproducers, those of D22 and O5, and those of the other kinds of bug were not run.
