@@ -222,6 +222,6 @@ Seed 64223, which sends no `FLUSHDB`, was added for that reason, and ended with 
 
 Of the reproducers for lost data and old disks, 26 cases ran, and each said that its bug is gone.
 That of D4 found no moment at which to cut the power. A port of D6's found the damage noticed in
-three tries, and missed its moment in four. Of the 13 reproducers that speak to the peer port, ported
+three tries, and missed its moment in four. Of the 12 reproducers that speak to the peer port, ported
 to wire version 12, 6 finished, and said the same. Time ran out for the others, and we stopped those
 under way. The Rust reproducers, those of D22 and O5, and those of the other kinds of bug were not run.
