@@ -51,3 +51,16 @@ than 72 MB, and the other figures were level as before. Memory was level from th
 One node alone also took the same kind of load at about ten times the pace, with no pauses. Over
 1.7 million answers it had between 139 and 155 MB, with no trend: 145 at the first sample and 143 at
 the last. The C library held 55 MB in the end, of which 33 were in use.
+
+## Fifty minutes at fbc19ba
+
+All 2,137,790 answers were right, and no node stopped. Descriptors, threads, files, the log and the
+store were level. **The script failed, because eu's memory rose.** It went from 105 to 139 MB within
+one minute of the ninth cycle, when the machine was at its most crowded, and was level before and
+after. It made a step to the same height at f25aecf. We have not found the cause. us-east's memory
+was within the script's limit, but also rose a little at the end.
+
+| Cycle | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| us-east | 134 | 144 | 150 | 151 | 148 | 150 | 149 | 152 | 154 | 158 |
+| eu | 80 | 96 | 101 | 104 | 104 | 104 | 104 | 105 | 135 | 134 |
