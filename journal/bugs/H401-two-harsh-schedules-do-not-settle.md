@@ -25,3 +25,10 @@ have a bound.
 ## The test
 
 `known-issues/H401-harsh-schedules-that-do-not-settle.py` replays both, and is expected to fail.
+
+## Two more, which are not traced
+
+Of 150,000 schedules from 9200000, with `--forgetful` alone, two failed `Settles` too, again with no
+wrong answer. Neither has the tiny limit. In 9270630 the shard never had a settled leader in the
+minute after the faults. In 9313073 a client's probes were refused four times in a row, the last
+time because the log was full. The test does not replay these yet.
