@@ -45,6 +45,11 @@ pub fn file(key: &Key, old: &Header, cells: &dyn Cells) -> (Cell, Option<Bytes>)
     (index_cell, Some(reached))
 }
 
+/// The value of an index cell, with the sweep put back to the start.
+pub fn rewind(reached: &[u8]) -> Bytes {
+    place(reached.first() == Some(&OF_COLLECTION), b"")
+}
+
 /// The value of an index cell.
 fn place(is_collection: bool, reached: &[u8]) -> Bytes {
     is_collection.then_some(OF_COLLECTION).into_iter().chain(reached.iter().copied()).collect()

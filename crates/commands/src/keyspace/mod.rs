@@ -22,7 +22,7 @@
 
 pub mod collection;
 pub mod expiry;
-mod garbage;
+pub(crate) mod garbage;
 mod hash;
 mod header;
 pub mod layout;

@@ -11,7 +11,7 @@ use super::{is_header, key_of};
 use crate::changes::Note;
 use crate::flush::Flush;
 use crate::key::{Space, tag_in_shard};
-use crate::keyspace::{Header, Value, layout};
+use crate::keyspace::{Header, Value, garbage, layout};
 use crate::lua::Allowance;
 use crate::pace::Stopwatch;
 use crate::program::kind;
@@ -221,7 +221,7 @@ fn inspect(from: &[u8], cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Cont
 fn write(mut cells: Reader) -> Option<crate::Effects> {
     let mut effects = vec![Note::Restore.effect()];
     while !cells.0.is_empty() {
-        let (cell, value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
+        let (cell, mut value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
         if TokenId::of_restored_cell(cell).is_some() {
             token::life_ms(&value)?;
         } else if let key = key_of(cell)?
@@ -229,6 +229,9 @@ fn write(mut cells: Reader) -> Option<crate::Effects> {
         {
             // The old shard's age means nothing here, so its timers stay behind and start afresh.
             effects.extend(Header::decode(&value)?.timer.map(|timer| timer.effect(&key)));
+        } else if cell[0] == layout::GARBAGE_INDEX {
+            // A backup leaves out a flushed key's header, so its generations may start afresh.
+            value = garbage::rewind(&value);
         }
         effects.push((cell.to_vec(), Some(value)));
     }
