@@ -109,8 +109,8 @@ fn print(args: &Args) -> Result<()> {
     }
     stop_on_signals();
     let outcome = print_from(&mut source, &mut cursor, end, &args.cursor, &mut out);
-    out.finish().context(UNDELIVERED)?;
-    outcome.and(save(&args.cursor, &cursor))
+    let saved = out.finish().context(UNDELIVERED).and_then(|()| save(&args.cursor, &cursor));
+    outcome.and(saved)
 }
 
 /// Invariant: `cursor` is just behind the last change that was written to `out`.

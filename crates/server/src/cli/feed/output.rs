@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ pub struct Output {
     kind: Kind,
     /// How long [`Output::finish`] has to watch the reader.
     linger: Duration,
+    /// Linux reports a lost write to the disk only once, so no later sync can vouch for the file.
+    has_failed: bool,
 }
 
 enum Kind {
@@ -31,31 +33,45 @@ enum Kind {
 }
 
 impl Output {
-    pub fn new(file: File) -> io::Result<Output> {
+    pub fn new(mut file: File) -> io::Result<Output> {
         let kind = match file.metadata()?.file_type() {
             kind if kind.is_file() => Kind::File,
             kind if kind.is_fifo() => Kind::Queue(libc::FIONREAD),
             kind if kind.is_socket() => Kind::Queue(libc::TIOCOUTQ),
             _ => Kind::Other,
         };
-        // The shell may have only just made the file. Its folder is not always ours to open.
-        if let Kind::File = kind
-            && let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
-            && let Some(Ok(folder)) = path.parent().map(File::open)
-        {
-            folder.sync_all()?;
+        if let Kind::File = kind {
+            let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+            // The shell may have only just made the file. Its folder is not always ours to open.
+            if let Ok(path) = fs::read_link(&link)
+                && let Some(Ok(folder)) = path.parent().map(File::open)
+            {
+                folder.sync_all()?;
+            }
+            // An earlier run may have ended within a line, which must not spoil our first.
+            if let Some(last) = file.metadata()?.len().checked_sub(1) {
+                let mut end = [0];
+                _ = File::open(&link).and_then(|file| file.read_exact_at(&mut end, last));
+                if end != *b"\n" {
+                    file.write_all(b"\n")?;
+                }
+            }
         }
-        Ok(Output { file, kind, linger: Duration::ZERO })
+        Ok(Output { file, kind, linger: Duration::ZERO, has_failed: false })
     }
 
     /// Returns once all that was written is on the disk, or has been taken by a reader that is
     /// still there.
     pub fn deliver(&mut self) -> io::Result<()> {
+        if self.has_failed {
+            return Err(io::Error::other("some were not delivered"));
+        }
         match self.kind {
             Kind::File => self.file.sync_data(),
             Kind::Queue(request) => self.wait_until_read(request),
             Kind::Other => Ok(()),
         }
+        .inspect_err(|_| self.has_failed = true)
     }
 
     /// Whether the lines go to another program, which may die with the last that it took in hand.
@@ -138,6 +154,30 @@ mod tests {
             drop(stay);
             outcome.is_ok()
         })
+    }
+
+    #[test]
+    fn no_sync_vouches_for_a_file_after_one_has_failed() {
+        let mut output = Output::new(tempfile::tempfile().unwrap()).unwrap();
+        output.write_lines(b"1\n").unwrap();
+        // A pipe cannot be synced.
+        let failing = OwnedFd::from(io::pipe().unwrap().1).into();
+        let file = std::mem::replace(&mut output.file, failing);
+        output.deliver().unwrap_err();
+        output.file = file;
+        output.finish().unwrap_err();
+    }
+
+    #[test]
+    fn a_line_that_an_earlier_run_tore_spoils_no_other() {
+        for (before, after) in [("", "2\n"), ("1\n", "1\n2\n"), ("1\n{", "1\n{\n2\n")] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, before).unwrap();
+            let mut output =
+                Output::new(File::options().append(true).open(&file).unwrap()).unwrap();
+            output.write_lines(b"2\n").unwrap();
+            assert_eq!(fs::read_to_string(&file).unwrap(), after);
+        }
     }
 
     #[test]
