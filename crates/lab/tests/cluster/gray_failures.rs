@@ -2,6 +2,7 @@
 //! and by `onetrip-lab check`; these show that it does, on real disks and sockets.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -106,6 +107,26 @@ fn the_tool_gets_past_a_first_address_that_never_answers() {
         let mut tool = Command::new(binary("onetrip").unwrap());
         tool.args(["status", "--at", &at]).output().unwrap().status.success().then_some(())
     });
+}
+
+#[test]
+fn a_backup_and_a_restore_get_past_a_first_node_that_is_cut_off() {
+    let cluster = TestCluster::on("single-node");
+    let cut_off = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (node, file) = (&cluster.names()[0], cluster.dir().join("backup"));
+    let at = format!("{},{}", cut_off.local_addr().unwrap(), cluster.node(node).resp);
+    std::thread::spawn(move || {
+        for mut connection in cut_off.incoming().flatten() {
+            _ = connection.write_all(b"-TRYAGAIN no majority\r\n");
+            _ = connection.read_to_end(&mut Vec::new());
+        }
+    });
+    assert!(cluster.insist(node, &["FLUSHDB"]).is_ok());
+    for words in [["backup", "--to"], ["restore", "--from"]] {
+        let mut tool = Command::new(binary("onetrip").unwrap());
+        let done = tool.args(words).arg(&file).args(["--at", &at]).output().unwrap();
+        assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+    }
 }
 
 /// The node hashes about a megabyte a second, so its shard outlasts the tool's patience.

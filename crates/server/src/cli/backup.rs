@@ -93,7 +93,15 @@ pub(super) fn folder_of(path: &Path) -> &Path {
 
 /// Returns the size of the file, and its place in the feed.
 fn take(target: &Target, connection: &mut Connection, file: File) -> Result<(u64, Cursor)> {
-    let plan: Plan = connection.backup(&Request::Begin)?;
+    let mut begun = connection.backup(&Request::Begin);
+    for _ in 1..target.addresses().len() {
+        if begun.is_err() {
+            target.pass_over(connection);
+            *connection = target.connect()?;
+            begun = connection.backup(&Request::Begin);
+        }
+    }
+    let plan: Plan = begun?;
     let outcome = copy(target, connection, &plan, file);
     // If this fails, the nodes free the backup when its lease runs out.
     let _ = connection.backup::<()>(&Request::Drop { backup: plan.backup });

@@ -50,6 +50,8 @@ pub struct Target {
 
 pub struct Connection {
     address: String,
+    /// That address's place in `--at`.
+    place: usize,
     stream: BufReader<MaybeTls<TcpStream>>,
 }
 
@@ -74,22 +76,33 @@ impl Target {
     /// As [`Target::connect`], but that many addresses are moved from the front of the list to its
     /// end.
     pub fn connect_from(&self, skipped: usize) -> anyhow::Result<Connection> {
-        let addresses: Vec<_> = self.at.split(',').map(str::trim).collect();
+        let addresses = self.addresses();
         let connect = |place: usize| {
-            let at = addresses[place % addresses.len()];
+            let place = place % addresses.len();
             // The kernel accepts connections for a node that is paused. A login would show that.
             // One that is starting answers only once on a connection, so this needs its own.
             if addresses.len() > 1 && self.password()?.is_none() {
-                let answer = self.connect_to(at)?.exchange(&["PING"], POLL_WITHIN);
-                answer.with_context(|| format!("{at} does not answer"))?;
+                let answer = self.connect_to(place)?.exchange(&["PING"], POLL_WITHIN);
+                answer.with_context(|| format!("{} does not answer", addresses[place]))?;
             }
-            self.connect_to(at).inspect(|_| self.working.store(place % addresses.len(), Relaxed))
+            self.connect_to(place).inspect(|_| self.working.store(place, Relaxed))
         };
         let others = skipped + 1..skipped + addresses.len();
         others.fold(connect(skipped), |outcome, place| outcome.or_else(|_| connect(place)))
     }
 
-    fn connect_to(&self, at: &str) -> anyhow::Result<Connection> {
+    /// Has the next connection begin with the address after that of `failed`. A node that is cut
+    /// off from the others takes connections as well as any.
+    pub fn pass_over(&self, failed: &Connection) {
+        _ = self.working.compare_exchange(failed.place, failed.place + 1, Relaxed, Relaxed);
+    }
+
+    pub fn addresses(&self) -> Vec<&str> {
+        self.at.split(',').map(str::trim).collect()
+    }
+
+    fn connect_to(&self, place: usize) -> anyhow::Result<Connection> {
+        let at = self.addresses()[place];
         let connect = || {
             let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
             for address in at.to_socket_addrs()? {
@@ -102,7 +115,7 @@ impl Target {
         })?;
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
-        let mut connection = Connection { address: at.into(), stream };
+        let mut connection = Connection { address: at.into(), place, stream };
         if let Some(password) = self.password()? {
             connection.call(
                 &["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])],

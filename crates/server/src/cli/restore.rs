@@ -13,7 +13,7 @@ use onetrip_commands::restore::{self, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 
-use super::connection::{Rejection, Target};
+use super::connection::{Connection, Rejection, Target};
 use super::progress::{Notice, bytes_bar};
 use crate::backup::file::{Reader, Summary};
 use crate::backup::{Begun, Request};
@@ -218,7 +218,9 @@ fn keep_trying_unless<T: DeserializeOwned>(
 ) -> Result<T> {
     let started = Instant::now();
     loop {
-        match target.connect().and_then(|mut connection| connection.backup(request)) {
+        let ask =
+            |mut node: Connection| node.backup(request).inspect_err(|_| target.pass_over(&node));
+        match target.connect().and_then(ask) {
             Err(error) if !is_final(&error) && started.elapsed() < KEEP_TRYING => {
                 std::thread::sleep(RETRY_AFTER)
             }
