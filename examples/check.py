@@ -29,10 +29,11 @@ PROGRAMS = [
 
 class Doubter:
     """Stands in front of the Redis. It answers the first ONCE with UNKNOWN after a delay, and every
-    later one with TRYAGAIN."""
+    later one with a refusal."""
 
-    def __init__(self, delay_s):
+    def __init__(self, delay_s, refusal):
         self.listener, self.delay_s, self.sends = socket.create_server(("127.0.0.1", 0)), delay_s, 0
+        self.refusal = b"-%s\r\n" % refusal
         self.url = f"redis://127.0.0.1:{self.listener.getsockname()[1]}"
         in_background(self.accept)
 
@@ -53,7 +54,7 @@ class Doubter:
                 if verb == b"ONCE":
                     self.sends += 1
                     time.sleep(self.delay_s if self.sends == 1 else 0)
-                    near.sendall(b"-UNKNOWN lost\r\n" if self.sends == 1 else b"-TRYAGAIN full\r\n")
+                    near.sendall(b"-UNKNOWN lost\r\n" if self.sends == 1 else self.refusal)
                 elif verb == b"FEED":
                     near.sendall(b"+cursor\r\n")
                 else:
@@ -72,11 +73,11 @@ def in_background(work, *arguments):
     threading.Thread(target=quietly, daemon=True).start()
 
 
-def run_all(delay_s, **settings):
+def run_all(delay_s, refusal=b"TRYAGAIN full", **settings):
     """For each program: its command, how often it sent a ONCE, and what it complained of."""
 
     def run(program):
-        (folder, command), doubter = program, Doubter(delay_s)
+        (folder, command), doubter = program, Doubter(delay_s, refusal)
         env = {**os.environ, **settings, "REDIS_URL": doubter.url}
         done = subprocess.run(command, cwd=HERE / folder, env=env, capture_output=True, text=True)
         return command, doubter.sends, done.stderr
@@ -90,6 +91,11 @@ class Repeats(unittest.TestCase):
         for command, sends, complaint in run_all(delay_s=0):
             with self.subTest(command):
                 self.assertGreater(sends, 1, complaint)
+                self.assertIn("may or may not have gone through", complaint)
+
+    def test_nor_does_it_end_with_the_error_of_a_full_node(self):
+        for command, _, complaint in run_all(0, b"ERR max number of clients reached"):
+            with self.subTest(command):
                 self.assertIn("may or may not have gone through", complaint)
 
     def test_nothing_is_repeated_after_half_of_the_tokens_life(self):
@@ -159,6 +165,11 @@ class Moving(unittest.TestCase):
         compare.describe = describe_and_expire
         compare.main([*self.urls, "--repair"])
         self.assertEqual(self.new.mget("session", "wallet"), [None, b"70"])
+
+    def test_a_hash_whose_names_are_too_long_together_does_not_fit(self):
+        self.addCleanup(self.old.delete, "wordy")
+        self.old.hset("wordy", mapping={f"{number:4000}": 1 for number in range(1600)})
+        self.assertIn("wordy", str(list(compare.misfits(self.old))))
 
     def test_the_way_back_has_what_was_written_since_the_switch(self):
         self.old.mset({"spent": 100, "gone": 1})

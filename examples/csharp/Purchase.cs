@@ -67,7 +67,8 @@ async Task<long> Buy(string order, string item, int price)
 
 static bool IsWorthRetrying(Exception error) =>
     error is RedisConnectionException or RedisTimeoutException
-    || error is RedisServerException && (error.Message.StartsWith("TRYAGAIN") || error.Message.StartsWith("UNKNOWN"));
+    || error is RedisServerException && (error.Message.StartsWith("TRYAGAIN") || error.Message.StartsWith("UNKNOWN")
+        || error.Message.StartsWith("ERR max number of clients"));
 
 static void Check(long found, long expected)
 {

@@ -39,7 +39,8 @@ func buy(ctx context.Context, store *redis.Client, order, player, item string, p
 func worthRetrying(err error) bool {
 	var reply redis.Error
 	connectionFailed := err != nil && !errors.As(err, &reply)
-	return connectionFailed || redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNKNOWN")
+	return connectionFailed || redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNKNOWN") ||
+		redis.HasErrorPrefix(err, "max number of clients")
 }
 
 func main() {

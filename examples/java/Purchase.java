@@ -28,7 +28,7 @@ public class Purchase {
                 return (Long) store.executeCommand(command);
             } catch (JedisException error) {
                 last = String.valueOf(error.getMessage());
-                if (!(error instanceof JedisConnectionException || last.matches("(TRYAGAIN|UNKNOWN).*"))) throw error;
+                if (!(error instanceof JedisConnectionException || last.matches("(TRYAGAIN|UNKNOWN|ERR max number of clients).*"))) throw error;
                 Thread.sleep(200);
             }
         }

@@ -25,6 +25,7 @@ SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD"}
 # From docs/redis-differences.md.
 LIMIT = {b"string": 1 << 20, b"hash": 100_000, b"set": 2**32 - 1, b"zset": 2**32 - 1}
 NAME_LIMIT = 4 << 10
+HASH_NAMES_LIMIT = 6 << 20
 
 
 def batches(store):
@@ -81,6 +82,8 @@ def misfits(source):
                 yield f"{key!r} is too large, or has too long a name in it"
             elif kind == b"hash" and any(len(item[1]) > LIMIT[b"string"] for item in items):
                 yield f"{key!r} has too large a value in it"
+            elif kind == b"hash" and sum(len(key + item[0]) for item in items) > HASH_NAMES_LIMIT:
+                yield f"{key!r} has too many long names in it"
 
 
 def copy_again(target, key, description, value):

@@ -9,6 +9,7 @@ import Redis from "ioredis";
 const BUY = readFileSync("../buy.lua", "utf8");
 // Half of a token's life. Once the token has gone, a repeat would be applied again.
 const REPEAT_FOR_MS = (Number(process.env.ONCE_TTL_S ?? 600) * 1000) / 2;
+const WORTH_RETRYING = /^(TRYAGAIN|UNKNOWN|ERR max number of clients)/;
 const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001", {
   commandTimeout: 15_000,
   socketTimeout: 15_000,
@@ -25,7 +26,7 @@ async function buy(order, player, item, price) {
     try {
       return await store.call("ONCE", order, "EVAL", BUY, 2, `{${player}}:gold`, `{${player}}:items`, item, price);
     } catch (error) {
-      if (error.name === "ReplyError" && !/^(TRYAGAIN|UNKNOWN)/.test(error.message)) throw error;
+      if (error.name === "ReplyError" && !WORTH_RETRYING.test(error.message)) throw error;
       last = error.message;
       await sleep(200);
     }

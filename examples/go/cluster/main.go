@@ -30,7 +30,8 @@ func send(ctx context.Context, store *redis.ClusterClient, keyPosition int8, arg
 		command.SetFirstKeyPos(keyPosition)
 		err := store.Process(ctx, command)
 		var reply redis.Error
-		if err == nil || errors.As(err, &reply) && !redis.HasErrorPrefix(err, "TRYAGAIN") && !redis.HasErrorPrefix(err, "UNKNOWN") {
+		if err == nil || errors.As(err, &reply) && !redis.HasErrorPrefix(err, "TRYAGAIN") && !redis.HasErrorPrefix(err, "UNKNOWN") &&
+			!redis.HasErrorPrefix(err, "max number of clients") {
 			return must(command.Int())
 		}
 		time.Sleep(200 * time.Millisecond)
