@@ -87,6 +87,13 @@ impl Disk {
             return Err(StorageError::Corrupt("the format file is missing".into()));
         }
         let store = Store::open(&dir.join("store"), made, settings, alarm.clone())?;
+        // RocksDB takes a manifest that was cut short for an older one, and forgets the later
+        // files. Or the store may be another log's, so nothing in it is deleted before this.
+        for (shard, record) in log.replicas() {
+            if record.has_state && !store.has_state(record.cells)? {
+                return Err(StorageError::Corrupt(format!("the store has lost shard {shard}")));
+            }
+        }
         let _store_threads = Threads::start(store.clone());
         let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
         store.keep_only(&in_use, log.unused_cells())?;
@@ -176,16 +183,8 @@ impl Disk {
         let Some(record) = self.log.replica(shard) else { return Ok(None) };
         let view = self.view(record.cells);
         view.allow_disk_reads(true);
-        let state = view.get(STATE_CELL);
-        // RocksDB takes a manifest that was cut short for an older one, and forgets the later
-        // files.
-        if record.has_state && state.is_none() {
-            return Err(self
-                .alarm
-                .raise(StorageError::Corrupt(format!("the store has lost shard {shard}"))));
-        }
         let saved = Saved {
-            state,
+            state: view.get(STATE_CELL),
             tokens: SavedTokens::read(&view, rand::random()),
             hard_state: record.hard_state(),
             log: record.entries.span().first_and_last(),

@@ -162,7 +162,8 @@ impl Catalog {
     }
 
     pub fn unused_cells(&self) -> CellsId {
-        self.head.highest_cells.next()
+        let highest = self.head.highest_cells;
+        if highest == CellsId::default() { CellsId::first() } else { highest.next() }
     }
 
     /// Keeps these cells' id, and so their groups, from being used again after a restart.

@@ -12,14 +12,18 @@ pub(super) const PREFIX_BYTES: usize = 4;
 pub struct CellsId(pub(crate) u64);
 
 impl CellsId {
+    /// Where a new log begins to count. Another log's store then has none of the cells that this
+    /// one names, and so cannot pass for its own. Half of the prefixes are left for the counting.
+    pub(crate) fn first() -> CellsId {
+        CellsId(rand::random_range(1..1 << 31))
+    }
+
     pub(crate) fn next(self) -> CellsId {
         CellsId(self.0 + 1)
     }
 
     pub(super) fn prefix(self) -> [u8; PREFIX_BYTES] {
-        u32::try_from(self.0)
-            .expect("a node stages fewer than four billion snapshots")
-            .to_be_bytes()
+        u32::try_from(self.0).expect("a node stages fewer than two billion snapshots").to_be_bytes()
     }
 
     pub(super) fn key(self, cell: &[u8]) -> Vec<u8> {

@@ -46,6 +46,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use onetrip_protocol::replica::ApplyBatch;
+use onetrip_protocol::state::STATE_CELL;
 use rust_rocksdb::{Cache, DB, ReadOptions};
 
 pub(crate) use self::apply::Threads;
@@ -109,6 +110,11 @@ impl Store {
             unused: AtomicU64::new(0),
             bytes_written,
         }))
+    }
+
+    /// Whether these cells have their state cell. Blocks.
+    pub fn has_state(&self, cells: CellsId) -> Result<bool, StorageError> {
+        Ok(self.db.rocks.get_pinned(cells.key(STATE_CELL))?.is_some())
     }
 
     /// Deletes what a crash left of unfinished snapshots and removed replicas.

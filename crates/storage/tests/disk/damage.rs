@@ -289,8 +289,7 @@ fn a_store_that_lost_the_later_flushes_of_a_snapshot_is_noticed() {
     drop(disk);
 
     fs::write(manifest, older).unwrap();
-    let disk = Disk::open(dir.path(), settings(), Arc::new(drop)).unwrap();
-    assert!(matches!(disk.load(1), Err(StorageError::Corrupt(_))));
+    assert!(matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))));
 }
 
 #[test]
@@ -405,4 +404,21 @@ fn a_newer_format_and_a_folder_in_use_are_refused_but_not_condemned() {
     assert!(matches!(try_open(dir.path()), Err(StorageError::Io(_))));
     drop(disk);
     read_back(dir.path()).unwrap();
+}
+
+/// Both nodes have made one replica, so their cells would have the same id if ids only counted.
+#[test]
+fn another_logs_store_is_damage_and_is_left_as_it_was() {
+    let [ours, theirs] = [0, 1].map(|shard| {
+        let dir = tempfile::tempdir().unwrap();
+        found(&open(dir.path()), shard);
+        dir
+    });
+    fs::remove_dir_all(ours.path().join("store")).unwrap();
+    let [lent, home] = [&ours, &theirs].map(|dir| dir.path().join("store"));
+    fs::rename(&home, &lent).unwrap();
+    assert!(matches!(try_open(ours.path()), Err(StorageError::Corrupt(_))));
+
+    fs::rename(&lent, &home).unwrap();
+    assert_eq!(open(theirs.path()).load(1).unwrap().unwrap().saved.state.unwrap(), "founded");
 }
