@@ -42,3 +42,9 @@ By reading, a cut in either direction and a pause give silence, and a node whose
 turns us away gives an answer. A closed connection proves less than a refused one. A live node closes
 some when strangers at many addresses crowd its port, and so may a proxy that cannot reach it. It
 counts because a proxy before a node that has ended does the same. PROMISES.md now names both.
+
+A later review saw the command succeed for a paused node, which it took to be waiting for nothing.
+A node is now asked again for 4 s, and the command fails if it stays silent, unless it was not named
+and has turned out to be down. Nor does a node that misses the look at its status count as having
+obeyed. The tests are `trust_disks_fails_if_a_node_that_it_names_does_not_answer` and
+`a_node_that_misses_the_look_at_its_status_has_not_obeyed`.

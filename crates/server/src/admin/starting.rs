@@ -1,6 +1,7 @@
 //! What the operator can tell nodes that will not start by themselves.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use onetrip_commands::Reply;
@@ -9,6 +10,9 @@ use onetrip_protocol::node::Bootstrap;
 use onetrip_transport::BoxFuture;
 
 use crate::node::{Answer, Question, Server, ask_each};
+
+/// Longer than it takes to find a node down, and well within the time for which the tool waits.
+const ASK_FOR: Duration = Duration::from_secs(4);
 
 /// What the Redis port has to say while the node knows of no cluster.
 pub struct Unformed(pub Arc<Server>);
@@ -33,7 +37,7 @@ impl Starting for Unformed {
 }
 
 /// Tells those nodes, or all that are up, that their disks are current. Returns the names of those
-/// that waited.
+/// that waited, and fails if one may not have heard.
 pub async fn trust_disks(
     server: &Server,
     date_ms: Option<u64>,
@@ -48,11 +52,24 @@ pub async fn trust_disks(
             "no node named {name} is up; nothing was changed"
         );
     }
-    let chosen = up().filter(|node| names.is_empty() || names.contains(&&*node.name));
-    let answers =
-        ask_each(server, chosen.map(|node| (node.id, Question::TrustDisk { date_ms })).collect())
-            .await;
-    let waited =
-        up().filter(|node| matches!(answers.get(&node.id), Some(Answer::TrustedDisk(true))));
-    Ok(waited.map(|node| node.name.clone()).collect())
+    let mut unanswered: Vec<_> =
+        up().filter(|node| names.is_empty() || names.contains(&&*node.name)).collect();
+    let (deadline, mut waited) = (Instant::now() + ASK_FOR, Vec::new());
+    while !unanswered.is_empty() {
+        ensure!(
+            Instant::now() < deadline,
+            "{} did not answer, and may still wait; any others have been told. Run this again",
+            unanswered[0].name
+        );
+        let questions = unanswered.iter().map(|node| (node.id, Question::TrustDisk { date_ms }));
+        let answers = ask_each(server, questions.collect()).await;
+        for node in unanswered.extract_if(.., |node| answers.contains_key(&node.id)) {
+            if matches!(answers[&node.id], Answer::TrustedDisk(true)) {
+                waited.push(node.name.clone());
+            }
+        }
+        // One that was not named may turn out to be among those that are gone.
+        unanswered.retain(|node| !names.is_empty() || server.node_state().up.contains(&node.id));
+    }
+    Ok(waited)
 }

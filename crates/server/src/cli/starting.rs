@@ -9,7 +9,7 @@ use onetrip_protocol::node::StopNote;
 
 use super::connection::{Connection, Rejection, Target};
 use super::progress::Notice;
-use crate::admin::ShardStatus;
+use crate::admin::{NodeStatus, ShardStatus};
 use crate::serve::grown;
 
 /// Well within the time for which a node keeps the request.
@@ -109,10 +109,16 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     let mut node = args.target.connect()?;
     let trusted = send_trust(&mut node, &args.names)?;
     let deadline = Instant::now() + OBEY_WITHIN;
-    while let Some((name, why)) = first_to_disobey(&mut node, &trusted)? {
+    // One that has obeyed is not looked at again, since it may be silent while it opens its disk.
+    let mut left = trusted.clone();
+    while let waiting = yet_to_obey(node.status()?.nodes, &left)
+        && let Some((name, why)) = waiting.first()
+    {
         ensure!(Instant::now() < deadline, "{name} still waits: {why}");
+        left = waiting.into_iter().map(|(name, _)| name).collect();
+        // The next look tells what has come of it.
+        _ = send_trust(&mut node, &left);
         std::thread::sleep(ASK_EVERY);
-        send_trust(&mut node, &[name])?;
     }
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
@@ -129,12 +135,28 @@ fn send_trust(node: &mut Connection, names: &[String]) -> anyhow::Result<Vec<Str
     node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
 }
 
-/// One of those nodes that the note of its last stop still holds back, and what it says.
-fn first_to_disobey(
-    node: &mut Connection,
-    trusted: &[String],
-) -> anyhow::Result<Option<(String, String)>> {
-    let nodes = node.status()?.nodes.into_iter().filter(|node| trusted.contains(&node.name));
-    let mut waiting = nodes.filter_map(|node| Some((node.name, node.waiting_for?)));
-    Ok(waiting.find(|(_, why)| why.starts_with(StopNote::NOT_TRUSTED)))
+/// Those of `trusted` that the note of their last stop may still hold back, and why.
+fn yet_to_obey(nodes: Vec<NodeStatus>, trusted: &[String]) -> Vec<(String, String)> {
+    let waiting = |node: NodeStatus| {
+        let why = match node.up {
+            true => node.waiting_for.filter(|why| why.starts_with(StopNote::NOT_TRUSTED))?,
+            false => "it has not said that it obeys".into(),
+        };
+        Some((node.name, why))
+    };
+    nodes.into_iter().filter(|node| trusted.contains(&node.name)).filter_map(waiting).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_misses_the_look_at_its_status_has_not_obeyed() {
+        let disobeys = |up| {
+            let node = NodeStatus { name: "a".into(), up, ..NodeStatus::default() };
+            !yet_to_obey(vec![node], &["a".into()]).is_empty()
+        };
+        assert_eq!([true, false].map(disobeys), [false, true]);
+    }
 }
