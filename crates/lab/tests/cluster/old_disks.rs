@@ -180,3 +180,33 @@ fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
     cluster.apply(Fault::start(["us-west-2"]));
     assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
 }
+
+/// No peer can object to this folder, since its log is further on than the node's own ever was.
+#[test]
+fn another_nodes_log_and_store_are_set_aside() {
+    let cluster = with_wallet();
+    let [ours, theirs] = ["eu-1", "us-west-1"].map(|node| cluster.node(node).data);
+    cluster.apply(Fault::kill(["eu-1"]));
+    for token in 2..32 {
+        let pay = ["ONCE", &token.to_string(), "DECRBY", "wallet", "1"];
+        assert!(cluster.insist("us-east-1", &pay).int().is_some());
+    }
+    cluster.apply(Fault::kill(["us-west-1"]));
+    for part in ["log", "store"] {
+        disks::copy(&theirs.join(part), &ours.join(part)).unwrap();
+    }
+    cluster.apply(Fault::start(["eu-1", "us-west-1"]));
+    assert_eq!(cluster.insist("eu-1", &["GET", "wallet"]).int(), Some(70));
+    cluster.assert_settles();
+    assert!(disks::take_set_aside(&ours));
+}
+
+#[test]
+fn trust_disks_fails_if_a_node_that_it_names_does_not_answer() {
+    let cluster = with_wallet();
+    cluster.apply(Fault::pause(["eu-1"]));
+    let output = cluster.onetrip("us-east-1", &["trust-disks", "eu-1"]).unwrap();
+    assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("eu-1"));
+    cluster.apply(Fault::resume(["eu-1"]));
+}

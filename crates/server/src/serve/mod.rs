@@ -28,7 +28,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use onetrip_gateway::{Gateway, serve_while_starting};
-use onetrip_protocol::node::{DiskId, Node, NodeSettings};
+use onetrip_protocol::ids::ReplicaId;
+use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase};
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -154,6 +155,11 @@ async fn start_node(
     };
     let mut actions = Vec::new();
     let mut node = Node::open(settings, saved, disk.lsn(), rand::random(), 0, &mut actions);
+    // Peers judge a log by the disk that the node file names, and would miss that it is another's.
+    let is_foreign = |&(_, replica): &(_, ReplicaId)| !replica.is_of_disk(node.boot().disk);
+    if node.phase() != Phase::Stopped && disk.replicas().iter().any(is_foreign) {
+        fail_stop.set_aside("the log and the node file are from different disks");
+    }
 
     let cluster = node.map().map(|map| map.cluster);
     let identity =
