@@ -25,13 +25,19 @@ expose a generation id, but a revert can fall between reading that id and acting
 
 ## The fix
 
-None is possible within the protocol. PROMISES.md now lists this among its assumptions, and the
+No full one is possible. PROMISES.md now lists this among its assumptions, and the
 operator's guide says that a snapshot means one of the disk alone, and how to revert a machine
 safely.
 
+A review found the argument sound, but saw that even a revert of hours went unnoticed while a shard
+had no leader. Every heartbeat carries the marks of all nodes, the receiver's included. A node that
+finds there that this very process has reported a later log than it has now sets its data aside. An
+election takes two round trips, so a voter's heartbeat will usually come first. Nothing ensures that.
+
 ## The test
 
-There is none, since no behaviour has changed.
+`a_node_that_is_reverted_with_its_memory_stops_at_the_first_word_of_a_peer_that_knows`, on nodes
+without shards. We have not reverted a real machine.
 
 ## The cost
 

@@ -62,6 +62,12 @@ impl Marks {
         }
     }
 
+    /// The highest LSN that this very process has reported, if that is its disk's mark.
+    pub fn reported_by(&self, node: NodeId, boot: Boot) -> Option<u64> {
+        let is_its = |mark: &&Mark| mark.disk == boot.disk && mark.boot == Some(boot.id);
+        Some(self.0.get(&node)?.iter().find(is_its)?.lsn)
+    }
+
     /// Some node has heard that one run, on whatever disk.
     pub fn has_run(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|marks| !marks.is_empty())

@@ -303,3 +303,16 @@ fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() 
         }
     }
 }
+
+/// The process lives on, and only its log goes back.
+#[test]
+fn a_node_that_is_reverted_with_its_memory_stops_at_the_first_word_of_a_peer_that_knows() {
+    let mut world = World::running(3, 1, 1);
+    let copy = world.copy_then_write(2);
+    world.kill(0);
+    world.run_ms(1000);
+    assert!(!world.hosts[2].disk.has_lost_data);
+    world.hosts[2].disk = copy;
+    world.run_ms(1000);
+    assert!(world.hosts[2].disk.has_lost_data);
+}
