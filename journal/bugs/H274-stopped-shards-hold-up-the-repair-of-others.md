@@ -18,14 +18,16 @@ them wait for all others, but a review saw that a shard behind a cut link only s
 majority.
 
 An owner that is up and empty still counts as up, since nodes do not tell other regions what they
-hold. So after a majority has lost a shard for good, others can still wait behind it. That cluster
-must be restored from a backup anyway.
+hold. So others still waited behind a shard that a majority had lost for good. A repair that has
+heard no leader for 20 s now gives up its place. A move from a live neighbour keeps it.
 
 ## The test
 
-`a_shard_without_a_majority_holds_up_the_joining_of_no_other` and
-`a_shard_that_seems_to_have_no_majority_waits_for_no_other`.
+`a_shard_without_a_majority_holds_up_the_joining_of_no_other`,
+`a_shard_that_seems_to_have_no_majority_waits_for_no_other` and
+`a_repair_that_hears_no_leader_holds_up_no_other_for_good`.
 
 ## The cost
 
 When the majority returns, a node may for a while be copying twice as many shards as its limit.
+After a long stall of the log it may be copying all of them, within the limits on snapshots.

@@ -114,6 +114,8 @@ pub struct Holding {
     pub is_doubted: bool,
     /// See [`Status::is_electing`](crate::replica::Status::is_electing).
     pub is_electing: bool,
+    /// It knows of a leader. One that is joining does from when it has been admitted.
+    pub has_leader: bool,
 }
 
 /// What the host measures of its own machine.

@@ -16,12 +16,14 @@ use crate::ids::{NodeId, ShardId, majority};
 ///
 /// A shard whose majority is down admits nobody, and would keep its place all that time. So such
 /// shards have places of their own. They do not wait for the others, since they may only seem so.
+/// Owners that are up may have lost their disks, so a repair that `seems_lost` gives up its place.
 pub(super) fn shards_to_join(
     settings: &NodeSettings,
     map: &ClusterMap,
     held: &BTreeMap<ShardId, bool>,
     neighbour_serves: impl Fn(ShardId) -> bool,
     is_up: impl Fn(NodeId) -> bool,
+    seems_lost: impl Fn(ShardId) -> bool,
 ) -> Vec<ShardId> {
     let unfinished = map.shards_of(settings.id).filter(|shard| held.get(shard) != Some(&true));
     let has_majority = |&shard: &ShardId| {
@@ -29,7 +31,8 @@ pub(super) fn shards_to_join(
         let others = owners.iter().filter(|&&node| node != settings.id && is_up(node));
         others.count() + usize::from(neighbour_serves(shard)) >= majority(owners.len())
     };
-    let (able, stuck): (Vec<_>, Vec<_>) = unfinished.partition(has_majority);
+    let (mut able, stuck): (Vec<_>, Vec<_>) = unfinished.partition(has_majority);
+    able.retain(|&shard| neighbour_serves(shard) || !seems_lost(shard));
     let start = |shards: Vec<ShardId>, at_once: usize| {
         let (begun, waiting): (Vec<_>, Vec<_>) =
             shards.into_iter().partition(|shard| held.contains_key(shard));

@@ -233,7 +233,8 @@ impl Driver {
             let is_voter = status.is_some_and(|status| status.is_voter);
             let is_doubted = status.is_none_or(|status| status.is_doubted);
             let is_electing = status.is_none_or(|status| status.is_electing);
-            Holding { shard, is_voter, is_doubted, is_electing }
+            let has_leader = status.is_some_and(|status| status.leader.is_some());
+            Holding { shard, is_voter, is_doubted, is_electing, has_leader }
         };
         self.server.disk.replicas().into_iter().map(holding).collect()
     }

@@ -274,8 +274,9 @@ impl Machine {
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         if process.ticks % HOLDINGS_EVERY == 0 {
             let holding = |(&shard, hosted): (&ShardId, &Hosted)| {
-                let Status { is_voter, is_doubted, is_electing, .. } = hosted.replica.status();
-                Holding { shard, is_voter, is_doubted, is_electing }
+                let Status { is_voter, is_doubted, is_electing, leader, .. } =
+                    hosted.replica.status();
+                Holding { shard, is_voter, is_doubted, is_electing, has_leader: leader.is_some() }
             };
             let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));

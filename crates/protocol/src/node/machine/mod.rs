@@ -24,6 +24,10 @@ use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
 use crate::ids::{NodeId, Now, Regions, ShardId};
 
+/// How long a joining replica may hear no leader before others go ahead of it. That is far longer
+/// than an election, or a wait for its turn to be admitted.
+const LOST_AFTER_US: u64 = 20_000_000;
+
 /// One node's view of the cluster, and of its own fitness to be in it.
 pub struct Node {
     settings: NodeSettings,
@@ -56,6 +60,8 @@ pub struct Node {
     own_health: NodeHealth,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
+    /// Since when each local replica that knows of no leader has known of none.
+    leaderless_since_us: BTreeMap<ShardId, u64>,
     /// The shards whose local replicas are doubted.
     doubted: Vec<ShardId>,
     /// One of the local voters is in the middle of an election.
@@ -114,6 +120,7 @@ impl Node {
             lsn,
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),
+            leaderless_since_us: BTreeMap::new(),
             is_electing: false,
             peers: BTreeMap::new(),
             distances: Distances::default(),
@@ -273,6 +280,9 @@ impl Node {
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
+        let since_us = |shard| self.leaderless_since_us.get(&shard).copied().unwrap_or(now_us);
+        let leaderless = holdings.iter().filter(|holding| !holding.has_leader);
+        self.leaderless_since_us = leaderless.map(|it| (it.shard, since_us(it.shard))).collect();
         // Until then no replica is open, so none can have become sure.
         if self.phase == Phase::Running {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
@@ -293,13 +303,12 @@ impl Node {
                         && peer.voter_of.contains(&shard)
                 })
             };
-            out.extend(
-                shards_to_join(&self.settings, map, &self.held, serves, |node| {
-                    self.is_up(node, now_us)
-                })
-                .into_iter()
-                .map(Action::Join),
-            );
+            let is_up = |node| self.is_up(node, now_us);
+            let seems_lost = |shard| {
+                self.leaderless_since_us.get(&shard).is_some_and(|at| now_us >= at + LOST_AFTER_US)
+            };
+            let shards = shards_to_join(&self.settings, map, &self.held, serves, is_up, seems_lost);
+            out.extend(shards.into_iter().map(Action::Join));
         }
     }
 

@@ -126,3 +126,17 @@ fn a_shard_that_seems_to_have_no_majority_waits_for_no_other() {
     world.run_ms(5000);
     assert_eq!(world.joining(3), 2);
 }
+
+/// Its owners are all up, but most of them may be empty.
+#[test]
+fn a_repair_that_hears_no_leader_holds_up_no_other_for_good() {
+    let mut world = World::running(3, 1, 1);
+    world.repairs_at_once = 2;
+    world.restart_with(0, Disk::default());
+    world.run_ms(5000);
+    world.hosts[0].disk.holdings[0].has_leader = false;
+    world.run_ms(5000);
+    assert_eq!(world.joining(0), 2);
+    world.run_ms(60_000);
+    assert_eq!(world.joining(0), 3);
+}

@@ -59,6 +59,8 @@ struct World {
     jitter_us: u64,
     /// Off at first, so that a story about the bootstrap need not begin with a wait.
     bootstrap_listen: bool,
+    /// For the nodes that start from now on.
+    repairs_at_once: usize,
     /// The node at which `onetrip bootstrap` is running.
     bootstrap_at: Option<usize>,
     /// Heartbeats from the first to the second are lost.
@@ -82,6 +84,7 @@ impl World {
             in_flight: Vec::new(),
             jitter_us: 0,
             bootstrap_listen: false,
+            repairs_at_once: SHARDS.into(),
             bootstrap_at: Some(0),
             cut: Vec::new(),
             bootstrapped: BTreeSet::new(),
@@ -114,6 +117,7 @@ impl World {
         let listen_us = if self.bootstrap_listen { settings.listen_us } else { 0 };
         let settings = NodeSettings {
             listen_us,
+            repairs_at_once: self.repairs_at_once,
             has_lost_data: disk.has_lost_data,
             shards_on_disk: disk.holdings.iter().map(|holding| holding.shard).collect(),
             ..settings
@@ -176,6 +180,7 @@ impl World {
                             is_voter: true,
                             is_doubted: false,
                             is_electing: false,
+                            has_leader: true,
                         });
                     }
                 }
@@ -186,6 +191,7 @@ impl World {
                         is_voter: false,
                         is_doubted: false,
                         is_electing: false,
+                        has_leader: true,
                     });
                 }
                 Action::SetAside(_) => {
