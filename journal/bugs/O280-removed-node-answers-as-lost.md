@@ -41,4 +41,13 @@ its draining, it waits for one that has not.
 A machine that is built anew has no note. The three nodes then hold and hear exactly what they would
 after a power cut that cost one disk. So a rule that refuses the one must make the other wait for the
 operator too, and PROMISES.md says that it mends itself.
+
+The other way is never to get there, by holding a replacement back until enough regions know of it.
+A review worked that through. It would stop this story, but not the next. Let eu's node die and be
+replaced, and then us-west's, each time with every other node up. Now eu's old machine comes back
+with its disk, us-west's is built anew, us-east is on a copy from before, and the successors are
+silent. Those three again hold what they would after a power cut, and on real processes they missed
+the payment. Only a rule that never replaces a dead node prevents that, so we have not made
+replacements wait.
+
 `known-issues/O280-removed-node-is-built-anew.py` shows it, and is expected to fail.
