@@ -150,9 +150,12 @@ impl Node {
             };
             let running = vouching(&|peer| peer.phase == Phase::Running);
             if running.len() < needed {
-                // Shards move, so unless its voter has answered, any node of a region may be the
-                // one that knows.
-                let answered = vouching(&|_| true).with(self.settings.region);
+                // Shards move, so any node of a region may be the one that knows, unless its voter
+                // has answered, or the owner, which may have become that voter unawares.
+                let owners = map.owners(shard).iter().filter(|&&node| self.has_answered(node));
+                let answered = owners
+                    .filter_map(|&node| Some(map.node(node)?.region))
+                    .fold(vouching(&|_| true).with(self.settings.region), Regions::with);
                 let silent = map.present().filter(|node| self.is_missed(node.id));
                 let silent = silent.map(|node| node.region).filter(|&it| !answered.contains(it));
                 awaited = silent.fold(awaited, Regions::with);
