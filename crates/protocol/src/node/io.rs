@@ -116,6 +116,8 @@ pub struct Holding {
     pub is_electing: bool,
     /// It knows of a leader. One that is joining does from when it has been admitted.
     pub has_leader: bool,
+    /// See [`Status::is_changing_members`](crate::replica::Status::is_changing_members).
+    pub is_changing_members: bool,
 }
 
 /// What the host measures of its own machine.
@@ -232,7 +234,7 @@ pub struct Heartbeat {
     /// From its region to each; zero if unknown.
     pub(super) rtts_us: Vec<u32>,
     /// The shards that it is a voter of, or was when it last ran. Only for receivers that are in
-    /// its region, or are starting.
+    /// its region, or are starting or stopping.
     pub(super) voter_of: Vec<ShardId>,
     /// How far it knows the other nodes' logs to have got.
     pub(super) marks: Marks,

@@ -353,6 +353,8 @@ pub struct Status {
     pub is_doubted: bool,
     /// It knows of no leader, or has no entry of that leader's term yet.
     pub is_electing: bool,
+    /// Its log holds a change of members that is not complete.
+    pub is_changing_members: bool,
     /// It votes, and its log ends short of what its leader last said was committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.

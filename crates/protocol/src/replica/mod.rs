@@ -427,6 +427,7 @@ impl Replica {
             is_voter: core.raft.is_voter(),
             is_doubted: !core.is_sure(),
             is_electing: core.known_leader().is_none() || core.raft.log_end().0 < core.term(),
+            is_changing_members: resuming::settled_voters(core).is_none(),
             is_behind: core.raft.is_voter() && core.raft.last_index() < self.leader_commit,
             voters: core.committed.members.voters.clone(),
             outgoing: core.committed.members.outgoing.clone(),

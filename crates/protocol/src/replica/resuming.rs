@@ -29,7 +29,7 @@ pub struct Resuming {
 }
 
 /// The voters, unless the log may hold a change of them that is not complete.
-fn settled_voters(core: &Core) -> Option<&[ReplicaId]> {
+pub(super) fn settled_voters(core: &Core) -> Option<&[ReplicaId]> {
     let (members, committed) = (&core.committed.members, core.committed.index);
     let mut later = core.raft.log().tail().filter(|entry| entry.index > committed);
     let is_changing = later.any(|entry| entry.entry_type != EntryType::EntryNormal);

@@ -151,7 +151,13 @@ impl Driver {
             }
             Event::Ended(node) => self.node.handle_ended(node, &mut self.actions),
             Event::Leave => self.node.leave(now_us, &mut self.actions),
-            Event::MayStop(answer) => _ = answer.try_send(self.node.may_stop(now_us)),
+            Event::MayStop(answer) => {
+                if self.node.phase() == Phase::Running {
+                    let holdings = self.holdings(&self.server.shards.statuses());
+                    self.node.handle_holdings(now_us, &holdings, &mut self.actions);
+                }
+                _ = answer.try_send(self.node.may_stop(now_us));
+            }
             Event::Stopped(answer) => {
                 self.leave_note(now_us);
                 _ = answer.try_send(());
@@ -234,7 +240,8 @@ impl Driver {
             let is_doubted = status.is_none_or(|status| status.is_doubted);
             let is_electing = status.is_none_or(|status| status.is_electing);
             let has_leader = status.is_some_and(|status| status.leader.is_some());
-            Holding { shard, is_voter, is_doubted, is_electing, has_leader }
+            let is_changing_members = status.is_some_and(|status| status.is_changing_members);
+            Holding { shard, is_voter, is_doubted, is_electing, has_leader, is_changing_members }
         };
         self.server.disk.replicas().into_iter().map(holding).collect()
     }

@@ -272,15 +272,27 @@ impl Machine {
         let vitals = Vitals { stuck_us: env.now_us - process.disk_worked_us };
         process.node.handle_clocks(self.clock.read(env.now_us));
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
-        if process.ticks % HOLDINGS_EVERY == 0 {
+        let is_due = process.ticks % HOLDINGS_EVERY == 0;
+        if is_due || process.stop_by_us.is_some() {
             let holding = |(&shard, hosted): (&ShardId, &Hosted)| {
-                let Status { is_voter, is_doubted, is_electing, leader, .. } =
-                    hosted.replica.status();
-                Holding { shard, is_voter, is_doubted, is_electing, has_leader: leader.is_some() }
+                let Status {
+                    is_voter, is_doubted, is_electing, is_changing_members, leader, ..
+                } = hosted.replica.status();
+                let has_leader = leader.is_some();
+                Holding {
+                    shard,
+                    is_voter,
+                    is_doubted,
+                    is_electing,
+                    has_leader,
+                    is_changing_members,
+                }
             };
             let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
-            self.take_sample(env);
+            if is_due {
+                self.take_sample(env);
+            }
             let has_caught_up = |process: &Process| {
                 process.node.phase() == Phase::Running
                     && holdings.iter().all(|holding| !holding.is_doubted)

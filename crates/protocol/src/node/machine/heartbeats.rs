@@ -1,6 +1,7 @@
 //! Sending heartbeats, and learning from those of others.
 
 use super::Node;
+use crate::health::Condition;
 use crate::ids::{MAX_REGIONS, NodeId};
 use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
@@ -142,8 +143,10 @@ impl Node {
         // A removed node is only to hear that there is a cluster, and not to join it again.
         let is_needed =
             |formed: &&Formed| !self.is_removed(to) && self.may_need(now_us, to, &formed.map);
-        let wants_voters =
-            self.is_neighbour(to) || peer.is_some_and(|peer| peer.phase == Phase::Checking);
+        let starts_or_stops = |peer: &Peer| {
+            peer.phase == Phase::Checking || peer.health.condition == Condition::Leaving
+        };
+        let wants_voters = self.is_neighbour(to) || peer.is_some_and(starts_or_stops);
         let heartbeat = Heartbeat {
             from: self.settings.id,
             region: self.settings.region,

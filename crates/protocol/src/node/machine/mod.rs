@@ -66,6 +66,8 @@ pub struct Node {
     doubted: Vec<ShardId>,
     /// One of the local voters is in the middle of an election.
     is_electing: bool,
+    /// One of the local replicas is in the middle of a change of members.
+    is_changing_members: bool,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -122,6 +124,7 @@ impl Node {
             held: BTreeMap::new(),
             leaderless_since_us: BTreeMap::new(),
             is_electing: false,
+            is_changing_members: false,
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
@@ -288,6 +291,7 @@ impl Node {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
         }
         self.is_electing = holdings.iter().any(|holding| holding.is_voter && holding.is_electing);
+        self.is_changing_members = holdings.iter().any(|holding| holding.is_changing_members);
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;

@@ -61,7 +61,8 @@ impl Node {
     }
 
     /// False from [`Node::leave`] until the peers that stay have answered and the note would be of
-    /// use, but for no longer than it takes to find a peer down.
+    /// use, but for no longer than it takes to find a peer down. Call [`Node::handle_holdings`]
+    /// first, since a change of members may have begun just before the peers heard.
     pub fn may_stop(&self, now_us: u64) -> bool {
         self.left_us.is_none_or(|left_us| now_us >= left_us + self.settings.down_after_us)
             || self.staying(now_us).all(|(_, peer)| self.has_news_of_us(peer))
@@ -70,13 +71,18 @@ impl Node {
 
     /// The regions that stay can elect nobody without us, so our replicas will have to resume. One
     /// that is doubted, or whose last entry is of an earlier term than its peers are in, cannot.
+    /// Nor can one in a change of members, during which the peers cannot say who is needed.
     fn would_strand_a_shard(&self, now_us: u64) -> bool {
-        let staying = self.staying(now_us).filter_map(|(node, _)| self.map()?.node(node));
-        let regions: Regions = staying.map(|node| node.region).collect();
+        let needs_us = |shard| {
+            let voters = self.staying(now_us).filter(|(_, peer)| peer.voter_of.contains(shard));
+            let regions: Regions =
+                voters.filter_map(|(node, _)| Some(self.map()?.node(node)?.region)).collect();
+            regions.len() == self.regions() / 2
+        };
+        let is_unsure = self.is_electing || !self.doubted.is_empty();
         self.phase == Phase::Running
-            && regions != Regions::NONE
-            && regions.len() == self.regions() / 2
-            && (self.is_electing || !self.doubted.is_empty())
+            && self.staying(now_us).next().is_some()
+            && (self.is_changing_members || is_unsure && self.held.keys().any(needs_us))
     }
 
     /// What to leave on the disk, if anything. Call it once the replicas have stopped for good and

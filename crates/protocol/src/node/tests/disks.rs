@@ -316,3 +316,19 @@ fn a_node_that_is_reverted_with_its_memory_stops_at_the_first_word_of_a_peer_tha
     world.run_ms(1000);
     assert!(world.hosts[2].disk.has_lost_data);
 }
+
+#[test]
+fn a_stop_waits_for_an_election_though_the_missing_voters_neighbour_runs() {
+    let mut world = World::running(3, 2, 1);
+    let owners = world.node(0).map().unwrap().owners(0).to_vec();
+    let (missing, stopping) = (usize::from(owners[0]), usize::from(owners[1]));
+    world.kill(missing);
+    world.hosts[stopping].disk.holdings.iter_mut().for_each(|holding| holding.is_electing = true);
+    world.run_ms(5000);
+    world.step(stopping, |node, now_us, out| node.leave(now_us, out));
+    world.run_ms(1000);
+    assert!(!world.node(stopping).may_stop(world.now_us));
+    world.hosts[stopping].disk.holdings.iter_mut().for_each(|holding| holding.is_electing = false);
+    world.run_ms(500);
+    assert!(world.node(stopping).may_stop(world.now_us));
+}

@@ -181,6 +181,7 @@ impl World {
                             is_doubted: false,
                             is_electing: false,
                             has_leader: true,
+                            is_changing_members: false,
                         });
                     }
                 }
@@ -192,6 +193,7 @@ impl World {
                         is_doubted: false,
                         is_electing: false,
                         has_leader: true,
+                        is_changing_members: false,
                     });
                 }
                 Action::SetAside(_) => {

@@ -210,7 +210,8 @@ impl Leader {
                 self.pipeline(core, cx).handle_shard_message(*message);
             }
             (PeerBody::JoinRequest, phase) if phase.is_serving(core) => {
-                self.membership.handle_join_request(core, cx, &mut self.shard.tail, from);
+                let tail = &mut self.shard.tail;
+                self.membership.handle_join_request(core, cx, tail, &self.followers, from);
             }
             _ => {}
         }

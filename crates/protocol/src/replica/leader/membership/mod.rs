@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 
 use super::replication::{Balance, Followers, Group};
 use super::tail::Tail;
-use crate::ids::{Index, Now, ReplicaId};
+use crate::health::Condition;
+use crate::ids::{Index, Now, ReplicaId, majority};
 use crate::message::PeerBody;
 use crate::replica::raft::{EntryType, MemberChange};
 use crate::replica::{Context, Core};
@@ -54,6 +55,7 @@ impl Membership {
         core: &mut Core,
         cx: &mut Context,
         tail: &mut Tail,
+        followers: &Followers,
         from: ReplicaId,
     ) {
         let members = &core.committed.members;
@@ -64,7 +66,7 @@ impl Membership {
             if self.is_known_to_majority(core) {
                 core.tell_peer(cx, from, PeerBody::NotMember { index: core.committed.index });
             }
-        } else if members.outgoing.is_empty() {
+        } else if members.outgoing.is_empty() && has_lasting_majority(core, cx, followers) {
             // A region has one learner at most, so an earlier one must go first.
             let change = match members.learners.iter().find(|it| it.region() == from.region()) {
                 Some(&rival) => MemberChange::RemoveLearner(rival),
@@ -84,6 +86,7 @@ impl Membership {
         if balance == Balance::Steady
             && let Some(&learner) = core.committed.members.learners.iter().find(is_unwanted)
             && core.raft.may_change_members()
+            && has_lasting_majority(core, cx, group.followers)
         {
             self.propose(core, cx.now, group.tail, MemberChange::RemoveLearner(learner));
         }
@@ -140,6 +143,19 @@ pub fn are_voters_fit(core: &Core, cx: &Context, followers: &Followers) -> bool 
             && cx.surroundings.health.can_work(id.node())
             && followers.is_nearly_caught_up(core, id)
     })
+}
+
+/// Whether a majority of the voters keep up with the log, and are not about to stop. Otherwise a
+/// change of members might stay in the log uncommitted, and keep the voter that it lacks from
+/// [resuming](crate::replica::resuming).
+fn has_lasting_majority(core: &Core, cx: &Context, followers: &Followers) -> bool {
+    let lasts = |&&id: &&ReplicaId| {
+        followers.is_nearly_caught_up(core, id)
+            && cx.surroundings.health.condition(id.node()) != Condition::Leaving
+            && !core.mute_peers.contains(&id.node())
+    };
+    let voters = &core.committed.members.voters;
+    voters.iter().filter(lasts).count() >= majority(voters.len())
 }
 
 /// Whether the cluster map gives this shard, in `id`'s region, to `id`'s node.

@@ -12,7 +12,7 @@
 //! since any write that the incoming voter was not needed for lies before step 3, in the very log
 //! that makes the incoming voter a voter.
 
-use super::{Membership, is_owner};
+use super::{Membership, has_lasting_majority, is_owner};
 use crate::entry::Op;
 use crate::ids::{Now, ReplicaId};
 use crate::replica::leader::replication::{Balance, Group};
@@ -46,6 +46,7 @@ impl Membership {
         if !group.is_serving
             || group.tail.is_lagging(core, cx.now)
             || !core.raft.may_change_members()
+            || !has_lasting_majority(core, cx, group.followers)
         {
             return Balance::Steady;
         }

@@ -14,9 +14,12 @@ fn only_the_node_that_the_map_names_may_join() {
     let mut host = Host::new();
     let (mut tail, mut membership) =
         (Tail::inherit(&mut host.core, at(0)), Membership::new(&host.core));
+    let followers = Followers::new(&host.core, at(0), None);
     let mut ask = |host: &mut Host| {
         host.core.raft.take_ready();
-        host.step(|core, cx| membership.handle_join_request(core, cx, &mut tail, newcomer()));
+        host.step(|core, cx| {
+            membership.handle_join_request(core, cx, &mut tail, &followers, newcomer())
+        });
         (host.out.to_peers.pop().map(|it| it.body), membership.is_known_to_majority(&host.core))
     };
     assert_eq!(ask(&mut host), (Some(PeerBody::NotMember { index: 1 }), true));
