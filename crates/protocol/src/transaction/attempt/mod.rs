@@ -300,7 +300,8 @@ impl<T> Coordinator<T> {
                 self.proceed_if_locked(cx, serial);
             }
             Ok(StepReply::Blocked(rival)) => self.handle_blocked(cx, serial, shard, rival),
-            Ok(StepReply::Busy(_) | StepReply::GaveWay) => self.withdraw(cx, serial),
+            Ok(StepReply::Busy(_)) => self.withdraw(cx, serial),
+            Ok(StepReply::GaveWay) => self.handle_gave_way(cx, serial),
             Ok(_) => self.split_or_refuse(cx, serial),
             Err(failure) => {
                 part.is_touched = part.times_blocked > 0 || matches!(failure, Failure::Unknown(_));
@@ -371,6 +372,7 @@ impl<T> Coordinator<T> {
                 self.handle_blocked(cx, serial, home, rival);
             }
             Ok((StepReply::OutOfOrder, _)) => self.handle_out_of_order(cx, serial),
+            Ok((StepReply::GaveWay, _)) => self.handle_gave_way(cx, serial),
             Ok((StepReply::TooLarge, _)) => self.split_or_refuse(cx, serial),
             Ok((StepReply::TooOld { horizon_ms }, _)) => {
                 self.earliest_birth_ms = self.earliest_birth_ms.max(horizon_ms + 1);

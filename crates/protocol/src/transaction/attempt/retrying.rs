@@ -73,6 +73,18 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// A step has met a flush, a recovery, or a value that only its own leader's date keeps alive.
+    /// Any of those may last, so jobs that came back quickly start again only at the next tick.
+    pub(super) fn handle_gave_way(&mut self, cx: &mut Context<T>, serial: Serial) {
+        let attempt = self.attempt(serial);
+        let pauses = !attempt.is_first_try && cx.now.mono_us < attempt.began_us + QUICK_REPLY_US;
+        let jobs = self.release(cx, serial);
+        self.requeue(cx, &jobs);
+        if pauses {
+            jobs.iter().for_each(|job| _ = self.woken.remove(job));
+        }
+    }
+
     /// The decision was refused because one that it follows had not committed. That one may be
     /// blocked by an older attempt, which in turn wants this one's locks. This one never meets that
     /// rival, and never waits long enough to time out, so to avoid a deadlock it too asks only once

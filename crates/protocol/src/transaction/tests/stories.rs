@@ -1,12 +1,12 @@
 use onetrip_commands::{Command, Moment, Once, Op, Reply, limits};
 
 use super::World;
-use crate::client::Outbox;
+use crate::client::{Completion, Outbox, Path};
 use crate::ids::{Now, ReplicaId};
 use crate::message::{ClientBody, Request, ToClient, ToReplica, View, ViewVersion};
 use crate::settings::ClientSettings;
 use crate::transaction::{Purpose, Sessions, Ticket, Token};
-use onetrip_commands::transaction::{AttemptId, Step};
+use onetrip_commands::transaction::{AttemptId, Step, StepReply};
 
 /// Takes one coin from each key but the last, and gives them to that.
 const PAY: &str = "for i = 1, #KEYS - 1 do redis.call('DECR', KEYS[i]) end
@@ -459,4 +459,35 @@ fn a_held_command_without_keys_gets_no_second_timeout() {
     assert!(wire.finished.is_empty());
     coordinator.tick(at(timeout_us), &|_| false, &mut wire);
     assert!(matches!(wire.finished[..], [(7, Err(super::Failure::TryAgain(_)))]));
+}
+
+#[test]
+fn an_attempt_that_keeps_giving_way_starts_again_only_at_the_next_tick() {
+    // The first is that of a flush that waits, and the second that of a value that has lapsed.
+    for locks_give_way in [true, false] {
+        let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
+        let (now, mut wire) = (Now { mono_us: 0, wall_ms: 1 }, super::Wire::default());
+        let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
+        let command = Command::parse(&["MSET", "ann", "1", "bob", "1"], Moment::default()).unwrap();
+        coordinator.submit(now, 0, command, 7, &mut wire);
+        for _ in 0..3 {
+            let mut steps = 0;
+            while let Some((.., Token::Step(ticket))) = wire.sent.pop() {
+                let reply = match ticket.purpose {
+                    // A lock and a decision take turns.
+                    Purpose::Attempt(_) if !locks_give_way && steps % 2 == 0 => {
+                        StepReply::Granted(Vec::new())
+                    }
+                    Purpose::Attempt(_) => StepReply::GaveWay,
+                    _ => continue,
+                };
+                let done = Completion { reply: reply.encode(), path: Path::Ordered };
+                coordinator.handle(now, ticket, Ok(done), &mut wire);
+                steps += 1;
+                assert!(steps <= 4, "it does not pause");
+            }
+            assert!(steps > 0 && wire.finished.is_empty());
+            coordinator.tick(now, &|_| false, &mut wire);
+        }
+    }
 }
