@@ -44,10 +44,14 @@ impl RateLimiter {
     }
 
     /// Charges for a reply of this length, if it is a long one.
+    ///
+    /// Writes and locks have long replies too, and do not wait their turn. So the debt is at most a
+    /// burst and one reply, or reads would go on paying for those long after they had ended.
     pub fn note_reply(&mut self, bounds: &Bounds, bytes: usize, now: Now) {
         if bytes > bounds.long_read_bytes {
             let cost_us = (bytes * 1000 / bounds.read_bytes_per_ms) as u64;
-            self.reads_end_us = self.reads_end_us.max(now.mono_us) + cost_us;
+            let start_us = self.reads_end_us.clamp(now.mono_us, now.mono_us + READ_BURST_US);
+            self.reads_end_us = self.reads_end_us.max(start_us + cost_us);
         }
     }
 
@@ -116,6 +120,15 @@ mod tests {
         limiter.note_reply(&bounds, 100 * bounds.read_bytes_per_ms, at(0));
         assert_eq!(limiter.check_may_read(at(99_999 - READ_BURST_US)), Err(Blocker::Reads));
         assert_eq!(limiter.check_may_read(at(100_000 - READ_BURST_US)), Ok(()));
+    }
+
+    #[test]
+    fn replies_that_do_not_wait_leave_no_more_debt_than_a_read_would() {
+        let (mut limiter, bounds) = (RateLimiter::default(), Bounds::default());
+        (0..1000).for_each(|_| limiter.note_reply(&bounds, 100 * bounds.read_bytes_per_ms, at(0)));
+        limiter.note_reply(&bounds, bounds.read_bytes_per_ms, at(0));
+        assert_eq!(limiter.check_may_read(at(99_999)), Err(Blocker::Reads));
+        assert_eq!(limiter.check_may_read(at(100_000)), Ok(()));
     }
 
     #[test]
