@@ -164,7 +164,7 @@ impl Leader {
         class: Class,
     ) {
         self.shard.views.update_client(core, cx, read.session.client, view);
-        self.pipeline(core, cx).admit(Work::Read(read, class));
+        self.pipeline(core, cx).admit(Work::read(read, class));
     }
 
     /// Tells a client the view and the commit index.
@@ -388,7 +388,7 @@ impl Leader {
     /// The requests that have yet to run, as their clients sent them, for the transferee to run.
     pub fn into_unserved(self) -> impl Iterator<Item = (ClientId, ToReplica)> {
         let view = self.view().version;
-        let reads = self.transactions.into_reads().map(|read| Work::Read(read, Class::Readers));
+        let reads = self.transactions.into_reads().map(|read| Work::read(read, Class::Readers));
         self.shard.parked.into_work().chain(reads).filter_map(move |work| work.into_message(view))
     }
 

@@ -68,7 +68,8 @@ impl Parked {
     }
 
     /// Files the work under its blocker, whether or not there is room.
-    pub fn park(&mut self, work: Work, blocker: Blocker, now: Now) {
+    pub fn park(&mut self, mut work: Work, blocker: Blocker, now: Now) {
+        work.note_parked(now);
         let (id, empty) =
             (work.id(), Queue { since_us: now.mono_us, ids: VecDeque::new(), readers_from: 0 });
         self.bytes += work.bytes();
@@ -228,6 +229,16 @@ impl Parked {
             self.waiting.remove(blocker);
         }
         Some(self.take(id))
+    }
+
+    /// Drops the reads at the head of that line whose callers have most likely given up. Otherwise
+    /// new reads would wait for all of them. A client that still wants one sends it again.
+    pub fn drop_overdue_reads(&mut self, settings: &ReplicaSettings, blocker: &Blocker, now: Now) {
+        while let Some(Work::Read(.., wait)) = self.oldest(blocker)
+            && wait.is_overdue(settings, now)
+        {
+            self.take_oldest(blocker);
+        }
     }
 
     fn take(&mut self, id: WorkId) -> Work {

@@ -99,7 +99,7 @@ fn readers_leave_room_for_a_writers_read_across_shards() {
     let has_room = |command| {
         let (session, follows) = (id(2, 1).session, Default::default());
         let read = Read { session, ticket: 1, began_at: 1, follows, origin: None, command };
-        parked.has_room_for(&settings, Work::Read(read, Class::Plain).class(), &Blocker::LongScript)
+        parked.has_room_for(&settings, Work::read(read, Class::Plain).class(), &Blocker::LongScript)
     };
     let get = request(id(2, 1), "GET x").command;
     assert!(has_room(get.clone()));

@@ -4,9 +4,10 @@ use onetrip_commands::transaction::{AttemptId, Step};
 use onetrip_commands::{Command, Key};
 
 use crate::codec;
-use crate::ids::{ClientId, Index, NodeId, Regions, RequestId, SessionId, ShardId};
+use crate::ids::{ClientId, Index, NodeId, Now, Regions, RequestId, SessionId, ShardId};
 use crate::message::{Class, Execute, Read, Request, ToReplica, ViewVersion};
 use crate::replica::WarmId;
+use crate::settings::ReplicaSettings;
 use crate::shard_message::Serial;
 
 /// What parked work is charged beyond its command's bytes.
@@ -15,7 +16,7 @@ const OVERHEAD: usize = 384;
 /// One command to run, and whom to tell of its result.
 pub enum Work {
     Write(Write),
-    Read(Read, Class),
+    Read(Read, Class, Wait),
     /// A step of a transaction that is run for a shard's leader, and so belongs to no session.
     /// `number` is unique among those of this leader.
     Remote {
@@ -34,6 +35,18 @@ pub struct Write {
     /// they all have. This runs in its place.
     pub completed: Option<Command>,
     pub class: Class,
+    pub wait: Wait,
+}
+
+/// When a request was first parked, if it has been.
+#[derive(Clone, Copy, Default)]
+pub struct Wait(Option<u64>);
+
+impl Wait {
+    /// Whether it has lasted for as long as callers wait by default.
+    pub fn is_overdue(self, settings: &ReplicaSettings, now: Now) -> bool {
+        self.0.is_some_and(|since_us| now.mono_us >= since_us + 2 * settings.hold_timeout_us)
+    }
 }
 
 /// Why a command is run for a shard's leader.
@@ -66,7 +79,7 @@ pub(super) enum WorkId {
 impl Write {
     /// A write as it arrives.
     pub fn new(request: Request, witnesses: Regions) -> Write {
-        Write { request, witnesses, completed: None, class: Class::Plain }
+        Write { request, witnesses, completed: None, class: Class::Plain, wait: Wait::default() }
     }
 
     /// The command to run.
@@ -76,11 +89,22 @@ impl Write {
 }
 
 impl Work {
+    /// A read as it arrives.
+    pub fn read(read: Read, class: Class) -> Work {
+        Work::Read(read, class, Wait::default())
+    }
+
+    pub(super) fn note_parked(&mut self, now: Now) {
+        if let Work::Write(Write { wait, .. }) | Work::Read(.., wait) = self {
+            wait.0.get_or_insert(now.mono_us);
+        }
+    }
+
     /// The session that it belongs to, if a client sent it.
     pub fn session(&self) -> Option<SessionId> {
         match self {
             Work::Write(write) => Some(write.request.id.session),
-            Work::Read(read, _) => Some(read.session),
+            Work::Read(read, ..) => Some(read.session),
             Work::Remote { .. } => None,
         }
     }
@@ -89,16 +113,16 @@ impl Work {
     pub fn command(&self) -> &Command {
         match self {
             Work::Write(write) => write.command(),
-            Work::Read(Read { command, .. }, _) | Work::Remote { command, .. } => command,
+            Work::Read(Read { command, .. }, ..) | Work::Remote { command, .. } => command,
         }
     }
 
     /// Nothing says for whom a read of several shards is made, so it may be for a reader.
     pub fn class(&self) -> Class {
         match self {
-            Work::Read(read, _) if Step::is_step(&read.command) => Class::Readers,
+            Work::Read(read, ..) if Step::is_step(&read.command) => Class::Readers,
             Work::Remote { step: RemoteStep::Peek { .. }, .. } => Class::Readers,
-            Work::Write(Write { class, .. }) | Work::Read(_, class) => *class,
+            Work::Write(Write { class, .. }) | Work::Read(_, class, _) => *class,
             Work::Remote { .. } => Class::Plain,
         }
     }
@@ -114,7 +138,7 @@ impl Work {
                     ToReplica::Write { request: codec::encode(&request), record: false, execute },
                 ))
             }
-            Work::Read(read, _) => Some((read.session.client, ToReplica::Read { read, view })),
+            Work::Read(read, ..) => Some((read.session.client, ToReplica::Read { read, view })),
             Work::Remote { .. } => None,
         }
     }
@@ -123,7 +147,7 @@ impl Work {
     pub(super) fn id(&self) -> WorkId {
         match self {
             Work::Write(write) => WorkId::Write(write.request.id),
-            Work::Read(read, _) => WorkId::Read(read.session, read.ticket),
+            Work::Read(read, ..) => WorkId::Read(read.session, read.ticket),
             Work::Remote { number, .. } => WorkId::Remote(*number),
         }
     }

@@ -100,12 +100,13 @@ impl Pipeline<'_, '_> {
         if let Some(replay) = self.phase.replay() {
             replay.check_may_run(command)?;
         }
-        if command.read_only && !mode.is_long {
+        let is_cut_short = matches!(work, Work::Write(write) if self.is_cut_short(write));
+        if command.read_only && !mode.is_long && !is_cut_short {
             self.throttles.costly.check_may_read(self.cx.now)?;
         }
         match work {
             Work::Write(write) => self.write(write, mode)?,
-            Work::Read(read, _) => self.read(read, mode)?,
+            Work::Read(read, ..) => self.read(read, mode)?,
             Work::Remote { step, .. } => self.run_remote_step(command, step, mode)?,
         }
         if let Phase::Replaying(replay) = self.phase {

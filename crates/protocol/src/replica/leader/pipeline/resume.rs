@@ -25,6 +25,7 @@ impl Pipeline<'_, '_> {
     pub fn resume_rate_limited(&mut self) {
         for _ in 0..self.core.settings.bounds.resumed_per_flush {
             let parked = &mut self.shard.parked;
+            parked.drop_overdue_reads(&self.core.settings, &Blocker::Reads, self.cx.now);
             let Some((work, mode)) = self.throttles.costly.take_allowed(self.cx, parked) else {
                 break;
             };

@@ -5,9 +5,9 @@ use onetrip_commands::{Cell, Cells, Executor, Key, Reply, header_cell, tag_cell}
 
 use crate::ids::Regions;
 use crate::message::CommitRule::{Fast, FastAfter, Ordered};
-use crate::message::{Class, ClientBody, Execute, Origin, Quorum, Request};
+use crate::message::{Class, ClientBody, Execute, Origin, Quorum, Read, Request};
 use crate::replica::Task;
-use crate::replica::leader::testing::{Host, Leading, at, id, request};
+use crate::replica::leader::testing::{Host, Leading, at, command, id, request};
 
 /// The quorum of a tag without a home, that of a tag at home in region 0, and that of a read.
 const ANY_FOUR: Quorum = Quorum { named: Regions::NONE, at_least: 4 };
@@ -157,4 +157,50 @@ fn a_full_log_refuses_writes_and_still_serves_settled_reads() {
     assert_eq!(shard.write(request(id(1, 1), "INCR gold")), []);
     assert_eq!(shard.host.core.counters.refused_full, 1);
     assert_eq!(shard.read("GET gold"), [(Reply::Nil, Fast(ANY_THREE))]);
+}
+
+/// A leader whose rate allows one read of `gold` a second, and has just allowed one.
+fn throttled() -> Leading {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), &format!("SET gold {}", "9".repeat(1000))));
+    shard.commit();
+    let bounds = &mut shard.host.core.settings.bounds;
+    (bounds.long_read_bytes, bounds.read_bytes_per_ms) = (100, 1);
+    assert_eq!(shard.read("GET gold").len(), 1);
+    shard
+}
+
+/// The replies of the next 15 s.
+fn work_off(shard: &mut Leading) -> Vec<Reply> {
+    let answers = (1..150).flat_map(|tenths| {
+        shard.host.now = at(tenths * 100_000);
+        shard.step(|leader, core, cx| leader.work(core, cx))
+    });
+    answers.map(|answer| answer.0).collect()
+}
+
+#[test]
+fn a_pipeline_of_long_reads_holds_up_its_writes_no_longer_than_callers_wait() {
+    let mut shard = throttled();
+    for seq in 2..=100 {
+        let line = if seq < 100 { "GET gold" } else { "SET gold 1" };
+        let follows = [seq - 1].into_iter().collect();
+        assert_eq!(shard.write(Request { follows, ..request(id(1, seq), line) }), []);
+    }
+    let replies = work_off(&mut shard);
+    assert_eq!(replies.last(), Some(&Reply::OK));
+    assert!(replies[..9].iter().all(|reply| *reply == Reply::bulk("9".repeat(1000))));
+}
+
+#[test]
+fn long_reads_that_nobody_waits_for_any_more_hold_up_no_others() {
+    let mut shard = throttled();
+    let (session, view) = (id(2, 0).session, shard.leader.view().version);
+    for ticket in 0..100 {
+        let (follows, command) = (Default::default(), command("GET gold"));
+        let read = Read { session, ticket, began_at: 0, follows, origin: None, command };
+        shard.step(|leader, core, cx| leader.handle_read(core, cx, read, view, Class::Plain));
+    }
+    assert!(work_off(&mut shard).len() >= 9);
+    assert_eq!(shard.read("GET silver").len(), 1);
 }

@@ -67,10 +67,14 @@ impl Pipeline<'_, '_> {
         mode: ExecutionMode,
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
-        let mut output = self.execute(command, Some(request.id), mode)?;
+        let is_cut_short = self.is_cut_short(write);
+        let mut output = match is_cut_short {
+            true => Output::reply_only(logged_reads::cut_short()),
+            false => self.execute(command, Some(request.id), mode)?,
+        };
         let depends_on_our_clock = output.depends_on_our_clock;
-        let is_long_read =
-            request.command.read_only && self.limit_logged_read(&mut output.reply)?;
+        let is_long_read = is_cut_short
+            || request.command.read_only && self.limit_logged_read(&mut output.reply)?;
         let follow_up =
             self.transactions.review(self.core, self.cx, self.shard, write, &mut output)?;
         let is_early_decision = follow_up.as_ref().is_some_and(FollowUp::is_decision);
@@ -111,6 +115,15 @@ impl Pipeline<'_, '_> {
                 || is_long
                 || depends_on_our_clock),
         })
+    }
+
+    /// Whether it is a logged read that is overdue, while long replies are at their limit. Its
+    /// client cannot take it back, and the session's writes behind it might wait for minutes.
+    pub(super) fn is_cut_short(&self, write: &Write) -> bool {
+        write.request.command.read_only
+            && write.wait.is_overdue(&self.core.settings, self.cx.now)
+            && (self.throttles.costly.check_may_read(self.cx.now).is_err()
+                || self.shard.parked.waits_for(&Blocker::Reads))
     }
 
     /// Has a long reply wait for [room](logged_reads) in the log. But the client retries a logged

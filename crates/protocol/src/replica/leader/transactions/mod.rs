@@ -102,7 +102,7 @@ impl Transactions {
                     Err(blocker) => Prepared::Waits(blocker),
                 }
             }
-            (Some(step @ Step::Read { .. }), Work::Read(read, _)) => {
+            (Some(step @ Step::Read { .. }), Work::Read(read, ..)) => {
                 let is_begun = self.readings.begin(core, cx, &mut self.mailbox, read, step);
                 if is_begun { Prepared::TakenOver } else { Prepared::Ready }
             }

@@ -247,5 +247,5 @@ fn round_deadline_us(settings: &ReplicaSettings, now: Now) -> u64 {
 
 fn answer(mut read: Read, step: Step) -> Work {
     read.command = step.on(read.command.keys.clone(), read.command.clock_ms());
-    Work::Read(read, Class::Readers)
+    Work::read(read, Class::Readers)
 }
