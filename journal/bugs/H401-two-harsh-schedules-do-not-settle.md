@@ -1,34 +1,21 @@
-# H401: two of 50,000 of the harshest schedules do not settle in time (open)
+# H401: four simulated schedules did not settle in time
 
 ## How it showed
 
-At de59a19, `onetrip-sim run --forgetful --harsh --restless --first 9000000 --seeds 50000` failed
-`Settles` twice. Neither gave a wrong answer. Both drew a limit on long replies of 20 bytes a
-millisecond, where a server has 256,000.
+At de59a19, two of 50,000 schedules with `--forgetful --harsh --restless` failed `Settles`, and so
+did two of 150,000 with `--forgetful` alone. None gave a wrong answer.
 
-## The cause
+## The causes
 
-In 9031120 a gateway's abandoned pipeline of long replies was still being worked off after a minute,
-at a few writes a second.
+They had five causes. Each file has its fix, its test and its cost.
 
-In 9044837 a decision across shards gave way about 700 times a second for 8 s, and was retried each
-time with no pause. One of its shards then answered no read for the 7 s that were left. We infer,
-and have not confirmed, that a carried value had lapsed by the deciding leader's date and not by its
-own leader's ([W201](W201-pipelined-blocks-see-a-key-past-its-time.md)), and that the grants had run
-the limit on long replies into debt. That schedule has errors in dates that nothing corrects.
+| Schedule | Cause |
+|---|---|
+| 9270630 | [H430](H430-restart-waits-for-a-node-that-was-replaced.md): a restarted node waited for a node that had been replaced. |
+| 9313073 | [H431](H431-change-of-voters-strands-a-clean-stop.md): a change of voters kept a cleanly stopped node from resuming. |
+| 9044837 | [H432](H432-transaction-retries-without-a-pause.md): a transaction was retried without a pause. [H433](H433-reads-pay-for-writes-long-past.md): its locks ran up a debt that reads had to pay. |
+| 9031120 | [H434](H434-abandoned-long-reads-hold-a-shard-up.md): the leader ran long reads that nobody waited for. |
 
-## The fix
-
-None has been tried yet. An attempt that gives way again and again could pause, and the debt could
-have a bound.
-
-## The test
-
-`known-issues/H401-harsh-schedules-that-do-not-settle.py` replays both, and is expected to fail.
-
-## Two more, which are not traced
-
-Of 150,000 schedules from 9200000, with `--forgetful` alone, two failed `Settles` too, again with no
-wrong answer. Neither has the tiny limit. In 9270630 the shard never had a settled leader in the
-minute after the faults. In 9313073 a client's probes were refused four times in a row, the last
-time because the log was full. The test does not replay these yet.
+A change to the protocol gives a seed another schedule, so a pass proves little. We therefore also
+ran each schedule with the fixes switched on only from the moment when its faults end. All four then
+passed, and all four failed with the fixes left off.
