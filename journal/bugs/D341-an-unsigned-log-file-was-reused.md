@@ -25,9 +25,7 @@ A purged file becomes a spare only if its header says that it is signed. Any oth
 
 One small read for each purged file, off the path of writes.
 
-## A suspicion that we have not reproduced
+## The review
 
-By reading, raft-engine signs a batch's footer, but not the checksum of its entries. A torn write in
-a reused file could therefore pair a new footer with an old batch's entries. That needs an old batch
-of the same size at the same offset, and a footer that begins exactly on a sector. Direct writes
-usually zero that place first. None of about 38,000 fault cases met it.
+It suspected that a torn write in a reused file could pair a new footer with old entries. That was
+true: see [D450](D450-a-torn-write-passed-old-entries-for-new.md).

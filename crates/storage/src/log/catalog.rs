@@ -3,7 +3,8 @@
 //! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the node's own values, and the
 //! [`Head`]. Each replica has a group for its witness batches, and one or more for its entries
 //! (see [`super::segments`]). Batches are stored as entries because raft-engine keeps keyed values
-//! in memory. No group number is ever reused.
+//! in memory. No group number is ever reused. Group 0's only entry is the last batch's seal: see
+//! [`Catalog::finish_batch`].
 //!
 //! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
 //! checksum over all the keyed values, and those in turn say which entries must exist.
@@ -16,11 +17,11 @@ use std::collections::{BTreeMap, HashSet};
 
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
-use onetrip_protocol::replica::raft::HardState;
+use onetrip_protocol::replica::raft::{Entry, HardState};
 use raft_engine::{Command, LogBatch};
 use serde::{Deserialize, Serialize};
 
-use super::engine::Engine;
+use super::engine::{Engine, RaftEntry};
 use super::segments::{Segments, Span};
 use super::watermarks::{LsnWatermark, SaltedLsn};
 use crate::{CellsId, StorageError};
@@ -36,7 +37,7 @@ struct Head {
     /// The exclusive or of the checksums of all other keyed values.
     checksum: u32,
     highest_cells: CellsId,
-    /// Only for [`LsnWatermark::open`] to find.
+    /// Only for [`LsnWatermark::open`] to find. It must come last.
     salted_lsn: SaltedLsn,
 }
 
@@ -197,11 +198,20 @@ impl Catalog {
     }
 
     /// Ends a batch, and returns its LSN.
-    pub fn finish_batch(&mut self, batch: &mut LogBatch, watermark: &LsnWatermark) -> u64 {
+    pub fn finish_batch(
+        &mut self,
+        batch: &mut LogBatch,
+        watermark: &LsnWatermark,
+    ) -> Result<u64, StorageError> {
         self.head.lsn += 1;
         self.head.salted_lsn = watermark.salted(self.head.lsn);
+        // This ties the entries to the footer. It replaces the last batch's, and is never read back
+        // as an entry.
+        let data = self.head.salted_lsn.as_flattened().to_vec().into();
+        let seal = Entry { index: 1, data, ..Entry::default() };
+        batch.add_entries::<RaftEntry>(CATALOG_GROUP, &[seal])?;
         put(batch, HEAD_KEY.to_vec(), codec::encode(&self.head).into());
-        self.head.lsn
+        Ok(self.head.lsn)
     }
 
     fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {

@@ -9,11 +9,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::format::FileName;
+use super::format::{self, FileName};
 use crate::StorageError;
 
-/// An LSN behind the folder's salt. Each batch has its own in this form, which can be found without
-/// parsing the file, and which no client can imitate in a value.
+/// An LSN behind the folder's salt. A batch's entries and its footer each end with its own in this
+/// form, which can be found without parsing the file, and which no client can imitate in a value.
 pub type SaltedLsn = [[u8; 12]; 2];
 
 /// A log sequence number that the log is known to have reached. It is written after each fsync and
@@ -27,7 +27,8 @@ pub struct LsnWatermark {
 }
 
 impl LsnWatermark {
-    /// Call before recovery may cut the `newest` file that is appended to.
+    /// Call before recovery may cut the `newest` file that is appended to. This cuts off a torn
+    /// batch that recovery would take for a whole one.
     pub fn open(dir: &Path, newest: Option<&Path>) -> io::Result<LsnWatermark> {
         let file = open_notes(dir)?;
         // A note that is itself damaged proves nothing against the log.
@@ -35,12 +36,17 @@ impl LsnWatermark {
         let salt = encode_watermark(found_salt.unwrap_or_else(rand::random));
         // A power cut may have taken the latest notes. But each batch is written only once the one
         // before it is synced, so any trace of it vouches for that one.
-        let begun = newest.map_or(Ok(0), |path| highest_salted_lsn(path, salt))?;
-        let reached = noted.unwrap_or(0).max(begun.saturating_sub(1));
+        let bytes = newest.map_or(Ok(Vec::new()), fs::read)?;
+        let reached = noted.unwrap_or(0).max(highest_salted_lsn(&bytes, salt).saturating_sub(1));
         if noted != Some(reached) || found_salt.is_none() {
             file.write_all_at([encode_watermark(reached), salt].as_flattened(), 0)?;
         }
         file.sync_data()?;
+        if let Some((path, offset)) = newest.zip(first_mixed_batch(&bytes)) {
+            let torn = File::options().write(true).open(path)?;
+            torn.set_len(offset as u64)?;
+            torn.sync_data()?;
+        }
         Ok(LsnWatermark { file, reached, salt })
     }
 
@@ -64,10 +70,22 @@ impl LsnWatermark {
     }
 }
 
-fn highest_salted_lsn(path: &Path, salt: [u8; 12]) -> io::Result<u64> {
-    let bytes = fs::read(path)?;
-    let places = bytes.windows(size_of::<SaltedLsn>());
-    Ok(places.filter_map(|at| decode_watermark(at.strip_prefix(&salt)?)).max().unwrap_or(0))
+fn highest_salted_lsn(file: &[u8], salt: [u8; 12]) -> u64 {
+    let places = file.windows(size_of::<SaltedLsn>());
+    places.filter_map(|at| decode_watermark(at.strip_prefix(&salt)?)).max().unwrap_or(0)
+}
+
+/// raft-engine signs only a batch's footer with the file's number. So a torn write in a reused file
+/// can leave a new footer behind the entries of an old batch, with both checksums right.
+fn first_mixed_batch(file: &[u8]) -> Option<usize> {
+    let salt_and_lsn = |part: &[u8]| {
+        let (rest, lsn) = part.split_last_chunk::<12>()?;
+        Some((*rest.last_chunk::<12>()?, *lsn))
+    };
+    format::batches(file).find_map(|batch| {
+        let (entries, footer) = (salt_and_lsn(batch.entries)?, salt_and_lsn(batch.footer)?);
+        (entries.0 == footer.0 && entries.1 != footer.1).then_some(batch.offset)
+    })
 }
 
 /// The length that each of the latest files had when it was closed. raft-engine takes a file that

@@ -105,7 +105,7 @@ impl Writer {
     fn write_batch(&mut self) -> Result<(), StorageError> {
         self.shared.alarm.check()?;
         let (started, lsn) =
-            (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark));
+            (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
         self.shared.stopwatch.time(|| {
             let bytes = self.shared.engine.write(&mut self.batch, true)?;
             self.shared.counters.record(started.elapsed(), bytes);

@@ -193,3 +193,53 @@ fn a_file_whose_batches_are_not_signed_is_never_reused() {
     write_until(&open_with_bound(dir.path(), 4 << 20).unwrap(), || !path.exists());
     assert_eq!(std::os::unix::fs::MetadataExt::nlink(&file.metadata().unwrap()), 0);
 }
+
+/// A reused file may hold an old batch of the same size where a new one goes. A power cut can then
+/// keep the old entries and the new footer, and raft-engine's checksums of both are right.
+#[test]
+fn a_torn_write_in_a_reused_file_does_not_pass_old_entries_for_new() {
+    /// The write before it zeroes the rest of its own block, so the batch must begin a block.
+    const AT: usize = 4096;
+    /// Its footer must begin a sector.
+    const FOOTER_AT: usize = AT + 2048;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open_with_bound(dir.path(), 1 << 20).unwrap();
+    found(&disk, BUSY);
+    let (mut last, began) = (1000, Instant::now());
+    let mut append = |bytes: usize, compacts: bool| {
+        last += 1;
+        let entries = vec![Entry { index: last, data: vec![7; bytes].into(), ..Entry::default() }];
+        let compact_log_below = compacts.then_some(last);
+        save(&disk, BUSY, Save { entries, compact_log_below, ..Save::default() });
+        last
+    };
+    loop {
+        assert!(began.elapsed() < Duration::from_secs(300), "no file was reused");
+        // It fills a file, so the next batch is the first of another, and shows the overheads.
+        append(40_000, true);
+        append(1000, false);
+        let path = log_files(dir.path(), "raftlog").pop().unwrap();
+        let header = fs::read(&path).unwrap()[69..85].to_vec();
+        let number = |at: usize| u64::from_be_bytes(*header[at..].first_chunk().unwrap()) as usize;
+        let (length, footer) = (number(0) >> 8, number(8));
+        let confirmed = append(AT - 69 - length - (length - 1000), false);
+        let stamp = fs::read(dir.path().join("log/STAMP")).unwrap();
+        let before = fs::read(&path).unwrap();
+        append(FOOTER_AT - AT - (footer - 1000), false);
+        let mut torn = fs::read(&path).unwrap();
+        if before[AT..AT + 16] != torn[AT..AT + 16]
+            || torn[AT + 8..AT + 16] != 2048u64.to_be_bytes()
+        {
+            continue;
+        }
+        torn[AT..FOOTER_AT].copy_from_slice(&before[AT..FOOTER_AT]);
+        let copy = copy_folder(dir.path());
+        fs::write(copy.path().join("log").join(path.file_name().unwrap()), torn).unwrap();
+        fs::write(copy.path().join("log/STAMP"), stamp).unwrap();
+        let disk = open(copy.path());
+        let replica = disk.load(BUSY).unwrap().unwrap();
+        let (first, last) = replica.saved.log.unwrap();
+        replica.log.entries(first, last + 1, u64::MAX);
+        return assert_eq!(last, confirmed);
+    }
+}
