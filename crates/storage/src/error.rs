@@ -47,7 +47,8 @@ impl StorageError {
         let file = panic.location()?.file().rsplit_once("raft-engine")?.1;
         let says = |text| panic.payload_as_str().is_some_and(|message| message.contains(text));
         let is_damage = is_opening && file.ends_with("/memtable.rs")
-            || file.ends_with("/purge.rs") && (says("Corruption(") || says(NOT_COMPRESSED));
+            || file.ends_with("/purge.rs")
+                && ["Corruption(", "InvalidData", NOT_COMPRESSED].into_iter().any(says);
         is_damage
             .then(|| StorageError::Corrupt(format!("the write-ahead log cannot be read: {panic}")))
     }

@@ -14,7 +14,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise, posix_fallocate};
 use parking_lot::RwLock;
@@ -33,6 +33,7 @@ pub struct Files {
     newest: Vec<PathBuf>,
     /// The files that were found, until raft-engine has opened them too.
     unopened: RwLock<Vec<PathBuf>>,
+    is_recovered: AtomicBool,
     lengths: Arc<LengthWatermarks>,
     space: Arc<Space>,
     alarm: Arc<Alarm>,
@@ -62,7 +63,13 @@ impl Files {
         for path in &paths {
             space.note_length(path, path.metadata()?.len());
         }
-        Ok(Files { dir: dir.to_owned(), newest, unopened: paths.into(), lengths, space, alarm })
+        let (unopened, is_recovered) = (paths.into(), false.into());
+        Ok(Files { dir: dir.to_owned(), newest, unopened, is_recovered, lengths, space, alarm })
+    }
+
+    /// From now on raft-engine reads only batches that it knows to be there.
+    pub fn end_recovery(&self) {
+        self.is_recovered.store(true, Ordering::Release);
     }
 
     /// raft-engine ignores the files before a gap in a queue, and would leave them for ever. A
@@ -179,7 +186,7 @@ impl FileSystem for Files {
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Cursor> {
         self.check_all_were_opened()?;
-        Ok(Cursor { handle, offset: 0 })
+        Ok(Cursor { handle, offset: 0, may_meet_end: !self.is_recovered.load(Ordering::Acquire) })
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<FileWriter> {
@@ -194,7 +201,8 @@ impl FileSystem for Files {
         }
         // Each direct write would otherwise have to drop the cached pages of a reused file.
         handle.drop_cached_pages();
-        Ok(FileWriter { cursor: Cursor { handle, offset: 0 }, length, appender: None })
+        let cursor = Cursor { handle, offset: 0, may_meet_end: true };
+        Ok(FileWriter { cursor, length, appender: None })
     }
 }
 
@@ -276,6 +284,7 @@ pub fn locate(read: impl FnOnce()) -> Option<Location> {
 pub struct Cursor {
     handle: Arc<LogFile>,
     offset: u64,
+    may_meet_end: bool,
 }
 
 impl Read for Cursor {
@@ -302,6 +311,10 @@ impl Read for Cursor {
         // short block, and trust another batch's. After an error the entry is looked up again.
         if !self.handle.space.is_in_use(&self.handle.path) {
             return Err(io::ErrorKind::NotFound.into());
+        }
+        if filled < buffer.len() && !self.may_meet_end {
+            let why = format!("{} has been cut short", self.handle.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
         self.offset += filled as u64;
         Ok(filled)
@@ -330,7 +343,7 @@ pub struct FileWriter {
 
 impl Write for FileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Cursor { handle, offset } = &mut self.cursor;
+        let Cursor { handle, offset, .. } = &mut self.cursor;
         let (end, appender) = (*offset + bytes.len() as u64, self.appender.take());
         // Padding must not make the file longer: raft-engine would not know to cut it off.
         match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
@@ -371,7 +384,7 @@ impl Seek for FileWriter {
 
 impl Drop for FileWriter {
     fn drop(&mut self) {
-        let Cursor { handle, offset } = &self.cursor;
+        let Cursor { handle, offset, .. } = &self.cursor;
         handle.written_from.store(NO_WRITER, Ordering::Release);
         // raft-engine syncs a file before it lets go of it, and any failure of that has raised the
         // alarm.

@@ -103,7 +103,9 @@ impl Log {
             recovery_threads: 2,
             ..Config::default()
         };
-        let engine = Engine::open_with_file_system(config, Arc::new(files))?;
+        let files = Arc::new(files);
+        let engine = Engine::open_with_file_system(config, files.clone())?;
+        files.end_recovery();
         let catalog = Catalog::recover(&engine)?;
         watermark.check(catalog.lsn())?;
         catalog.drop_unnamed(&engine)?;

@@ -422,3 +422,16 @@ fn another_logs_store_is_damage_and_is_left_as_it_was() {
     fs::rename(&lent, &home).unwrap();
     assert_eq!(open(theirs.path()).load(1).unwrap().unwrap().saved.state.unwrap(), "founded");
 }
+
+#[test]
+fn a_log_file_that_is_cut_short_while_the_disk_is_open_is_called_damaged() {
+    let dir = written_folder();
+    let (tell, heard) = mpsc::channel();
+    let disk =
+        Disk::open(dir.path(), settings(), Arc::new(move |error| drop(tell.send(error)))).unwrap();
+    let cells = disk.load(0).unwrap().unwrap().cells;
+    let path = &files(&dir.path().join("log"), "raftlog")[1];
+    File::options().write(true).open(path).unwrap().set_len(1000).unwrap();
+    assert!(disk.read_log((0, cells), (1, BATCHES + 1), u64::MAX).is_err());
+    assert!(matches!(heard.try_recv(), Ok(StorageError::Corrupt(_))));
+}
