@@ -40,17 +40,23 @@ impl StorageError {
         }
     }
 
-    /// The damage that a panic shows, if any. raft-engine's index of entries panics at some that
-    /// gets past our checks at a start, and its rewriting of copies at a wrong checksum. Its other
-    /// panics, as when it can start no thread, say nothing about the folder.
+    /// What a panic says of the disk, if anything. raft-engine's index of entries panics at damage
+    /// that gets past our checks at a start, and its rewriting of copies at any that it reads. That
+    /// also panics if a call fails, as does its fsync of the folder. Its other panics, as when it
+    /// can start no thread, say nothing about the disk.
     pub fn of_panic(panic: &PanicHookInfo, is_opening: bool) -> Option<StorageError> {
         let file = panic.location()?.file().rsplit_once("raft-engine")?.1;
         let says = |text| panic.payload_as_str().is_some_and(|message| message.contains(text));
-        let is_damage = is_opening && file.ends_with("/memtable.rs")
-            || file.ends_with("/purge.rs")
-                && ["Corruption(", "InvalidData", NOT_COMPRESSED].into_iter().any(says);
-        is_damage
-            .then(|| StorageError::Corrupt(format!("the write-ahead log cannot be read: {panic}")))
+        let is_purging = file.ends_with("/purge.rs");
+        if is_opening && file.ends_with("/memtable.rs")
+            || is_purging && ["Corruption(", "InvalidData", NOT_COMPRESSED].into_iter().any(says)
+        {
+            return Some(StorageError::Corrupt(format!(
+                "the write-ahead log cannot be read: {panic}"
+            )));
+        }
+        let call_has_failed = (is_purging || file.ends_with("/pipe.rs")) && says("Os { code");
+        call_has_failed.then(|| StorageError::Io(format!("write-ahead log: {panic}")))
     }
 
     pub(crate) fn io(doing: &str, error: &io::Error) -> StorageError {

@@ -235,8 +235,8 @@ fn open_disk(resources: &Resources, folder: &DataFolder, fail_stop: &Arc<FailSto
     let (usual_hook, is_armed, on_panic) =
         (std::panic::take_hook(), is_opening.clone(), fail_stop.clone());
     std::panic::set_hook(Box::new(move |panic| {
-        if let Some(damage) = StorageError::of_panic(panic, is_armed.load(Ordering::Acquire)) {
-            on_panic.storage_failed(damage);
+        if let Some(error) = StorageError::of_panic(panic, is_armed.load(Ordering::Acquire)) {
+            on_panic.storage_failed(error);
         }
         usual_hook(panic)
     }));

@@ -42,6 +42,7 @@ impl Life {
                 })
             });
             machine.kill();
+            let outcome = machine.exited_with().map_or(outcome, |error| Err(error.into()));
             _ = tell.send(outcome.map(|()| expected));
         });
         let hangs = |_| Err(Wrong::Silently("it hangs".into()));

@@ -2,12 +2,14 @@
 //!
 //! When the process is to die, the image is taken, and nothing that it does later counts.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+use onetrip_storage::StorageError;
 use parking_lot::Mutex;
 
 use crate::calls::unwatched;
@@ -49,6 +51,20 @@ pub struct Plan {
 
 static MACHINES: Mutex<Vec<(PathBuf, Weak<Machine>)>> = Mutex::new(Vec::new());
 
+thread_local! {
+    /// The machine that last made one of this thread's calls fail.
+    static FAILED_BY: RefCell<Weak<Machine>> = const { RefCell::new(Weak::new()) };
+}
+
+/// For a panic that a node takes for a failure of its disk: it exits before anything unwinds. False
+/// unless a call of this thread's was made to fail.
+pub fn exit_after_fault(error: &StorageError) -> bool {
+    let Some(machine) = FAILED_BY.take().upgrade() else { return false };
+    machine.state.lock().exited_with = Some(error.clone());
+    machine.kill();
+    true
+}
+
 pub struct Machine {
     root: PathBuf,
     state: Mutex<State>,
@@ -63,6 +79,7 @@ struct State {
     plan: Option<Plan>,
     has_struck: bool,
     is_dead: bool,
+    exited_with: Option<StorageError>,
 }
 
 impl Machine {
@@ -103,6 +120,11 @@ impl Machine {
         self.state.lock().has_struck
     }
 
+    /// See [`exit_after_fault`].
+    pub fn exited_with(&self) -> Option<StorageError> {
+        self.state.lock().exited_with.clone()
+    }
+
     pub fn call_off_the_fault(&self) {
         self.state.lock().plan = None;
     }
@@ -115,10 +137,18 @@ impl Machine {
     }
 
     /// Makes the call, or returns its error.
-    pub fn call<T>(&self, call: Call, path: &Path, real: impl FnOnce() -> T) -> Result<T, i32> {
+    pub fn call<T>(
+        self: &Arc<Self>,
+        call: Call,
+        path: &Path,
+        real: impl FnOnce() -> T,
+    ) -> Result<T, i32> {
         let mut state = self.state.lock();
         match state.strike(call, path) {
-            Some(Fault::Error { errno, .. }) => return Err(errno),
+            Some(Fault::Error { errno, .. }) => {
+                FAILED_BY.set(Arc::downgrade(self));
+                return Err(errno);
+            }
             Some(Fault::Death) => state.die(&self.root),
             Some(Fault::FailedSync) => {
                 state.die(&self.root);

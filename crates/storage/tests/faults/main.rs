@@ -23,9 +23,11 @@ mod workload;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use onetrip_storage::StorageError;
+use onetrip_protocol::replica::raft::Entry;
+use onetrip_storage::{Disk, DiskSettings, StorageError};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -143,6 +145,10 @@ impl Run {
         let mut plan = self.plan(Fault::Death, &START_CALLS);
         // A second thread whose read fails would wait for ever for the process to end.
         plan.fault = Fault::Error { errno, lasts: plan.call != Call::Read && self.random.random() };
+        self.start_with(plan)
+    }
+
+    fn start_with(&mut self, plan: Plan) -> Result<(), String> {
         let machine = Machine::boot(self.image.clone(), Some(plan));
         let life = Life { fails_only_at_start: true, ..self.life(0) };
         match life.live(&machine, self.expected.clone()) {
@@ -185,7 +191,10 @@ fn run(seeds: Range<u64>, story: fn(&mut Run) -> Result<(), String>) -> Tally {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
     // Any thread's panic ends a node.
-    std::panic::set_hook(Box::new(|panic| PANICS.lock().push(panic.to_string())));
+    std::panic::set_hook(Box::new(|panic| match StorageError::of_panic(panic, false) {
+        Some(error @ StorageError::Io(_)) if machine::exit_after_fault(&error) => {}
+        _ => PANICS.lock().push(panic.to_string()),
+    }));
     let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new((Tally::new(), Vec::new())));
     let next_seed = || seeds.lock().next();
     std::thread::scope(|scope| {
@@ -316,4 +325,26 @@ fn what_a_start_found_after_a_kill_survives_a_power_cut() {
         run.work(Some(plan), STEPS)?;
         run.work(None, 0).map(|()| run.cut_power())
     });
+}
+
+/// raft-engine syncs the folder itself after it has begun a file, and panics if that fails. A start
+/// begins a file if the newest is full and it has entries to drop.
+#[test]
+fn a_failed_fsync_of_the_logs_folder_is_a_failure_of_the_disk() {
+    let tally = run(0..1, |run| {
+        run.log_bytes = 1 << 20;
+        for lasts in [false, true] {
+            let machine = Machine::boot(run.image.clone(), None);
+            let on_failure = Arc::new(|error| panic!("{error}"));
+            let disk = Disk::open(machine.root(), DiskSettings::new(8 << 20), on_failure).unwrap();
+            let entry = Entry { index: 1, data: vec![7; 100_000].into(), ..Entry::default() };
+            disk.backfill_log(disk.stage().keep(), vec![entry]).unwrap();
+            run.image = machine.kill();
+            // The first two are ours.
+            let fault = Fault::Error { errno: libc::EIO, lasts };
+            run.start_with(Plan { fault, call: Call::Sync, file: "/log/.", after: 2 })?;
+        }
+        Ok(())
+    });
+    assert_eq!(tally["Failed Sync at a start"], 2);
 }
