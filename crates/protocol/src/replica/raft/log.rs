@@ -112,14 +112,17 @@ impl Log {
             appended_bytes: 0,
         };
         let unreadable = |index| Damaged(format!("log entry {index} cannot be read"));
+        let read_term = |index| {
+            let entry = log.disk.entries(index, index + 1, 1).pop();
+            entry.map(|entry| entry.term).ok_or_else(|| unreadable(index))
+        };
+        // A log that has lost its latest writes may be long enough, and yet hold entries that were
+        // replaced. We would hand those out as committed.
+        if first <= state.index && read_term(state.index)? != state.term {
+            let why = format!("the log and the store have different entries {}", state.index);
+            return Err(Damaged(why));
+        }
         if first < state.index {
-            let read_term = |index| {
-                log.disk
-                    .entries(index, index + 1, 1)
-                    .pop()
-                    .map(|entry| entry.term)
-                    .ok_or_else(|| unreadable(index))
-            };
             log.compacted = EntryId { index: first, term: read_term(first)? };
             log.terms = Terms::search(log.compacted, stored, read_term)?;
             // We would have to read the old entries to know their size. This guess lets them go
@@ -371,6 +374,32 @@ mod tests {
 
         fn entries_if_ready(&self, _: Index, _: Index, _: u64) -> Vec<Entry> {
             unreachable!("the log begins empty")
+        }
+    }
+
+    /// The log of a deposed leader, from before its last entries were replaced.
+    struct AllOfTermOne;
+
+    impl LogReader for AllOfTermOne {
+        fn entries(&self, from: Index, until: Index, _: u64) -> Vec<Entry> {
+            (from..until).map(|index| Entry { index, term: 1, ..Entry::default() }).collect()
+        }
+
+        fn entries_if_ready(&self, from: Index, until: Index, max_bytes: u64) -> Vec<Entry> {
+            self.entries(from, until, max_bytes)
+        }
+    }
+
+    #[test]
+    fn a_log_that_has_another_entry_than_the_store_has_applied_is_damaged() {
+        for range in [(2, 6), (2, 9), (6, 9)] {
+            let opens = |term| {
+                let (mut state, settings) = (State::default(), ReplicaSettings::new(3));
+                (state.index, state.term) = (6, term);
+                let disk = Box::new(AllOfTermOne);
+                Log::open(&state, HardState::default(), Some(range), disk, &settings).is_ok()
+            };
+            assert!(opens(1) && !opens(2), "{range:?}");
         }
     }
 
