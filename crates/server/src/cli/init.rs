@@ -1,6 +1,6 @@
 //! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
 
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -294,23 +294,27 @@ impl Plan {
         ))
     }
 
-    /// Only the owner may read what is written, since most of it is secret.
+    /// Only the owner may read what is written, since most of it is secret. Each file is replaced
+    /// in one step, and the plan last, so that an `--add` that fails can be repeated.
     fn write(&self, dir: &Path, mut files: Files) -> anyhow::Result<()> {
         files.push((PLAN_FILE.into(), toml::to_string(self)?.into()));
         for (name, bytes) in files {
             let path = dir.join(name);
+            let (folder, draft) = (path.parent().unwrap_or(dir), path.with_added_extension("new"));
             let write = || {
-                DirBuilder::new()
-                    .recursive(true)
-                    .mode(0o700)
-                    .create(path.parent().unwrap_or(dir))?;
+                DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
                 let mut file = OpenOptions::new()
                     .write(true)
                     .create(true)
                     .truncate(true)
                     .mode(0o600)
-                    .open(&path)?;
-                file.write_all(&bytes).and_then(|()| file.sync_all())
+                    .open(&draft)?;
+                file.write_all(&bytes)?;
+                file.sync_all()?;
+                fs::rename(&draft, &path)?;
+                // The folder may be new too. The one above it is not always ours to open.
+                File::open(folder.join("..")).map_or(Ok(()), |above| above.sync_all())?;
+                File::open(folder)?.sync_all()
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }
@@ -330,4 +334,32 @@ pub fn hash_password() -> anyhow::Result<()> {
     ensure!(PasswordHash::is_password(password.as_bytes()), "a password may not contain a NUL");
     println!("{}", String::from(PasswordHash::of(password.as_bytes())));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn adding_a_node_replaces_the_plan_in_one_step_and_syncs_the_names() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = root.path().canonicalize().unwrap().join("cluster");
+        let (node, data_dir) = (vec!["eu=10.0.0.1".into()], "/data".into());
+        let args = Args {
+            dir: dir.clone(),
+            node,
+            add: None,
+            shards: None,
+            data_dir,
+            port: 1,
+            no_tls: true,
+        };
+        create(&args).unwrap();
+        let (old, plan) = (root.path().join("old"), fs::read(dir.join(PLAN_FILE)).unwrap());
+        fs::hard_link(dir.join(PLAN_FILE), &old).unwrap();
+
+        let synced = crate::syncs::made_by(|| add(&dir, "eu=10.0.0.2").unwrap());
+        assert!(fs::read(old).unwrap() == plan, "the only plan was overwritten");
+        assert!(synced.contains(&dir.join("eu-2")) && synced.ends_with(&[dir]), "{synced:?}");
+    }
 }
