@@ -23,3 +23,10 @@ the disk alone cannot notice more. It does not make threads or memory run out.
 D1, D4, D5, D30 and D31, whose own tests catch them. A variant in which calls fail in the middle of
 the work found nothing in 360 lives. The workload sets no holds for the change feed, and a write
 never fails halfway.
+
+**A second review.** 12,947 cases with fresh seeds passed, once
+[H452](H452-a-failed-fsync-of-the-logs-folder-aborts-the-node.md) was fixed. So did 4,380 lives that
+were mostly cut short during recovery, again and again. A real node on a small file system that ran
+out of blocks or inodes 122 times lost nothing. Of 80 running leaders whose files were damaged, none
+gave a wrong answer or a wrong copy, but five aborted: see
+[H451](H451-a-log-file-cut-while-open-aborts-the-node.md).
