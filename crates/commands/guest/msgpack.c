@@ -154,7 +154,7 @@ static void unpack_value(lua_State *L, Input *in, int depth) {
     int size = 1 << (type - INT8), spare = 64 - 8 * size;
     lua_pushnumber(L, (int64_t)(take_bits(L, in, size) << spare) >> spare);
   } else if (type == FLOAT32) {
-    lua_pushnumber(L, (union { uint32_t bits; float value; }){take_bits(L, in, 4)}.value);
+    lua_pushnumber(L, turn_nan((union { uint32_t bits; float value; }){take_bits(L, in, 4)}.value));
   } else if (type == FLOAT64) {
     lua_pushnumber(L, turn_nan((union { uint64_t bits; double value; }){take_bits(L, in, 8)}.value));
   } else if (type == FALSE || type == TRUE) {

@@ -45,5 +45,7 @@ int quick_sprintf(char *out, const char *format, ...) {
   int size = strcmp(format, LUA_NUMBER_FMT) == 0 ? format_number(out, va_arg(arguments, double), 14)
                                                  : vsprintf(out, format, arguments);
   va_end(arguments);
+  /* GNU's word for it, which `tostring(cjson.null)` shows. */
+  if (strcmp(format, "%p") == 0 && strcmp(out, "0") == 0) return stpcpy(out, "(nil)") - out;
   return size;
 }

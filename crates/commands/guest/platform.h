@@ -33,6 +33,13 @@ int quick_sprintf(char *out, const char *format, ...);
 #define strtod quick_strtod
 #define sprintf quick_sprintf
 
+#ifdef LEXER
+/* As in Redis, a long string may contain `[[`. */
+#define LUA_CORE
+#include "lua.h"
+#undef LUA_COMPAT_LSTR
+#endif
+
 #ifdef STRING_LIBRARY
 /* Its own positions stay at 32 bits, or each match would take more of the stack. See standard.c. */
 #include "lua.h"
@@ -45,9 +52,9 @@ int quick_sprintf(char *out, const char *format, ...);
 #undef luaL_optint
 #define luaL_checkint(L, at) ((int)(int64_t)luaL_checknumber(L, at))
 #define luaL_optint(L, at, otherwise) luaL_opt(L, luaL_checkint, at, otherwise)
-/* string.format converts its argument `arg` itself, so it is converted again here. */
+/* string.format checks and converts its argument `arg` within `value`, which these two cases do not evaluate. */
 #undef sprintf
 #define sprintf(out, format, value) \
-  sprintf(out, format, _Generic(value, unsigned long long: to_unsigned(lua_tonumber(L, arg)), \
-                                double: turn_nan(lua_tonumber(L, arg)), default: value))
+  sprintf(out, format, _Generic(value, unsigned long long: to_unsigned(luaL_checknumber(L, arg)), \
+                                double: turn_nan(luaL_checknumber(L, arg)), default: value))
 #endif

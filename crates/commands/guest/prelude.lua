@@ -4,11 +4,10 @@
 collectgarbage, coroutine, dofile, gcinfo, getfenv, load, loadfile, loadstring, newproxy, print, setfenv = nil
 string.dump = nil
 
--- A script may run again on another node, and there is nobody to read what it logs.
-function redis.log() end
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
 -- Effects are always what is replicated.
 function redis.replicate_commands() return true end
+redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = "7.0.15", 0x07000f
 
 -- Made here, so that setting them for a run adds nothing to the table.
 KEYS, ARGV = false, false

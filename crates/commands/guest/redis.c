@@ -49,14 +49,17 @@ static const char *only_string(lua_State *L, size_t *size) {
 }
 
 static int error_reply(lua_State *L) {
-  size_t size;
-  const char *text = only_string(L, &size);
+  const char *text = only_string(L, NULL);
   if (!text) return push_error(L, WRONG_ARGUMENTS);
-  if (*text == '-') text++, size--;
+  text += *text == '-';
   lua_createtable(L, 0, 1);
   /* The first of several words is the error's code. A single word is given one. */
-  lua_pushstring(L, memchr(text, ' ', size) ? "" : "ERR ");
-  lua_pushlstring(L, text, size);
+  const char *space = strchr(text, ' '), *rest = space ? space + 1 : text;
+  lua_pushlstring(L, space ? text : "ERR ", space ? rest - text : 4);
+  rest += strspn(rest, "\r\n");
+  size_t size = strlen(rest);
+  while (size && strchr("\r\n", rest[size - 1])) size--;
+  lua_pushlstring(L, rest, size);
   lua_concat(L, 2);
   lua_setfield(L, -2, "err");
   return 1;
@@ -83,10 +86,23 @@ static int sha1hex(lua_State *L) {
   return 1;
 }
 
+/* A script may run again on another node, and there is nobody to read what it logs. */
+static int redis_log(lua_State *L) {
+  if (lua_gettop(L) < 2)
+    push_error(L, "ERR redis.log() requires two arguments or more.");
+  else if (!lua_isnumber(L, 1))
+    push_error(L, "ERR First argument must be a number (log level).");
+  else if (!(lua_tonumber(L, 1) > -1 && lua_tonumber(L, 1) < 4))
+    push_error(L, "ERR Invalid debug level.");
+  else
+    return 0;
+  return lua_error(L);
+}
+
 void open_redis(lua_State *L) {
   static const luaL_Reg functions[] = {
       {"call", redis_call},           {"pcall", redis_pcall}, {"error_reply", error_reply},
-      {"status_reply", status_reply}, {"sha1hex", sha1hex},   {NULL, NULL},
+      {"status_reply", status_reply}, {"sha1hex", sha1hex},   {"log", redis_log}, {NULL, NULL},
   };
   luaL_register(L, "redis", functions);
 }

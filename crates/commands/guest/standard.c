@@ -54,6 +54,14 @@ static int math_log10(lua_State *L) {
   return 1;
 }
 
+/* The C library here leaves the exponent of an infinity or a NaN unset. */
+static int math_frexp(lua_State *L) {
+  int exponent = 0;
+  lua_pushnumber(L, frexp(luaL_checknumber(L, 1), &exponent));
+  lua_pushinteger(L, exponent);
+  return 2;
+}
+
 /* The string library's positions have 32 bits. Any that is greater is beyond every string's end. */
 lua_Integer check_position(lua_State *L, int at) {
   lua_Integer position = luaL_checkinteger(L, at);
@@ -68,11 +76,9 @@ lua_Integer optional_position(lua_State *L, int at, lua_Integer otherwise) {
 static int pcall(lua_State *L) {
   luaL_checkany(L, 1);
   int failed = lua_pcall(L, lua_gettop(L) - 1, LUA_MULTRET, 0);
-  size_t size;
-  const char *text = failed && lua_istable(L, -1) ? string_field(L, "err", &size) : NULL;
-  if (text) {
-    lua_pop(L, 1);
-    lua_pushlstring(L, text, size);
+  if (failed && lua_istable(L, -1)) {
+    lua_getfield(L, -1, "err");
+    lua_remove(L, lua_isstring(L, -1) ? -2 : -1);
   }
   lua_pushboolean(L, !failed);
   lua_insert(L, 1);
@@ -94,7 +100,7 @@ static int string_rep(lua_State *L) {
 
 void replace_standard_functions(lua_State *L) {
   static const luaL_Reg math[] = {
-      {"random", math_random}, {"randomseed", math_randomseed}, {"log10", math_log10}, {NULL, NULL}};
+      {"random", math_random}, {"randomseed", math_randomseed}, {"log10", math_log10}, {"frexp", math_frexp}, {0}};
   luaL_register(L, "math", math);
   luaL_register(L, "string", (luaL_Reg[]){{"rep", string_rep}, {0}});
   lua_register(L, "pcall", pcall);

@@ -84,7 +84,7 @@ static double unpack_number(const char *at, const Format *format) {
   Number number = {0};
   for (size_t rank = format->size; rank--;) number.bits = number.bits << 8 | (uint8_t)at[place(format, rank)];
   if (format->letter == 'd') return turn_nan(number.wide);
-  if (format->letter == 'f') return number.narrow;
+  if (format->letter == 'f') return turn_nan(number.narrow);
   if (isupper(format->letter) || format->size == 0) return number.bits;
   int spare = format->size < 8 ? 64 - 8 * format->size : 0;
   return (int64_t)(number.bits << spare) >> spare;

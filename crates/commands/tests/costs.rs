@@ -386,3 +386,14 @@ fn of_a_hash_too_large_to_travel_only_the_fields_that_are_read_do() {
     assert_eq!(reply, Reply::Array(vec![Reply::bulk("v".repeat(200)); 200]));
     assert!(bytes < 100_000);
 }
+
+#[test]
+fn a_script_lists_long_values_that_differ_only_in_a_serial_number() {
+    for padding in [30, 100, 1_000] {
+        let (mut shard, padding) = (Shard::default(), "x".repeat(padding));
+        for item in 0..2_000 {
+            shard.run(&format!("HSET k {item} {padding}{item:04}{padding}"));
+        }
+        assert_eq!(shard.eval("return #redis.call('HGETALL', KEYS[1])"), Reply::Int(4_000));
+    }
+}

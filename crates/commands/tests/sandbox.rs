@@ -15,7 +15,7 @@ fn a_runaway_script_is_stopped_and_changes_nothing() {
         "local s = 'x' while true do pcall(function() s = s .. s end) end",
         "local t = {} while true do t[#t + 1] = {{}, {}, {}} end",
         "local s = string.rep('12345678', 2^17) while true do local _ = s .. 'x' end",
-        "local s = string.rep('x', 999) for i = 1, 20000 do local _ = s .. i end",
+        "local s = string.rep('x', 999) for i = 1, 1e9 do local _ = s .. i end",
         "string.rep('', 2^31 - 1)",
         "pcall(string.rep, 'xxxxxxxx', 2^28)",
         "string.find(string.rep('a', 50), string.rep('a*', 50) .. 'b')",

@@ -157,3 +157,15 @@ return {string.char(2^32 + 65), (('hello'):gsub('.', 'x', 2^32 + 2)), (('hello')
 return {{cmsgpack.unpack_limit('abc', 2^31)}, {cmsgpack.unpack_limit('abc', 2^32 + 2)}, (pcall(cmsgpack.unpack_one, 'abc', 2^32))}
 return {(pcall(cjson.decode, '\f1')), (pcall(cjson.decode, '1\v')), (pcall(cjson.decode, '"a\0b"')), (pcall(cjson.decode, '1', 2)), cjson.decode('[1]\0x')}
 return {{ok = 'a\0b'}, redis.status_reply('a\0b'), {err = 'a\0b'}}
+-- What is no number is not taken for zero, whichever conversion asks for one.
+local failed = {} for letter in ('cdiouxXeEfgG'):gmatch('.') do for _, bad in ipairs({'1,200', false, {}}) do failed[#failed + 1] = pcall(string.format, '%' .. letter, bad) and letter or '-' end end return table.concat(failed)
+return {(pcall(string.format, '%f')), (pcall(string.format, '%x', nil)), string.format('%.1f %x', '2.5', '255')}
+-- The order of a table's long keys.
+local t = {} for i = 1, 40 do t[redis.sha1hex(i) .. ('x'):rep(5 * i)] = i end return cjson.encode(t)
+-- More corners.
+redis.call('DEL', KEYS[1]) redis.call('ZADD', KEYS[1], 1, 'a') return redis.call('ZCOUNT', KEYS[1], '-inf\0x', '1\0')
+return {redis.error_reply('\r\nX \r\ny\r\n').err, redis.error_reply('\nXy\n').err, redis.error_reply('a\0b c').err, redis.error_reply('X ').err, redis.error_reply('').err}
+return {select(2, pcall(redis.log)), select(2, pcall(redis.log, 'a', 'b')), select(2, pcall(redis.log, 4, 'b')), (pcall(redis.log, '1', {})), (pcall(redis.log, 3.5, 'x'))}
+return {redis.REDIS_VERSION:sub(1, 2), redis.REDIS_VERSION_NUM / 65536}
+return {tostring(cjson.null), type(select(2, pcall(error, {err = 5}))), type(select(2, pcall(error, {}))), select(2, math.frexp(1/0)), [[ [[ ]]}
+return {tostring((struct.unpack('>f', '\127\192\0\0'))), tostring(cmsgpack.unpack('\202\127\192\0\0'))}

@@ -33,9 +33,10 @@ pub enum Bounds {
     Between(Cut, Cut),
 }
 
-/// Unlike a score, a bound may be empty, start with spaces, or overflow.
+/// Unlike a score, a bound may be empty, start with spaces, or overflow, and a NUL ends it.
 fn score_cut(word: &[u8], is_upper: bool, meter: &Meter) -> Result<Cut, Reply> {
     meter.charge_ahead(cost::parsing(word.len()))?;
+    let word = word.split(|&byte| byte == 0).next().unwrap_or(word);
     let (is_inclusive, digits) =
         word.strip_prefix(b"(").map_or((true, word), |digits| (false, digits));
     let (score, _) =
