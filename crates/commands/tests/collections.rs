@@ -261,6 +261,44 @@ fn only_the_paths_that_a_request_needs_travel_between_shards() {
 }
 
 #[test]
+fn a_script_that_checks_members_one_by_one_is_not_refused_across_shards() {
+    let script = "for n = 1, 14 do if not redis.call('ZSCORE', KEYS[1], 'p' .. 13 * n) then \
+        return 'lacks' end end return 'traded'";
+    let request =
+        Command::parse(&["EVAL", script, "2", "board", "wallet"], Moment::default()).unwrap();
+    let mut small = Shard::default();
+    fill(&mut small, "board", 0..1_000);
+    for (mut shard, most_attempts) in [(small, 3), (board(), 15)] {
+        let (reply, attempts, _) = shard.submit_across(&request, |key| *key == Key::user(b"board"));
+        assert_eq!(reply, Reply::bulk("traded"));
+        assert!(attempts <= most_attempts, "{attempts}");
+    }
+}
+
+#[test]
+fn a_script_that_names_a_member_after_a_busy_counter_gets_through() {
+    let mut shard = Shard::default();
+    fill(&mut shard, "board", 0..1_000);
+    let script = "return redis.call('ZADD', KEYS[1], 1, 'order' .. redis.call('INCR', KEYS[2]))";
+    let request = Command::parse(&["EVAL", script, "2", "board", "id"], Moment::default()).unwrap();
+    let is_far = |key: &Key| *key == Key::user(b"board");
+    let (reply, ..) = shard.submit_across_while(&request, is_far, |shard| _ = shard.run("INCR id"));
+    assert_eq!(reply, Reply::Int(1));
+}
+
+#[test]
+fn a_guess_that_makes_a_transaction_too_large_is_given_up() {
+    let mut shard = Shard::default();
+    for rank in 0..2_500 {
+        shard.run(&format!("ZADD board {rank} {rank:04000}"));
+    }
+    let script = "return redis.call('ZRANGE', KEYS[1], 1200, 1200)";
+    let request = Command::parse(&["EVAL", script, "2", "board", "id"], Moment::default()).unwrap();
+    let (reply, ..) = shard.submit_across(&request, |key| *key == Key::user(b"board"));
+    assert_eq!(array(reply), [Reply::bulk(format!("{:04000}", 1200))]);
+}
+
+#[test]
 fn a_players_neighbours_are_found_across_shards_though_ranks_keep_moving() {
     let mut shard = board();
     let script = "local rank = redis.call('ZRANK', KEYS[1], 'p7') return redis.call('ZRANGE', \

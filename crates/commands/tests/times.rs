@@ -29,7 +29,7 @@ fn large_key(note: &str) -> (Shard, Command) {
     for time in 0..3_000 {
         match note == NOTES[0] {
             true => shard.run(&format!("HSET k {time} {}", "x".repeat(2_000))),
-            false => shard.run(&format!("ZADD k {time} at{time}")),
+            false => shard.run(&format!("ZADD k {time} at{time}{}", "x".repeat(700))),
         };
     }
     let script = format!("{ASK} {note} return time");

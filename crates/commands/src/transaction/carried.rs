@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::missed::{Foresight, Missed};
-use super::rehearsal::{Calls, Rehearsal, Rehearser};
+use super::rehearsal::{Calls, Rehearsal, Rehearser, Room};
 use crate::date::Date;
 use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
@@ -148,7 +148,7 @@ impl Wanted {
         extent(self) != before
     }
 
-    /// Leaves out the fields and the whole hashes that travel only as a guess. Says whether there
+    /// Leaves out the fields and the whole keys that travel only as a guess. Says whether there
     /// may have been any.
     pub fn narrow(&mut self) -> bool {
         let is_less = self.missed.narrow();
@@ -194,6 +194,10 @@ fn ignores_values(verb: Verb) -> bool {
             | PTtl
             | Expire
             | PExpire
+            | ExpireAt
+            | PExpireAt
+            | ExpireTime
+            | PExpireTime
             | Persist
     )
 }
@@ -303,16 +307,18 @@ impl Carried {
             fields.insert(Bytes::from_static(STRING_FIELD), slot.string(meter)?);
         }
         let unasked_bytes = UNASKED_BYTES.saturating_sub(read_bytes).min(SMALL_HASH_BYTES);
+        let missed_bytes = wanted.missed.room_bytes(slot.key).saturating_sub(read_bytes);
         if let Value::Collection(summary) = header.value {
-            let (fields, whole) =
-                rehearser.read(slot, summary, &wanted.fields, unasked_bytes, meter)?;
+            let named = wanted.fields.iter().chain(wanted.missed.names(slot.key));
+            let room = Room { unasked_bytes, missed_bytes };
+            let (fields, whole) = rehearser.read(slot, summary, named, room, meter)?;
             return carry(header, fields, whole);
         }
         if header.value.is_hash() {
             let mut room = if wanted.whole.contains(slot.key) {
                 limits::TRANSACTION_BYTES.saturating_sub(read_bytes)
             } else {
-                wanted.missed.room_bytes(slot.key).saturating_sub(read_bytes).max(unasked_bytes)
+                missed_bytes.max(unasked_bytes)
             };
             slot.visit_fields(layout::Reading::NamesAndValues, meter, |field, value| {
                 let left = room.checked_sub(field_size(field, value));
@@ -429,11 +435,12 @@ impl<'a> StandIn<'a> {
         let mut fields = self.missed_fields.take();
         if self.missed_whole.take() {
             missing.get_or_insert_default().whole.insert(self.carried.key.clone());
-        } else if !fields.is_empty() && self.calls.is_some() {
+        } else if !fields.is_empty() {
             // A collection's calls say what it needs. One name is enough to show that the next
             // attempt asks for more.
-            missing.get_or_insert_default().fields.extend(fields.pop_first());
-        } else if !fields.is_empty() {
+            if self.calls.is_some() {
+                fields = fields.pop_first().into_iter().collect();
+            }
             missing.get_or_insert_default().missed.note(&self.carried.key, fields);
         }
     }

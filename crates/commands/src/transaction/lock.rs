@@ -48,8 +48,7 @@ impl Run<'_> {
         if is_too_long(id, self.keys) {
             return Ok(StepReply::TooLarge);
         }
-        let (meter, mut rehearser) =
-            (Meter::default(), Rehearser::new(&wanted.rehearsals, self.cells, lua));
+        let (meter, mut rehearser) = (Meter::default(), Rehearser::new(wanted, self.cells, lua));
         let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
         for key in self.keys {
             let mut slot = Slot::load(key, self.cells);

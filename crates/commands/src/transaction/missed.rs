@@ -1,4 +1,5 @@
-//! The fields that a request has found missing in hashes which travelled in part.
+//! The fields that a request has found missing in hashes which travelled in part. Sets and sorted
+//! sets are noted here too, and get the same room and the same number of tries.
 //!
 //! A missing field reads as absent, so a script that checks its fields one by one may stop at the
 //! first, and each try learns one name. Therefore each try also gives such hashes more room to
@@ -24,9 +25,8 @@ const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
 /// After this many tries no hash is read in the hope that it fits.
 const ROOMY_TRIES: u8 = 8;
-/// How often a request may go back for new fields of hashes or because it asks the time, and how
-/// often for anything else. A busy collection lacks something new each time, though the request
-/// gets no further.
+/// How often a request may go back for new fields or because it asks the time, and how often for
+/// anything else.
 const MAX_TRIES_FOR_NAMES: u16 = 1_000;
 const MAX_OTHER_TRIES: u16 = 8;
 /// A try foresees three times as many names as have travelled, but at least the first number, and

@@ -16,7 +16,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::carried::{FIELD_OVERHEAD, field_size};
+use super::carried::{FIELD_OVERHEAD, Wanted, field_size};
 use crate::date::Date;
 use crate::keyspace::collection::{Collection, Summary};
 use crate::keyspace::{Fields, Slot, layout};
@@ -33,6 +33,8 @@ use crate::{Cells, Key, Moment, Reply, bounded, limits};
 pub const LISTED_UNASKED: usize = 1_000;
 /// How far a rank may move between two attempts. The members within it take about 40 kB.
 const RANK_MARGIN: usize = 1_000;
+/// Marks the call that lists those members.
+const MARGIN_SEED: u64 = u64::MAX;
 /// Hardly any member takes less room on its way, with its share of the trees.
 const LEAST_MEMBER_BYTES: usize = FIELD_OVERHEAD + 16;
 
@@ -75,7 +77,7 @@ impl Calls {
         if !ranks.is_empty() && !self.has_margin.replace(true) {
             let [first, last] = [ranks.start.saturating_sub(RANK_MARGIN), ranks.end + RANK_MARGIN]
                 .map(|rank| rank.to_string());
-            self.note(Verb::ZRange, &[first.as_bytes(), last.as_bytes()], 0);
+            self.note(Verb::ZRange, &[first.as_bytes(), last.as_bytes()], MARGIN_SEED);
         }
     }
 
@@ -130,7 +132,13 @@ impl Rehearsal {
     }
 
     /// `None` if the calls are malformed. Their errors do not matter, unless they halt the meter.
-    fn run(&self, slot: &mut Slot, meter: &Meter, lua: &mut Interpreter) -> Option<()> {
+    fn run(
+        &self,
+        slot: &mut Slot,
+        is_narrow: bool,
+        meter: &Meter,
+        lua: &mut Interpreter,
+    ) -> Option<()> {
         let (name, mut reader) = (slot.key.user_name()?, Reader(&self.calls));
         while !reader.0.is_empty() && meter.running().is_ok() {
             let moment = Moment { now_ms: 0, seed: reader.number()? };
@@ -143,6 +151,9 @@ impl Rehearsal {
                 .chain((0..count).map(|_| reader.bytes()))
                 .collect::<Option<_>>()?;
             spec.accepts(args.len()).then_some(())?;
+            if is_narrow && moment.seed == MARGIN_SEED {
+                continue;
+            }
             let before = meter.steps();
             _ = Scope::new(std::slice::from_mut(slot), meter, moment, &Date::new(0, None))
                 .run(spec, &args);
@@ -185,38 +196,49 @@ impl Cells for Recorder<'_> {
     }
 }
 
+/// How large a collection may be to travel whole.
+pub struct Room {
+    /// If nothing is known of the calls.
+    pub unasked_bytes: usize,
+    /// Otherwise. It grows with each try that lacked something.
+    pub missed_bytes: usize,
+}
+
 /// What one step reads of its shard's collections.
 pub struct Rehearser<'r> {
     cells: &'r dyn Cells,
     by_key: BTreeMap<&'r Key, Vec<&'r Rehearsal>>,
+    /// The margins have made the request too large.
+    is_narrow: bool,
     lua: &'r mut Interpreter,
 }
 
 impl<'r> Rehearser<'r> {
     pub fn new(
-        rehearsals: &'r [Rehearsal],
+        wanted: &'r Wanted,
         cells: &'r dyn Cells,
         lua: &'r mut Interpreter,
     ) -> Rehearser<'r> {
         let mut by_key: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        rehearsals
+        wanted
+            .rehearsals
             .iter()
             .for_each(|rehearsal| by_key.entry(&rehearsal.key).or_default().push(rehearsal));
-        Rehearser { cells, by_key, lua }
+        Rehearser { cells, by_key, is_narrow: wanted.missed.is_narrow(), lua }
     }
 
-    /// The fields of the slot's collection that are to travel, and whether there are no others. If
-    /// nothing is known of the calls, the whole collection travels, provided that it takes no more
-    /// than `unasked_bytes`.
-    pub fn read(
+    /// The fields of the slot's collection that are to travel, and whether there are no others.
+    pub fn read<'n>(
         &mut self,
         slot: &Slot,
         summary: Summary,
-        named: &BTreeSet<Bytes>,
-        unasked_bytes: usize,
+        named: impl Iterator<Item = &'n Bytes>,
+        room: Room,
         meter: &Meter,
     ) -> Result<(Fields, bool), Reply> {
         let rehearsals = self.by_key.remove(slot.key).unwrap_or_default();
+        let unasked_bytes = if rehearsals.is_empty() { room.unasked_bytes } else { 0 };
+        let whole_bytes = room.missed_bytes.max(unasked_bytes);
         let prefix =
             layout::field_cell(&layout::header_cell(slot.key), slot.header.generation, b"");
         let recorder = |room| Recorder {
@@ -225,8 +247,8 @@ impl<'r> Rehearser<'r> {
             fields: RefCell::default(),
             room: Cell::new(Some(room)),
         };
-        if rehearsals.is_empty() && summary.members <= unasked_bytes / LEAST_MEMBER_BYTES {
-            let recorder = recorder(unasked_bytes);
+        if summary.members <= whole_bytes / LEAST_MEMBER_BYTES {
+            let recorder = recorder(whole_bytes);
             Collection::open(&Slot::load(slot.key, &recorder), summary.kind, meter)?.read_all()?;
             if recorder.room.get().is_some() {
                 return Ok((recorder.fields.take(), true));
@@ -237,7 +259,7 @@ impl<'r> Rehearser<'r> {
         let mut scratch = Slot::load(slot.key, &recorder);
         rehearsals
             .into_iter()
-            .for_each(|rehearsal| _ = rehearsal.run(&mut scratch, meter, self.lua));
+            .for_each(|rehearsal| _ = rehearsal.run(&mut scratch, self.is_narrow, meter, self.lua));
         for field in named {
             let bytes = recorder.get(&[&prefix[..], field].concat()).map_or(0, |value| value.len());
             meter.charge_store(cost::LOOKUP + cost::reading(prefix.len() + field.len() + bytes))?;

@@ -87,7 +87,7 @@ impl Run<'_> {
     pub(super) fn peek(&self, wanted: &Wanted, lua: &mut Interpreter) -> Result<StepReply, Stop> {
         let (mut seen, mut bytes, meter) = (Seen::default(), 0, Meter::default());
         seen.date_ms = self.date.now_ms;
-        let mut rehearser = Rehearser::new(&wanted.rehearsals, self.cells, lua);
+        let mut rehearser = Rehearser::new(wanted, self.cells, lua);
         for key in self.keys {
             if is_record(key) {
                 let (slot, record) = self.record(key)?;

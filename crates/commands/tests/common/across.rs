@@ -58,8 +58,10 @@ impl Shard {
                     spare_busy: false,
                     stamp_ms: None,
                 };
-                let StepReply::Granted(carried) = self.step(lock, &far) else {
-                    panic!("the lock was refused")
+                let carried = match self.step(lock, &far) {
+                    StepReply::Granted(carried) => carried,
+                    StepReply::TooLarge if wanted.narrow() => continue,
+                    _ => panic!("the lock was refused"),
                 };
                 let (bytes, record) =
                     (carried.iter().map(|value| value.size()).sum(), [id.key().clone()]);
