@@ -3,11 +3,13 @@
 //! The first two stages may find that the write has to wait and start again, so none of its effects
 //! is logged there. The last three cannot fail.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Step};
-use onetrip_commands::{Key, deletes_a_key, token};
+use onetrip_commands::{Key, deletes_a_key, tag_of_cell, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
@@ -245,6 +247,17 @@ impl Pipeline<'_, '_> {
             return false;
         }
         let effects = &mut executed.output.effects;
+        if executed.tags.homes().any(|home| home.is_none()) {
+            // A tag that is only named gets a home too, which no deletion would ever take away.
+            let cells =
+                effects.iter().map(|(cell, _)| cell).filter(|it| !token::is_about_a_token(it));
+            let written: BTreeSet<_> = cells.filter_map(|cell| tag_of_cell(cell)).collect();
+            for key in executed.keys {
+                if executed.tags.is_homeless(key.tag()) && !written.contains(key.tag()) {
+                    self.shard.note_deletion(self.core, self.cx.now, std::slice::from_ref(key));
+                }
+            }
+        }
         let is_away = executed.tags.homes().any(|home| home != Some(request.region));
         let written = Written {
             from: request.region,

@@ -115,6 +115,11 @@ impl<'a> Tags<'a> {
         self.0.iter().map(|(_, residence)| residence.map(|residence| residence.home))
     }
 
+    /// Whether `tag` is one of them, and has no home.
+    pub fn is_homeless(&self, tag: &[u8]) -> bool {
+        self.0.binary_search_by_key(&tag, |&(tag, _)| tag).is_ok_and(|at| self.0[at].1.is_none())
+    }
+
     /// Every tag's quorum at once.
     pub fn quorum(&self, state: &State) -> Quorum {
         self.homes().fold(HomeSet::default(), HomeSet::with).quorum(state)
