@@ -61,6 +61,12 @@ impl<'a> Date<'a> {
         at_ms <= sent_ms || has_come_since
     }
 
+    /// Notes that the outcome has gone by the date.
+    pub fn go_by(&self) -> u64 {
+        self.has_mattered.set(true);
+        self.now_ms
+    }
+
     /// The least that TIME may answer on these keys. Each comes with what its own shard has told,
     /// if that is another, or else with zero.
     pub fn floor_ms<'k>(&self, keys: impl IntoIterator<Item = (&'k Key, u64)>) -> u64 {

@@ -62,3 +62,22 @@ fn a_request_that_goes_by_the_date_is_not_replayed() {
         |at_ms| shard.executor.replay(&request, Version::default(), at_ms, &shard.cells);
     assert!(replay(1_049).is_some() && replay(1_050).is_none());
 }
+
+#[test]
+fn the_time_that_a_key_has_left_counts_from_the_date_by_which_keys_expire() {
+    for (lines, last, went_by_date) in [
+        (&["PTTL late"][..], 30, true),
+        (&["TTL late"], 0, false),
+        (&["SET own 1 PX 500", "PTTL own"], 500, false),
+        (&["SET own 1 PX 500", "PTTL late"], 30, true),
+        (&["PTTL late", "PEXPIRE late 30", "PEXPIRETIME late"], 1_080, true),
+    ] {
+        let mut shard = shard_at(1_050);
+        let reply = shard.submit(&block(lines));
+        assert!(
+            matches!(&reply, Reply::Array(it) if it.last() == Some(&Reply::Int(last))),
+            "{reply:?}"
+        );
+        assert_eq!(shard.executor.went_by_date(), went_by_date, "{lines:?}");
+    }
+}

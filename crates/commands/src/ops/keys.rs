@@ -21,7 +21,7 @@ pub fn type_name(call: Call) -> Answer {
     Ok(Reply::Status(call.slot.header.value.type_name().into()))
 }
 
-fn clock_of(verb: Verb) -> Clock {
+pub(super) fn clock_of(verb: Verb) -> Clock {
     match verb {
         Verb::Expire | Verb::Ttl => Clock::EX,
         Verb::PExpire | Verb::PTtl => Clock::PX,
@@ -64,11 +64,7 @@ pub fn ttl(call: Call) -> Answer {
     Ok(Reply::Int(match call.slot.expire_at_ms() {
         None if call.slot.exists() => -1,
         None => -2,
-        Some(at_ms) => {
-            let left_ms = at_ms.saturating_sub(clock.origin_ms(call.now_ms) as u64);
-            let unit_ms = clock.unit_ms as u64;
-            (left_ms.saturating_add(unit_ms / 2) / unit_ms) as i64
-        }
+        Some(at_ms) => clock.tell(at_ms, call.now_ms),
     }))
 }
 

@@ -15,6 +15,8 @@ pub mod scanning;
 mod strings;
 
 pub use self::collections::algebra::destinations;
+use std::collections::BTreeSet;
+
 use self::collections::{algebra, sets, sorted};
 use crate::date::Date;
 use crate::keyspace::Slot;
@@ -38,6 +40,8 @@ pub struct Scope<'s, 'a> {
     pub fixed_time_ms: Option<u64>,
     /// What TIME has answered. It stands still from then on.
     pub told_ms: Option<u64>,
+    /// The slots whose deadlines the request has changed.
+    redated: BTreeSet<usize>,
 }
 
 /// A command and its first key.
@@ -62,7 +66,19 @@ impl<'s, 'a> Scope<'s, 'a> {
         date: &'s Date<'s>,
     ) -> Scope<'s, 'a> {
         let (is_one_command, fixed_time_ms, told_ms) = (false, None, None);
-        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, told_ms }
+        let redated = BTreeSet::new();
+        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, told_ms, redated }
+    }
+
+    /// Keys expire by the date, so the time that one has left counts from that too, unless the
+    /// request has given it that time itself. So do later spans, which may be made of the answer.
+    fn catch_up_for_ttl(&mut self, index: usize, clock: Clock) {
+        if let Some(at_ms) = self.slots[index].expire_at_ms()
+            && !self.redated.contains(&index)
+            && clock.tell(at_ms, self.date.now_ms) < clock.tell(at_ms, self.moment.now_ms)
+        {
+            self.moment.now_ms = self.date.go_by();
+        }
     }
 
     fn tell_time_ms(&mut self) -> u64 {
@@ -176,12 +192,21 @@ impl<'s, 'a> Scope<'s, 'a> {
             | ZRevRangeByLex => collections::ranges::list,
             ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => collections::ranges::remove,
         };
+        let index = self.index_of(args[0])?;
+        if matches!(spec.verb, Ttl | PTtl) {
+            self.catch_up_for_ttl(index, keys::clock_of(spec.verb));
+        }
         let (meter, Moment { now_ms, seed }) = (self.meter, self.moment);
         if spec.draws() {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
-        let (date, slot) = ((!self.is_one_command).then_some(self.date), self.slot(args[0])?);
-        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, seed })
+        let (date, slot) = ((!self.is_one_command).then_some(self.date), &mut self.slots[index]);
+        let deadline_ms = slot.expire_at_ms();
+        let answer = run(Call { spec, slot, args: &args[1..], meter, now_ms, date, seed });
+        if !self.is_one_command && self.slots[index].expire_at_ms() != deadline_ms {
+            self.redated.insert(index);
+        }
+        answer
     }
 }
 
@@ -207,6 +232,13 @@ impl Clock {
 
     fn origin_ms(self, now_ms: u64) -> i64 {
         if self.since_epoch { 0 } else { now_ms as i64 }
+    }
+
+    /// A deadline as this clock writes it, to the nearest unit.
+    fn tell(self, at_ms: u64, now_ms: u64) -> i64 {
+        let (left_ms, unit_ms) =
+            (at_ms.saturating_sub(self.origin_ms(now_ms) as u64), self.unit_ms as u64);
+        (left_ms.saturating_add(unit_ms / 2) / unit_ms) as i64
     }
 }
 
