@@ -80,6 +80,13 @@ impl Calendar {
         }
     }
 
+    /// The cluster's date as a peer is to be told it. The own wall clock may have crept ahead of
+    /// that or behind it, which must not be passed on.
+    pub fn for_peer_ms(self, clocks: Now) -> Option<u64> {
+        let date_ms = self.date_ms(clocks)?;
+        Some(if broken(Break::PeersDateBearsOutClock) { date_ms } else { self.guess_ms(clocks) })
+    }
+
     /// The time as a replica is to see it.
     pub fn for_replica(self, clocks: Now) -> Now {
         Now { wall_ms: self.date_ms(clocks).unwrap_or(0), ..clocks }
@@ -105,6 +112,18 @@ impl Calendar {
         if span.admits(own_ms) {
             self.date_ms = own_ms;
         } else if !(span.low_ms..=span.high_ms).contains(&self.date_ms) {
+            self.date_ms = span.low_ms.midpoint(span.high_ms);
+        }
+        self.own_ms = own_ms;
+    }
+
+    /// Takes the date from one peer. That cannot bear out the own wall clock, since the peer may
+    /// have its date from us. Two wrong clocks would then lead each other ever further astray.
+    pub fn take_from_peer(&mut self, own_ms: OffsetMs, span: Span) {
+        if broken(Break::PeersDateBearsOutClock) {
+            return self.confirm(own_ms, span);
+        }
+        if !span.admits(self.date_ms) {
             self.date_ms = span.low_ms.midpoint(span.high_ms);
         }
         self.own_ms = own_ms;

@@ -184,6 +184,8 @@ breaks! {
     OwnDateIsTrusted,
     /// A minority that restarts alone takes its own date, though the operator's differs.
     MinorityDateIsTrusted,
+    /// A node goes by its own wall clock if one peer's date is near that.
+    PeersDateBearsOutClock,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

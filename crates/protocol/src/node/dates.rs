@@ -67,7 +67,8 @@ impl Dates {
     /// What a heartbeat that is sent now should say.
     pub fn show(&self, now_us: u64) -> Option<Dated> {
         let wall_ms = (now_us / 1000).saturating_add_signed(self.own_ms?);
-        Some(Dated { wall_ms, date_ms: self.calendar.date_ms(Now { mono_us: now_us, wall_ms }) })
+        let date_ms = self.calendar.for_peer_ms(Now { mono_us: now_us, wall_ms });
+        Some(Dated { wall_ms, date_ms })
     }
 
     /// A peer has answered our heartbeat of `sent_us`, after holding it for `held_us`.
@@ -148,11 +149,12 @@ impl Dates {
             self.calendar = Calendar::UNSET;
         }
         let mut of_peers = self.heard.values().filter_map(|heard| heard.date);
-        let mut span = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms));
-        if self.is_lost(clocks.mono_us) && regions.len() >= majority(map.regions.len()) {
-            span = span.or_else(|| self.last_resort(&walls, missed));
-        }
-        if let Some(span) = span {
+        if let Some(span) = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms)) {
+            self.calendar.take_from_peer(own_ms, span);
+        } else if self.is_lost(clocks.mono_us)
+            && regions.len() >= majority(map.regions.len())
+            && let Some(span) = self.last_resort(&walls, missed)
+        {
             self.calendar.confirm(own_ms, span);
         }
     }

@@ -311,3 +311,20 @@ fn a_few_nodes_that_share_their_shards_take_their_own_date_once_the_operator_say
         assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
     });
 }
+
+#[test]
+fn wrong_clocks_that_run_away_together_do_not_take_the_date_along() {
+    for step_ms in [-40, 10, 40, 150] {
+        in_cluster(Setup::calm(5), |world| {
+            call(world, 2, "SET pass 1 EX 70");
+            (3..5).for_each(|node| world.crash(node));
+            wait(world, 5_000);
+            for step in 1..=600 {
+                (0..2).for_each(|node| world.set_wall_error(Host::Node(node), step * step_ms));
+                wait(world, 100);
+            }
+            assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"), "{step_ms}");
+            assert_keys_keep_their_times(world, 2);
+        });
+    }
+}
