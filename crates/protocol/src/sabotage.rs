@@ -186,6 +186,8 @@ breaks! {
     MinorityDateIsTrusted,
     /// A node goes by its own wall clock if one peer's date is near that.
     PeersDateBearsOutClock,
+    /// A clock that has just stepped counts beside what the others said before that.
+    ClocksOfTwoMomentsAgree,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

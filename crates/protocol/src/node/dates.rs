@@ -4,6 +4,9 @@
 //! Each majority has a right clock in it, so the right date lies between the two, whatever a
 //! minority says. If they are close, that is the date. If they are not, because some nodes are
 //! silent and others wrong, this node keeps the date that it had, or takes it from a peer that has.
+//!
+//! That holds only for what the clocks said at one moment. One that has just gone wrong and one
+//! that has just been put right must not make a majority together.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +19,8 @@ use crate::sabotage::{Break, broken};
 
 /// For how long a peer's clock is taken to be as it was heard. One heartbeat may be lost.
 const FRESH_US: u64 = 1_250_000;
+/// A heartbeat shows no reading of the own clocks that is older than this.
+const SHOWN_FOR_US: u64 = 100_000;
 /// A node that has known no date for this long will not hear it with the next heartbeats either.
 const PATIENCE_US: u64 = 2_500_000;
 /// How far the operator's date may be from the clocks that it bears out, its time on the way
@@ -33,6 +38,10 @@ pub(super) struct Dated {
 
 struct Heard {
     at_us: u64,
+    /// The peer read its clock after this.
+    read_after_us: u64,
+    /// Its clock has been heard to say the same since then.
+    steady_since_us: u64,
     wall: Span,
     date: Option<Span>,
 }
@@ -45,6 +54,8 @@ pub(super) struct Dates {
     pub operator_ms: Option<OffsetMs>,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
+    /// When the host last did so.
+    read_at_us: u64,
     /// What was asked before this was asked before a step, and perhaps before a long suspension.
     stepped_at_us: u64,
     heard: BTreeMap<NodeId, Heard>,
@@ -58,6 +69,7 @@ impl Dates {
             expected: Vec::new(),
             operator_ms: None,
             own_ms: None,
+            read_at_us: 0,
             stepped_at_us: 0,
             heard: BTreeMap::new(),
             unknown_since_us: None,
@@ -66,7 +78,8 @@ impl Dates {
 
     /// What a heartbeat that is sent now should say.
     pub fn show(&self, now_us: u64) -> Option<Dated> {
-        let wall_ms = (now_us / 1000).saturating_add_signed(self.own_ms?);
+        let own_ms = self.own_ms.filter(|_| now_us <= self.read_at_us + SHOWN_FOR_US)?;
+        let wall_ms = (now_us / 1000).saturating_add_signed(own_ms);
         let date_ms = self.calendar.for_peer_ms(Now { mono_us: now_us, wall_ms });
         Some(Dated { wall_ms, date_ms })
     }
@@ -79,7 +92,16 @@ impl Dates {
             && sent_us >= self.stepped_at_us
             && held_us < FRESH_US
         {
-            self.heard.insert(from, Heard { at_us, wall, date: dated.date_ms.and_then(span) });
+            let is_same = |it: &&Heard| it.wall.admits(wall.low_ms) || wall.admits(it.wall.low_ms);
+            let earlier = self.heard.get(&from).filter(is_same);
+            let heard = Heard {
+                at_us,
+                read_after_us: at_us.saturating_sub(round_trip_us + SHOWN_FOR_US),
+                steady_since_us: earlier.map_or(at_us, |it| it.steady_since_us),
+                wall,
+                date: dated.date_ms.and_then(span),
+            };
+            self.heard.insert(from, heard);
         }
     }
 
@@ -99,6 +121,7 @@ impl Dates {
     ) -> bool {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let has_stepped = self.own_ms.replace(own_ms).is_some_and(|it| !is_near(it, own_ms));
+        self.read_at_us = clocks.mono_us;
         if has_stepped {
             self.stepped_at_us = clocks.mono_us;
         }
@@ -125,10 +148,12 @@ impl Dates {
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes, mut missed) = (Vec::new(), Regions::NONE, 0, 0);
+        let mut of_one_moment = Vec::new();
         for node in map.present() {
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls.push(wall);
+                of_one_moment.extend((!self.is_newer_than_others(node.id)).then_some(wall));
                 regions = regions.with(node.region);
             } else {
                 // A dead node that has been replaced stays in the map until the shards have let it
@@ -137,7 +162,7 @@ impl Dates {
             }
             nodes += 1;
         }
-        let bounds = shared_by(majority(nodes), &walls);
+        let bounds = shared_by(majority(nodes), &of_one_moment);
         if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
             return self.calendar.confirm(own_ms, bounds);
         }
@@ -157,6 +182,15 @@ impl Dates {
         {
             self.calendar.confirm(own_ms, span);
         }
+    }
+
+    /// Whether the peer's clock may have stepped since some other's was read. A node that has yet
+    /// to learn a date does not ask, or every start would take another round of heartbeats.
+    fn is_newer_than_others(&self, peer: NodeId) -> bool {
+        let Some(Heard { steady_since_us, .. }) = self.heard.get(&peer) else { return false };
+        self.calendar != Calendar::UNSET
+            && self.heard.iter().any(|(&id, it)| id != peer && it.read_after_us < *steady_since_us)
+            && !broken(Break::ClocksOfTwoMomentsAgree)
     }
 
     /// The date by fewer clocks than a majority's. `missed` more should have been heard.

@@ -328,3 +328,25 @@ fn wrong_clocks_that_run_away_together_do_not_take_the_date_along() {
         });
     }
 }
+
+#[test]
+fn clocks_that_are_wrong_in_turn_make_no_majority() {
+    for regions in [3, 5] {
+        in_cluster(Setup::calm(regions), |world| {
+            call(world, 2, "SET pass 1 EX 2592000");
+            let (leader, _) = world.leader(0).unwrap();
+            let others = Vec::from_iter((0..regions as NodeId).filter(|&node| node != leader));
+            let (mut wrong, mut right) = others.split_at(others.len() / 2);
+            for turn in 0..20 {
+                (wrong, right) = (right, wrong);
+                right.iter().for_each(|&node| world.set_wall_error(Host::Node(node), 0));
+                wrong.iter().for_each(|&node| world.set_wall_error(Host::Node(node), 40 * DAY_MS));
+                for _ in 0..100 + 7 * turn {
+                    send(world, leader.into(), 1, "GET pass");
+                    wait(world, 10);
+                }
+            }
+            assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
+        });
+    }
+}

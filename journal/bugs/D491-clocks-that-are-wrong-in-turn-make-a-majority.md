@@ -1,0 +1,25 @@
+# D491: clocks that were wrong in turn made a majority
+
+**How it showed.** On real processes, a minority's clocks were set a month ahead. Every second or
+two they were put right, and another minority's were set ahead. Of 40 keys with a day to live, 19
+were gone after 17 turns in three regions, and 31 in five.
+
+**Cause.** Since [D9](D9-leader-with-a-fast-date-deletes-keys.md), a node goes by each
+peer's latest heartbeat. If it heard that one clock had gone wrong before it heard that another was
+right again, it had a majority of wrong readings for a moment. They did not even have to agree, since
+the middle one counts. Its leaders then expired every key that a request or a sweep met.
+
+**Fix.** A peer's reading that differs from its last, or that follows a silence, counts only once
+all the other clocks have been read since (`node/dates.rs`). Meanwhile the node keeps its date, or
+takes a peer's. A heartbeat shows no reading that is over 100 ms old, so the receiver knows how old
+one can be.
+
+A node that has had no date since it started takes the first majority that it hears, or every start
+would need another round of heartbeats. It can be misled only if the wrong clocks change places
+between its first answers, and none of those has the date.
+
+**Test.** `clocks_that_are_wrong_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates.rs`, and
+the scenario `clocks_that_are_wrong_in_turn_expire_nothing` with the break `ClocksOfTwoMomentsAgree`.
+
+**Cost.** When most clocks really step, the date follows one or two heartbeats later than it did. If
+all step at once, requests are held for that much longer. Heartbeats keep their form.
