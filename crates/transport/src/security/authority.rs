@@ -41,6 +41,8 @@ impl Authority {
         let names: Vec<String> =
             hosts.iter().chain([&NodeTls::NODE_NAME]).map(|&name| name.into()).collect();
         let mut parameters = CertificateParams::new(names)?;
+        // A machine whose clock has lost its battery starts here.
+        parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
         parameters.distinguished_name.push(DnType::CommonName, node);
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -62,4 +64,33 @@ impl Authority {
 /// The library's default is P-384, whose handshakes take milliseconds of an IO thread.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use rustls::RootCertStore;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+    use crate::security::tls::provider;
+
+    #[test]
+    fn a_certificate_is_good_on_a_machine_whose_clock_was_reset() {
+        let der = |it: Certificate| CertificateDer::from_pem_slice(it.pem.as_bytes()).unwrap();
+        let (authority, mut roots) = (Authority::generate().unwrap(), RootCertStore::empty());
+        roots.add(der(authority.certificate().unwrap())).unwrap();
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider());
+        let (node, reset) = (der(authority.issue("a-1", &[]).unwrap()), Duration::ZERO);
+        let verified = verifier.build().unwrap().verify_client_cert(
+            &node,
+            &[],
+            UnixTime::since_unix_epoch(reset),
+        );
+        verified.unwrap();
+    }
 }

@@ -99,7 +99,7 @@ impl NodeTls {
     deprecated,
     reason = "ring lacks post-quantum key exchange, but builds with no system package"
 )]
-fn provider() -> Arc<CryptoProvider> {
+pub(super) fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
