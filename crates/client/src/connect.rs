@@ -13,11 +13,14 @@ use onetrip_transport::{
 };
 
 use crate::shards::Network;
-use crate::{Client, ClientSettings, ConnectError};
+use crate::{Client, ClientSettings, Clock, ConnectError};
 
 /// How long a seed may take to send the map, or to find its cluster if it is still looking.
 const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const STARTING_POLL: Duration = Duration::from_millis(100);
+/// A client that has not learnt the date by then is handed over all the same, and goes on asking.
+const DATE_TIMEOUT: Duration = Duration::from_secs(2);
+const DATE_POLL: Duration = Duration::from_millis(5);
 
 /// How to reach a cluster.
 #[derive(Clone, Debug, Default)]
@@ -43,8 +46,9 @@ impl Options {
 }
 
 impl Client {
-    /// Learns the cluster's map from a seed, and from then on follows it. The client runs on the
-    /// caller's tokio runtime until its last clone, and the last answer that it owes, are dropped.
+    /// Learns the cluster's map from a seed, and from then on follows it. It waits up to 2 s more
+    /// for the cluster's date. The client runs on the caller's tokio runtime until its last clone,
+    /// and the last answer that it owes, are dropped.
     pub async fn connect(options: Options) -> Result<Client, ConnectError> {
         let tls = options.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let dialer = Dialer::user(options.login, tls);
@@ -57,12 +61,22 @@ impl Client {
                     let network =
                         Network::outside(dialer.for_cluster(map.cluster, region), region, access);
                     let settings = ClientSettings { once_ttl_ms, ..options.settings };
-                    return Ok(Client::start(network, Arc::default(), map, &settings));
+                    let clock = Arc::<Clock>::default();
+                    let client = Client::start(network, clock.clone(), map, &settings);
+                    _ = tokio::time::timeout(DATE_TIMEOUT, learn_date(&clock)).await;
+                    return Ok(client);
                 }
                 Err(source) => failure = ConnectError::Unreachable { address, source },
             }
         }
         Err(failure)
+    }
+}
+
+/// Without the date a client can only hold commands back, and far fewer than its shards would take.
+async fn learn_date(clock: &Clock) {
+    while clock.error_ms().is_none() {
+        tokio::time::sleep(DATE_POLL).await;
     }
 }
 

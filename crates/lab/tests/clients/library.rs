@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use onetrip_client::{Client, Error, Options, Pipeline, Reply};
+use onetrip_commands::Key;
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_protocol::message::Lane;
@@ -131,4 +132,23 @@ async fn an_answer_comes_though_its_client_was_dropped() {
     cluster.fault(Fault::resume([&node])).unwrap();
     let answer = tokio::time::timeout(PATIENCE, answer).await.expect("it never came");
     assert!(matches!(answer, Ok(Reply::Int(1)) | Err(Error::TryAgain(_) | Error::Unknown(_))));
+}
+
+/// On one thread, the client's timer cannot run between the commands.
+#[tokio::test]
+async fn a_new_client_takes_as_many_commands_at_once_as_an_old_one() {
+    let cluster = Cluster::start("single-node", |options| options.set("shards", 4));
+    let mut options = Options::new([cluster.node(0).peer]);
+    options.settings.max_pending = 2;
+    let is_in = |shard, key: &String| Key::user(key.as_bytes()).shard(4) == shard;
+    let key_in = |shard| (0..).map(|number| format!("k{number}")).find(|key| is_in(shard, key));
+    eventually("none of the first commands is refused", async || {
+        let store = Client::connect(options.clone()).await.ok()?.pipeline();
+        let reads = (0..4).map(|shard| store.call(&["GET", &key_in(shard).unwrap()]));
+        for read in reads.collect::<Vec<_>>() {
+            read.await.ok()?;
+        }
+        Some(())
+    })
+    .await;
 }
