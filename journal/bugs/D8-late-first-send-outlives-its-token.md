@@ -67,3 +67,8 @@ healthy sends were refused, which is [H121](H121-new-sends-are-refused-as-late.m
 gateway took some old sends for new, which is [D123](D123-tls-makes-a-held-send-look-new.md). It did
 the same on a connection that it accepted late, which is
 [D124](D124-late-accept-makes-a-held-send-look-new.md).
+
+A second review sent 25,000 orders to real processes, with a life of 2 s, as commands, blocks and
+scripts on one shard and on several. Nodes were paused, cut off and killed for up to 14 s, disks
+hung, the log stalled, clocks stepped and `once_ttl_s` was changed. No order was paid twice or in
+part, none that got only `TRYAGAIN` was paid, and all repeats got the first reply.

@@ -32,6 +32,6 @@ its nodes, whose clocks are over a second apart, serves nothing until they agree
 **The review.** It tried staggered starts, steps while nodes were down, even numbers of nodes, and
 nodes that were being removed, and found D150 and H151.
 A second review stepped, froze and sped up a minority's clocks on real processes, in three and five
-regions, with every command that takes or tells a time. No key went more than 0.6 s early, except by
+regions, with every command that takes or tells a time. No key went more than 1.2 s early, except by
 [D490](D490-wrong-clocks-that-creep-take-the-date-along.md) and
 [D491](D491-clocks-that-are-wrong-in-turn-make-a-majority.md).
