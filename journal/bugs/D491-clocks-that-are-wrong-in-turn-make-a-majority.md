@@ -20,6 +20,8 @@ between its first answers, and none of those has the date.
 
 **Test.** `clocks_that_are_wrong_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates.rs`, and
 the scenario `clocks_that_are_wrong_in_turn_expire_nothing` with the break `ClocksOfTwoMomentsAgree`.
+The simulator's judge used to excuse any date once half of the nodes had had a wrong clock. It now
+does so only if they had one at the same time.
 
 **Cost.** When most clocks really step, the date follows one or two heartbeats later than it did. If
 all step at once, requests are held for that much longer. Heartbeats keep their form.

@@ -57,6 +57,8 @@ pub struct World<'a> {
     date_errors_ms: (i64, i64),
     /// The most that the wall clock of each host has been behind, and ahead, if it was ever wrong.
     wall_errors_ms: BTreeMap<Host, (i64, i64)>,
+    /// The most nodes whose wall clocks have been wrong at one time.
+    most_wrong_nodes: usize,
 }
 
 impl<'a> World<'a> {
@@ -77,6 +79,7 @@ impl<'a> World<'a> {
             map,
             date_errors_ms: (-(setup.clock_skew_ms as i64), setup.clock_skew_ms as i64),
             wall_errors_ms: BTreeMap::new(),
+            most_wrong_nodes: 0,
         };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
@@ -380,6 +383,8 @@ impl<'a> World<'a> {
         let (behind_ms, ahead_ms) = self.wall_errors_ms.entry(host).or_default();
         (*behind_ms, *ahead_ms) = (error_ms.min(*behind_ms), error_ms.max(*ahead_ms));
         self.clock_of(host).wall_error_ms = error_ms;
+        let wrong = self.machines.iter().filter(|machine| machine.clock.wall_error_ms != 0);
+        self.most_wrong_nodes = self.most_wrong_nodes.max(wrong.count());
     }
 
     /// See [`Clock::date_error_ms`].
@@ -409,12 +414,11 @@ impl<'a> World<'a> {
     }
 
     /// Bounds on every date that a host may have gone by since that true time. Wrong wall clocks
-    /// widen them by [`CORRECTED_WITHIN_MS`] alone, unless half of the nodes have had one.
+    /// widen them by [`CORRECTED_WITHIN_MS`] alone, unless half of the nodes have had one at once.
     pub fn clocks_since(&self, since_us: u64) -> RangeInclusive<u64> {
         let (mut behind_ms, mut ahead_ms) = self.date_errors_ms;
         if !self.wall_errors_ms.is_empty() {
-            let wrong = self.wall_errors_ms.keys().filter(|host| matches!(host, Host::Node(_)));
-            if 2 * wrong.count() >= self.env.setup.bootstrap_nodes.len() {
+            if 2 * self.most_wrong_nodes >= self.env.setup.bootstrap_nodes.len() {
                 behind_ms += self.wall_errors_ms.values().map(|it| it.0).min().unwrap_or(0);
                 ahead_ms += self.wall_errors_ms.values().map(|it| it.1).max().unwrap_or(0);
             }
