@@ -59,7 +59,7 @@ we did not time them.
 
 - *Threads of their own for links.* More wake-ups at every load. Not built.
 - **Connections share an allowance of 1,024 commands a pass**, and queue beyond it
-  (`gateway/src/fairness.rs`). The same load then completed 110,000/s, with no heartbeat missed, no
+  (`transport/src/fairness.rs`). The same load then completed 110,000/s, with no heartbeat missed, no
   batch dropped and no write sent twice.
 
 ## The generator's share

@@ -8,13 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use onetrip_transport::{Access, BufferShare, Socket, UnauthenticatedPermit};
+use onetrip_transport::{
+    Access, BufferShare, Socket, Ticket, UnauthenticatedPermit, commands_since,
+};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::Arrival;
-use crate::fairness::{FairnessLimiter, Limiters, Ticket, commands_since};
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
+use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
 use crate::session::Session;
 use crate::shared::Shared;
@@ -43,8 +45,8 @@ pub struct Connection {
     shared: Arc<Shared>,
     socket: Socket,
     /// The strangers' until it has logged in, and then `users_limiter`.
-    limiter: Arc<FairnessLimiter>,
-    users_limiter: Arc<FairnessLimiter>,
+    limiter: Arc<Limiter>,
+    users_limiter: Arc<Limiter>,
     ticket: Ticket,
     input: Input,
     /// How much the next read asks for. It follows the traffic of those who have logged in.
@@ -78,7 +80,7 @@ impl Connection {
         permit: Option<UnauthenticatedPermit>,
         limiters: Limiters,
     ) -> Connection {
-        let session = Session::new(shared.clone(), limiters.users.thread.clone());
+        let session = Session::new(shared.clone(), limiters.thread.clone());
         let long_wait = Duration::from_millis(shared.client.settings().grace_ms() / 2);
         Connection {
             arrival: Arrival::new(connected, Instant::now(), long_wait),
@@ -126,12 +128,12 @@ impl Connection {
     async fn linger(&mut self) -> io::Result<()> {
         self.socket.shutdown().await?;
         poll_fn(|cx| {
-            while self.limiter.enter(&mut self.ticket, cx.waker()) > 0 {
+            while self.limiter.turns.enter(&mut self.ticket, cx.waker()) > 0 {
                 self.input.bytes.clear();
                 if !self.read(cx)? {
                     break;
                 }
-                self.limiter.note_started(1 + self.input.bytes.len() / BYTES_A_STEP);
+                self.limiter.turns.note_started(1 + self.input.bytes.len() / BYTES_A_STEP);
             }
             self.input = Input::default();
             if self.input_ended { Poll::Ready(Ok(())) } else { Poll::Pending }
@@ -140,7 +142,7 @@ impl Connection {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let allowed = self.limiter.enter(&mut self.ticket, cx.waker());
+        let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
         if allowed > 0 && self.session.is_logged_in() {
@@ -256,7 +258,7 @@ impl Connection {
             steps = steps.max(commands_since(began));
         }
         if steps > 0 {
-            self.limiter.note_started(steps);
+            self.limiter.turns.note_started(steps);
         }
         Ok(starved)
     }

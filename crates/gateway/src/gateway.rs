@@ -18,7 +18,7 @@ use crate::connection::Connection;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
-use crate::fairness::Limiters;
+use crate::limiters::Limiters;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 
@@ -121,7 +121,7 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
         shared.connections.fetch_add(1, Relaxed);
         let number = shared.accepted.fetch_add(1, Relaxed) as usize;
         let (shared, limiters) = (shared.clone(), limiters[number % limiters.len()].clone());
-        limiters.users.thread.clone().spawn(async move {
+        limiters.thread.clone().spawn(async move {
             if let Err(error) = serve_one(&shared, tcp, permit, limiters).await {
                 tracing::debug!(%address, %error, "a Redis connection ended badly");
             }
@@ -148,7 +148,7 @@ async fn serve_one(
             // Boxed, or every plain connection's task would be as large as a handshake.
             let handshake = Box::pin(permit.unless_evicted(timeout(
                 TLS_TIMEOUT,
-                limiters.strangers.in_turns(tls.accept_redis_client(tcp)),
+                limiters.strangers.turns.in_turns(tls.accept_redis_client(tcp)),
             )));
             handshake.await.ok_or(io::ErrorKind::ConnectionAborted)???
         }

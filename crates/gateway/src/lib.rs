@@ -9,7 +9,7 @@
 //! - `session`: what each command means, and a connection's state between commands.
 //! - `replies`: keeps replies in the order of their commands.
 //! - `directory`: the slot map that cluster clients are given.
-//! - `fairness` and `shedding`: how connections share a busy thread, and when input is refused.
+//! - `limiters` and `shedding`: how connections share a busy thread, and when input is refused.
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
 //! - `flush`: FLUSHDB.
@@ -23,11 +23,11 @@ mod connection;
 mod cursors;
 mod directory;
 mod error_counts;
-mod fairness;
 mod flush;
 mod gateway;
 mod input;
 mod key_count;
+mod limiters;
 mod replies;
 mod resp;
 mod scan;

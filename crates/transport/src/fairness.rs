@@ -1,4 +1,4 @@
-//! Keeps Redis clients from starving the links that share their thread.
+//! Keeps clients from starving the links that share their thread.
 //!
 //! A runtime runs its ready tasks in order. With thousands of connections that all have input, one
 //! pass would take as long as all that input does, which under overload grows to seconds:
@@ -13,13 +13,11 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
-use crate::arrival::Pulse;
-use crate::shedding::{Backlog, Shedder};
+use crate::IoThread;
 
 /// A few milliseconds of work.
 const COMMANDS_A_PASS: usize = 1024;
@@ -35,24 +33,8 @@ pub fn commands_since(began: Instant) -> usize {
     (began.elapsed().as_micros() / COMMAND_TIME.as_micros()) as usize
 }
 
-/// Those of one network thread. Connections that have not logged in queue among themselves, so
-/// however many they are, they take one allowance in each pass and make no user's input stale.
-#[derive(Clone)]
-pub struct Limiters {
-    pub users: Arc<FairnessLimiter>,
-    pub strangers: Arc<FairnessLimiter>,
-}
-
-impl Limiters {
-    pub fn start(thread: &IoThread) -> Limiters {
-        let start = || FairnessLimiter::start(thread.clone());
-        Limiters { users: start(), strangers: start() }
-    }
-}
-
+/// The allowance that some connections of one network thread share, and their queue.
 pub struct FairnessLimiter {
-    pub thread: IoThread,
-    pub pulse: Arc<Pulse>,
     state: Mutex<State>,
     running_low: Notify,
 }
@@ -70,7 +52,6 @@ struct State {
     share: usize,
     /// How many were in the queue then.
     queued: usize,
-    shedder: Shedder,
 }
 
 /// A connection's place in the queue, while it has one.
@@ -78,7 +59,8 @@ struct State {
 pub struct Ticket(Option<u64>);
 
 impl FairnessLimiter {
-    fn start(thread: IoThread) -> Arc<FairnessLimiter> {
+    /// For connections that run on `thread`.
+    pub fn start(thread: &IoThread) -> Arc<FairnessLimiter> {
         let state = State {
             commands_left: COMMANDS_A_PASS,
             queue: VecDeque::new(),
@@ -87,15 +69,10 @@ impl FairnessLimiter {
             postponed: Vec::new(),
             share: 0,
             queued: 0,
-            shedder: Shedder::default(),
         };
-        let limiter = Arc::new(FairnessLimiter {
-            pulse: Pulse::start(&thread),
-            thread,
-            state: Mutex::new(state),
-            running_low: Notify::new(),
-        });
-        limiter.thread.spawn(limiter.clone().end_passes());
+        let limiter =
+            Arc::new(FairnessLimiter { state: Mutex::new(state), running_low: Notify::new() });
+        thread.spawn(limiter.clone().end_passes());
         limiter
     }
 
@@ -139,12 +116,12 @@ impl FairnessLimiter {
         .await
     }
 
-    /// Whether the rest of `backlog` has waited so long that it should be refused.
-    pub fn is_stale(&self, backlog: Backlog) -> bool {
-        let State { shedder, queued, .. } = &mut *self.state.lock();
-        shedder.is_stale(Instant::now(), backlog, *queued)
+    /// How many connections were waiting when the last pass ended.
+    pub fn queued(&self) -> usize {
+        self.state.lock().queued
     }
 
+    /// Ends a turn in which so many commands were started.
     pub fn note_started(&self, commands: usize) {
         let mut state = self.state.lock();
         state.commands_left = state.commands_left.saturating_sub(commands);
@@ -180,13 +157,12 @@ impl FairnessLimiter {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use onetrip_transport::IoPool;
-
     use super::*;
+    use crate::IoPool;
 
     #[tokio::test]
     async fn endless_input_on_many_connections_leaves_short_passes_and_starves_none() {
-        let limiter = FairnessLimiter::start(IoPool::current().pick().clone());
+        let limiter = FairnessLimiter::start(IoPool::current().pick());
         let started: Arc<[AtomicUsize]> = (0..2000).map(|_| AtomicUsize::new(0)).collect();
         for connection in 0..started.len() {
             let (limiter, started, mut ticket) =
@@ -212,7 +188,7 @@ mod tests {
 
     #[tokio::test]
     async fn costly_turns_are_spread_over_passes_and_all_are_had() {
-        let limiter = FairnessLimiter::start(IoPool::current().pick().clone());
+        let limiter = FairnessLimiter::start(IoPool::current().pick());
         let done = Arc::new(AtomicUsize::new(0));
         for _ in 0..20 {
             let (limiter, done) = (limiter.clone(), done.clone());

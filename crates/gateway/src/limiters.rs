@@ -1,0 +1,42 @@
+//! The turns that Redis connections take on one network thread.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use onetrip_transport::{FairnessLimiter, IoThread};
+use parking_lot::Mutex;
+
+use crate::arrival::Pulse;
+use crate::shedding::{Backlog, Shedder};
+
+/// Connections that have not logged in queue among themselves, so however many they are, they take
+/// one allowance in each pass and make no user's input stale.
+#[derive(Clone)]
+pub struct Limiters {
+    pub thread: IoThread,
+    pub users: Arc<Limiter>,
+    pub strangers: Arc<Limiter>,
+}
+
+impl Limiters {
+    pub fn start(thread: &IoThread) -> Limiters {
+        let start = || {
+            let (pulse, turns) = (Pulse::start(thread), FairnessLimiter::start(thread));
+            Arc::new(Limiter { turns, pulse, shedder: Mutex::default() })
+        };
+        Limiters { thread: thread.clone(), users: start(), strangers: start() }
+    }
+}
+
+pub struct Limiter {
+    pub turns: Arc<FairnessLimiter>,
+    pub pulse: Arc<Pulse>,
+    shedder: Mutex<Shedder>,
+}
+
+impl Limiter {
+    /// Whether the rest of `backlog` has waited so long that it should be refused.
+    pub fn is_stale(&self, backlog: Backlog) -> bool {
+        self.shedder.lock().is_stale(Instant::now(), backlog, self.turns.queued())
+    }
+}
