@@ -5,10 +5,10 @@ mod common;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use common::{Shard, assert_error};
+use common::{Shard, assert_error, op};
 use onetrip_commands::restore::Survey;
 use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
-use onetrip_commands::{Cell, Command, Key, Moment, Outcome, limits};
+use onetrip_commands::{Cell, Command, Key, Moment, Once, Outcome, Reply, header_cell, limits};
 
 fn lock(id: AttemptId, keys: Vec<Key>) -> Command {
     let wanted = Wanted::default();
@@ -129,4 +129,25 @@ fn a_restore_unlocks_more_long_headers_than_one_release_does() {
     let plan = settle(&shard.cells);
     assert_eq!((plan.keys, plan.transactions), (40, 1));
     assert_eq!(settle(&plan.settled_cells).transactions, 0);
+}
+
+#[test]
+fn a_release_cannot_cut_short_the_token_of_anothers_write() {
+    let pay = |ttl_ms| {
+        let once = Once { token: "order-17".into(), ttl_ms };
+        Command::single(&op(&["INCR", "gold"]), Some(&once), Moment::default()).unwrap()
+    };
+    let (mut shard, mut forgers) = (Shard::default(), Shard::default());
+    assert_eq!(shard.submit(&pay(600_000)), Reply::Int(1));
+    forgers.submit(&pay(1));
+
+    let (id, token) = (AttemptId::new(b"a", 1, 1, 1), pay(1).keys.pop().unwrap());
+    let changes = vec![change(&token, &forgers.cells[&header_cell(&token)])];
+    let release = Step::Release { id: id.clone(), changes }.on(vec![token.clone()], 0);
+    for step in [lock(id, vec![token]), release] {
+        assert!(step.screen().is_ok() && !shard.submit(&step).is_error());
+    }
+    shard.now_ms = 1_000;
+    shard.sweep();
+    assert_eq!(shard.submit(&pay(600_000)), Reply::Int(1));
 }

@@ -141,7 +141,10 @@ impl Run<'_> {
             given_up.push(key.clone());
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some() {
-                if let Some((header, edits)) = update {
+                // No decision changes a token that has its reply. A forged one would have that
+                // token's write run again.
+                let is_used_token = key.is_token() && slot.exists();
+                if let Some((header, edits)) = update.filter(|_| !is_used_token) {
                     slot.adopt(header, edits);
                 }
                 if let Some(&told_ms) = times_ms.get(key) {
