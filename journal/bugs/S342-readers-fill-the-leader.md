@@ -36,10 +36,13 @@ and `a_readers_flood_neither_drops_nor_delays_a_write`.
 Wire 12 has two more kinds of request, and the others are unchanged. Waiting requests may take twice
 their share of the leader's memory, and inboxes half as much again. A reader that overloads a shard now
 waits for its timeout where it was refused at once. The class is lost for requests that a handoff
-passes on, and for records that only witnesses got.
+passes on.
 
 ## The review
 
 The new kinds pass the same checks at a node's door as the old ones. They were not fuzzed, which
 `the_requests_meant_for_readers_allow_no_user_more` now does. Reads across shards still share the
 readers' room: see [S390](S390-readers-crowd-out-reads-across-shards.md).
+
+A later review added the new kinds to the byte fuzzer and to the simulator's intruder, and found
+[S513](S513-requests-that-lose-their-class.md).

@@ -9,7 +9,7 @@ use onetrip_commands::flush::Flush;
 use onetrip_commands::{Command, Key, Moment};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, Regions, RequestId, SessionId, ShardId};
-use onetrip_protocol::message::{Execute, Read, Request, ToReplica, ViewVersion};
+use onetrip_protocol::message::{Class, Execute, Read, Request, ToReplica, ViewVersion};
 
 use crate::coverage::Stat;
 use crate::dice::Dice;
@@ -39,12 +39,13 @@ pub fn attack(world: &mut World, dice: &mut Dice) {
     if world.env.setup.shards > 1 {
         send_forged_steps(world, dice);
     }
-    for _ in 0..MESSAGES_PER_ATTACK {
+    for number in 0..MESSAGES_PER_ATTACK as u64 {
         let shard = dice.below(world.env.setup.shards.into()) as ShardId;
         let message = message(dice);
         for node in 0..world.machines.len() as NodeId {
             // Now and then each replica is told something else.
             let message = if dice.chance(0.1) { self::message(dice) } else { message.clone() };
+            let message = message.in_class(class_of(number));
             if dice.chance(0.8) {
                 world.env.coverage.count(Stat::HostileMessages);
                 world.env.send(
@@ -92,10 +93,15 @@ fn send_forged_steps(world: &mut World, dice: &mut Dice) {
             ToReplica::Write { request: request.encode(), record: dice.chance(0.7), execute }
         };
         for node in 0..world.machines.len() as NodeId {
-            let message = Message::Request(shard, CLIENT, message.clone());
+            let message = Message::Request(shard, CLIENT, message.clone().in_class(class_of(seq)));
             world.env.send(Host::of_client(CLIENT), Host::Node(node), message);
         }
     }
+}
+
+/// Every third message claims to be a reader's, whatever is in it.
+fn class_of(number: u64) -> Class {
+    if number.is_multiple_of(3) { Class::Readers } else { Class::Plain }
 }
 
 fn message(dice: &mut Dice) -> ToReplica {

@@ -48,11 +48,17 @@ fn every_kind_of_message() -> Batch {
     let mut batch = Batch::of(0, &peer(PeerBody::Raft(append.clone())));
     batch.push(1, &peer(PeerBody::Records { term: 1, requests: vec!["record".into()] }));
     batch.push(2, &write(1, command.clone()));
-    batch.push(3, &read(1, command));
+    batch.push(3, &read(1, command.clone()));
     batch.push(4, &ToClient { from, body: ClientBody::View(Arc::new(view)) });
     batch.push(5, &peer(PeerBody::PreVoteCatchUp(append)));
     batch
         .push(6, &peer(PeerBody::Forwarded { client: 1, message: ToReplica::Probe { ticket: 1 } }));
+    let execute = Execute { view: Default::default(), witnesses: Default::default() };
+    let ToReplica::Write { request, record, .. } = write(1, command.clone()) else {
+        unreachable!()
+    };
+    batch.push(7, &ToReplica::ReadersWrite { request, record, execute });
+    batch.push(8, &read(1, command).in_class(Class::Readers));
     batch.push(NODE_CHANNEL, &map("here"));
     batch
 }
@@ -71,7 +77,8 @@ fn fuzzed_frames_and_messages_never_panic() {
     for (_, message) in Frame::from(batch).slices() {
         for seed in 0..50_000 {
             let bytes = mutate(message, &mut StdRng::seed_from_u64(seed));
-            if let Ok(ToReplica::<&[u8]>::Write { request, .. }) = codec::decode(&bytes) {
+            let message = codec::decode(&bytes).map(ToReplica::<&[u8]>::split_class);
+            if let Ok((ToReplica::Write { request, .. }, _)) = message {
                 decoded += usize::from(codec::decode::<Request>(request).is_ok());
             }
             decoded += usize::from(codec::decode::<PeerMessage>(&bytes).is_ok());
