@@ -321,6 +321,10 @@ impl Replica {
         if !(core.is_sure() && is_led || broken(Break::DoubtedRecords)) {
             return;
         }
+        if !core.witness.admits(id.session, &core.committed) {
+            core.counters.witness_full += 1;
+            return;
+        }
         let is_hasty =
             broken(Break::AcceptRepeatBeforeSync) && core.witness.body_of_term(term, id).is_some();
         match core.witness.record(term, id, request.keys(), bytes) {

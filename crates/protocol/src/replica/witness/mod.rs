@@ -26,15 +26,20 @@ use self::arena::Arena;
 use self::pool::{Pool, Record};
 use super::Damaged;
 use crate::codec;
-use crate::ids::{Now, RequestId, Term};
+use crate::ids::{Now, RequestId, SessionId, Term};
 use crate::message::{ListedRecord, Request, digest_keys};
 use crate::node::BootId;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
-use crate::state::State;
+use crate::state::{MAX_SESSIONS, State};
 
 /// What a record is charged beyond its body, for its place in the maps.
 const RECORD_OVERHEAD: usize = 128;
+/// That covers so many keys a record. Each further one is charged its place in the index.
+const FREE_KEYS: usize = 4;
+const CLAIM_BYTES: usize = 64;
+/// Once so many sessions have records, those that the shard has yet to hear of get none.
+const MANY_SESSIONS: usize = 1024;
 const ORPHANS_PER_OFFER: usize = 256;
 /// A page of the list ends once so many bytes of keys have been digested, which takes some 20 ms.
 const KEY_BYTES_PER_PAGE: usize = 16 << 20;
@@ -131,7 +136,17 @@ impl Witness {
 
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        self.arena.bytes() + self.records * RECORD_OVERHEAD
+        let claims: usize = self.pools.values().map(Pool::claims).sum();
+        let index_bytes = claims.saturating_sub(FREE_KEYS * self.records) * CLAIM_BYTES;
+        self.arena.bytes() + self.records * RECORD_OVERHEAD + index_bytes
+    }
+
+    /// Whether a record may be taken from this session. A record ends only once its session is in
+    /// the state, so records must not bring in more sessions than a leader would let in.
+    pub fn admits(&self, session: SessionId, committed: &State) -> bool {
+        let has_room = committed.sessions().len() <= MAX_SESSIONS / 4
+            && self.pools.values().map(Pool::sessions).sum::<usize>() < MANY_SESSIONS;
+        has_room || committed.knows(session)
     }
 
     /// Records a write, whose encoding is `body`. The client may finish on our answer, so the
@@ -297,5 +312,49 @@ impl Witness {
         let orphans = records
             .filter(|(_, record)| record.batch.wrapping_sub(self.first_batch as u32) < batches);
         orphans.map(|(id, _)| id).take(live.min(ORPHANS_PER_OFFER)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Op;
+
+    fn empty() -> Witness {
+        let settings = ReplicaSettings { witness_bytes: 4 << 20, ..ReplicaSettings::new(3) };
+        Witness::open(Vec::new(), &State::default(), &settings, Now::default()).unwrap()
+    }
+
+    fn first_of(client: u64) -> RequestId {
+        RequestId { session: SessionId { client, born_ms: 1 }, seq: 1 }
+    }
+
+    #[test]
+    fn records_of_many_short_keys_are_charged_for_their_index() {
+        let mut witness = empty();
+        let is_taken = |&client: &u64| {
+            let names = (0..10_000).map(|name| (client << 16 | name).to_be_bytes());
+            let keys = Vec::from_iter(names.map(|name| Key::user(&name)));
+            witness.record(1, first_of(client), &keys, &[0; 40_000]).is_ok()
+        };
+        let records = (0..100).take_while(is_taken).count();
+        assert!((1..16).contains(&records), "{records}");
+    }
+
+    #[test]
+    fn a_crowded_witness_admits_only_sessions_that_the_shard_knows() {
+        let (mut witness, mut state) = (empty(), State::default());
+        let [known, new] = [0, u64::MAX].map(|client| first_of(client).session);
+        state.apply(1, 1, Op::CloseSession(known));
+        assert!(witness.admits(new, &state));
+        for client in 1..=MANY_SESSIONS as u64 {
+            assert!(witness.record(1, first_of(client), &[], b"body").is_ok());
+        }
+        assert!(witness.admits(known, &state) && !witness.admits(new, &state));
+
+        for client in 0..=MAX_SESSIONS as u64 / 4 {
+            state.apply(1, 1, Op::CloseSession(first_of(client).session));
+        }
+        assert!(empty().admits(known, &state) && !empty().admits(new, &state));
     }
 }

@@ -98,6 +98,16 @@ impl Pool {
         self.sessions[self.numbers.get(&id.session)?].get(id.seq)
     }
 
+    /// How many sessions have records.
+    pub fn sessions(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// How many entries the index of keys has.
+    pub fn claims(&self) -> usize {
+        self.claims.len()
+    }
+
     /// Whether another session has a record on one of the keys.
     pub fn conflicts_with(&self, session: SessionId, keys: &[Key]) -> bool {
         let own = self.numbers.get(&session);

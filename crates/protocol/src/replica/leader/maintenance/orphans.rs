@@ -7,8 +7,9 @@
 use bytes::Bytes;
 
 use crate::codec;
+use crate::entry::Op;
 use crate::ids::{Regions, ReplicaId, RequestId};
-use crate::message::{PeerBody, Request};
+use crate::message::{Class, PeerBody, Request};
 use crate::replica::leader::parked::{Work, Write};
 use crate::replica::leader::phase::Phase;
 use crate::replica::leader::pipeline::Pipeline;
@@ -41,8 +42,19 @@ pub fn adopt(pipeline: &mut Pipeline, bodies: &[Bytes]) {
     for request in bodies.iter().filter_map(|body| codec::decode::<Request>(body).ok()) {
         // A full log would refuse it, and that would slow down a client which has sent nothing.
         let tail = &pipeline.shard.tail;
-        if tail.state().is_new(request.id) && !tail.is_full(pipeline.core) {
-            pipeline.admit(Work::Write(Write::new(request, Regions::NONE)));
+        if !tail.state().is_new(request.id) || tail.is_full(pipeline.core) {
+            continue;
+        }
+        // A record does not say whose it is, so a read may be a reader's.
+        let class = if request.command.read_only { Class::Readers } else { Class::Plain };
+        let (now, session) = (pipeline.cx.now, request.id.session);
+        if pipeline.throttles.would_bloat(tail, now, &request, class) {
+            // If it were only refused, its record would stay, and keep all later ones on the disk.
+            pipeline.shard.tail.log(pipeline.core, Op::CloseSession(session));
+            pipeline.shard.tail.close_by(pipeline.core, now, 0);
+            pipeline.shard.parked.wake_session(session);
+        } else {
+            pipeline.admit(Work::Write(Write { class, ..Write::new(request, Regions::NONE) }));
         }
     }
 }

@@ -10,12 +10,11 @@
 
 use crate::entry::Op;
 use crate::ids::{Index, Now, SessionId};
+use crate::message::Class;
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
-
-/// Beyond this many sessions, those unused for longest are forgotten early.
-const MAX_SESSIONS: usize = 32_768;
+use crate::state::{MAX_READERS_SESSIONS, MAX_SESSIONS};
 
 /// What the leader needs to tell a dead client from a slow one.
 pub struct SessionCleanup {
@@ -62,7 +61,12 @@ impl SessionCleanup {
                 if refused.contains(&missing.session) {
                     continue;
                 }
-                ops.push(Op::CloseSession(missing.session));
+                // Closing a session adds it to the state. A reader's work is refused once woken.
+                let is_one_too_many = tail.state().sessions().len() + ops.len()
+                    >= MAX_READERS_SESSIONS
+                    && !tail.state().knows(missing.session)
+                    && parked.oldest(&blocker).is_some_and(|work| work.class() == Class::Readers);
+                ops.extend((!is_one_too_many).then_some(Op::CloseSession(missing.session)));
             }
             match blocker {
                 // A write that is refused is not logged, and so wakes none of those that follow it.

@@ -1,10 +1,12 @@
-use onetrip_commands::{Cells, tag_cell};
+use onetrip_commands::{Cells, Reply, tag_cell};
 
 use crate::codec;
-use crate::message::{PeerBody, Request, WriteResult};
+use crate::entry::Op;
+use crate::ids::{Regions, RequestId, SessionId};
+use crate::message::{Class, Execute, PeerBody, Request, WriteResult};
 use crate::replica::leader::Leader;
 use crate::replica::leader::testing::{Host, Leading, TERM, at, id, request, voter};
-use crate::state::DedupStatus;
+use crate::state::{DedupStatus, MAX_SESSIONS};
 
 /// Runs the background work at that time, and commits what it logs.
 fn maintain(shard: &mut Leading, now_us: u64) {
@@ -70,4 +72,62 @@ fn an_orphan_is_fetched_and_run_but_not_before_the_barrier_is_committed() {
     assert_eq!(asked, Some(PeerBody::FetchRecords { term: TERM, of_term: TERM, ids, max_bytes }));
     hear(&mut shard, PeerBody::Records { term: TERM, requests: vec![codec::encode(&orphan)] });
     assert!(!shard.leader.shard.tail.state().is_new(orphan.id));
+}
+
+fn adopt(shard: &mut Leading, orphans: impl IntoIterator<Item = Request>) {
+    let requests = orphans.into_iter().map(|orphan| orphan.encode()).collect();
+    let records = PeerBody::Records { term: TERM, requests };
+    shard.step(|leader, core, cx| leader.handle_peer(core, cx, voter(1), records));
+}
+
+fn behind_the_first(client: u64, line: &str) -> Request {
+    Request { follows: [1].into_iter().collect(), ..request(id(client, 2), line) }
+}
+
+#[test]
+fn reads_that_only_witnesses_got_take_no_room_from_writes() {
+    let mut shard = Leading::serving();
+    shard.host.core.settings.tail_bytes = 20_000;
+    adopt(&mut shard, (100..200).map(|client| behind_the_first(client, "GET gold")));
+    assert!(shard.host.core.counters.refused_full > 0);
+    assert_eq!(shard.write(behind_the_first(1, "INCR gold")), []);
+    assert_eq!(shard.write(request(id(1, 1), "SET gold 10")).len(), 2);
+}
+
+#[test]
+fn an_orphan_that_may_not_run_has_its_session_closed() {
+    fn unborn(client: u64) -> SessionId {
+        SessionId { client, born_ms: 1 << 50 }
+    }
+    let mut shard = Leading::elected(Host::with_state(|state| {
+        (1..10_000).for_each(|client| state.apply(TERM, 1, Op::CloseSession(unborn(client))));
+    }));
+    shard.commit();
+    maintain(&mut shard, 1);
+    let id = RequestId { session: unborn(0), seq: 1 };
+    adopt(&mut shard, [request(id, "GET gold")]);
+    let status = shard.leader.shard.tail.state().dedup_status(id);
+    assert_eq!(status, DedupStatus::Decided(WriteResult::SessionClosed));
+}
+
+#[test]
+fn readers_have_no_session_forgotten_early() {
+    let runs: fn(u64) -> Request = |client| request(id(client, 1), "GET silver");
+    for read in [runs, |client| behind_the_first(client, "GET silver")] {
+        let mut shard = Leading::serving();
+        shard.host.core.settings.tail_bytes = 256 << 20;
+        shard.write(request(id(1, 1), "INCR gold"));
+        shard.commit();
+        let execute = Execute { view: shard.leader.view().version, witnesses: Regions::NONE };
+        for read in (2..MAX_SESSIONS as u64 + 100).map(read) {
+            shard.step(|it, core, cx| it.handle_write(core, cx, read, execute, Class::Readers));
+        }
+        shard.commit();
+        let timeout_us = shard.host.core.settings.hold_timeout_us;
+        maintain(&mut shard, timeout_us + 1);
+        let state = shard.leader.shard.tail.state();
+        assert!(state.is_new(id(1, 2)) && state.sessions().len() > MAX_SESSIONS / 4);
+        // Nor are writers kept from beginning one.
+        assert_eq!(shard.write(request(id(0, 1), "INCR gold"))[0].0, Reply::Int(2));
+    }
 }

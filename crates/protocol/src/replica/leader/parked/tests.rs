@@ -30,6 +30,14 @@ fn a_write_displaces_only_later_ones_of_its_own_session_and_the_last_first() {
 }
 
 #[test]
+fn work_is_charged_for_the_memory_of_its_keys() {
+    let mut request = request(id(1, 1), "GET x");
+    request.command.keys = (0..10_000u16).map(|name| Key::user(&name.to_be_bytes())).collect();
+    let held_bytes = size_of_val(&request.command.keys[..]);
+    assert!(Work::Write(Write::new(request, Regions::NONE)).bytes() >= held_bytes);
+}
+
+#[test]
 fn a_refusal_is_remembered_for_a_while_if_its_session_has_writes_parked() {
     let mut parked = parked(&[(1, 8), (2, 8)]);
     parked.note_no_room(id(1, 7), at(100));

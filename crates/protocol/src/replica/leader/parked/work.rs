@@ -4,7 +4,7 @@ use onetrip_commands::transaction::{AttemptId, Step};
 use onetrip_commands::{Command, Key};
 
 use crate::codec;
-use crate::ids::{ClientId, Index, NodeId, Now, Regions, RequestId, SessionId, ShardId};
+use crate::ids::{ClientId, Index, NodeId, Now, Regions, RequestId, Seq, SessionId, ShardId};
 use crate::message::{Class, Execute, Read, Request, ToReplica, ViewVersion};
 use crate::replica::WarmId;
 use crate::settings::ReplicaSettings;
@@ -12,6 +12,9 @@ use crate::shard_message::Serial;
 
 /// What parked work is charged beyond its command's bytes.
 const OVERHEAD: usize = 384;
+/// That covers so many keys. Each further one is charged its place, and that of a write to follow.
+const FREE_KEYS: usize = 8;
+const KEY_OVERHEAD: usize = size_of::<Key>() + size_of::<Seq>();
 
 /// One command to run, and whom to tell of its result.
 pub enum Work {
@@ -155,7 +158,10 @@ impl Work {
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
         let Command { program, keys, .. } = self.command();
-        OVERHEAD + program.len() + keys.iter().map(|key| key.as_bytes().len()).sum::<usize>()
+        OVERHEAD
+            + keys.len().saturating_sub(FREE_KEYS) * KEY_OVERHEAD
+            + program.len()
+            + keys.iter().map(|key| key.as_bytes().len()).sum::<usize>()
     }
 }
 

@@ -16,7 +16,7 @@
 
 use super::{Pipeline, commit_rule};
 use crate::ids::{ClientId, Regions, RequestId, Seq, SessionId};
-use crate::message::{Advice, CommitRule, Origin, Position, Quorum, Request, WriteResult};
+use crate::message::{Advice, Class, CommitRule, Origin, Position, Quorum, Request, WriteResult};
 use crate::replica::leader::parked::Blocker;
 use crate::replica::leader::tail::replies;
 use crate::sabotage::{Break, broken};
@@ -34,15 +34,19 @@ pub enum Deduplicated {
 impl Pipeline<'_, '_> {
     /// Deals with a write that has run before, or for which there is no room. Fails while a write
     /// that it follows is missing.
-    pub(super) fn deduplicate(&mut self, request: &Request) -> Result<Deduplicated, Blocker> {
+    pub(super) fn deduplicate(
+        &mut self,
+        request: &Request,
+        class: Class,
+    ) -> Result<Deduplicated, Blocker> {
         let (id, now, tail) = (request.id, self.cx.now, &self.shard.tail);
         if tail.is_full(self.core) {
             self.refuse(id.session.client);
             return Ok(Deduplicated::Handled);
         }
         match tail.state().dedup_status(id) {
-            DedupStatus::New if self.throttles.would_bloat(tail, now, request) => {
-                self.refuse(id.session.client);
+            DedupStatus::New if self.throttles.would_bloat(tail, now, request, class) => {
+                self.refuse_in(class, id.session.client);
             }
             DedupStatus::New => return self.check_order(request),
             DedupStatus::Completed => {}
@@ -62,6 +66,8 @@ impl Pipeline<'_, '_> {
                     (DedupStatus::Decided(result), _) => result,
                     _ => WriteResult::Reply(replies::read_stored(tail, self.cx.store, id)),
                 };
+                let bounds = &self.core.settings.bounds;
+                self.throttles.costly.note_class_of_reply(bounds, class, result.reply_bytes(), now);
                 self.answer_repeat(id, result);
             }
         }

@@ -106,7 +106,7 @@ impl Pipeline<'_, '_> {
         }
         match work {
             Work::Write(write) => self.write(write, mode)?,
-            Work::Read(read, ..) => self.read(read, mode)?,
+            Work::Read(read, ..) => self.read(read, work.class(), mode)?,
             Work::Remote { step, .. } => self.run_remote_step(command, step, mode)?,
         }
         if let Phase::Replaying(replay) = self.phase {

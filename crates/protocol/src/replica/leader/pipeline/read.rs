@@ -7,17 +7,22 @@
 use onetrip_commands::{Command, Effects};
 
 use super::{ExecutionMode, Pipeline, commit_rule};
-use crate::message::{ClientBody, Position, Read, WriteResult};
+use crate::message::{Class, ClientBody, Position, Read, WriteResult};
 use crate::replica::leader::parked::Blocker;
 
 impl Pipeline<'_, '_> {
     /// Runs a read and answers it, unless something is in its way.
-    pub(super) fn read(&mut self, read: &Read, mode: ExecutionMode) -> Result<(), Blocker> {
+    pub(super) fn read(
+        &mut self,
+        read: &Read,
+        class: Class,
+        mode: ExecutionMode,
+    ) -> Result<(), Blocker> {
         // If it waits in vain for a write, its session is closed, and so enters the state.
         if !read.follows.is_empty()
-            && self.throttles.refuses_session(&self.shard.tail, self.cx.now, read.session)
+            && self.throttles.refuses_session(&self.shard.tail, self.cx.now, read.session, class)
         {
-            self.refuse(read.session.client);
+            self.refuse_in(class, read.session.client);
             return Ok(());
         }
         self.check_follows(read.session, &read.follows)?;
@@ -30,6 +35,8 @@ impl Pipeline<'_, '_> {
             WriteResult::NotRun
         };
 
+        let (bounds, bytes) = (&self.core.settings.bounds, result.reply_bytes());
+        self.throttles.costly.note_class_of_reply(bounds, class, bytes, self.cx.now);
         let client = read.session.client;
         let is_open =
             self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);

@@ -98,6 +98,30 @@ fn readers_who_fill_the_leader_have_no_write_dropped_and_no_gateway_slowed() {
 }
 
 #[test]
+fn one_round_makes_only_so_many_bytes_of_replies_for_readers() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), &format!("SET save {}", "x".repeat(16_000))));
+    shard.commit();
+    let (view, repeat) = (shard.leader.view().version, request(id(2, 1), "GET save"));
+    let execute = Execute { view, witnesses: Regions::NONE };
+    let (session, command, follows) =
+        (repeat.id.session, repeat.command.clone(), [].into_iter().collect());
+    let read = Read { session, ticket: 0, began_at: 1, follows, origin: None, command };
+    for (is_repeat, now_us) in [(false, 0), (true, 1_000_000)] {
+        shard.host.now = at(now_us);
+        let is_answered = |_: &usize| {
+            let answers = shard.step(|leader, core, cx| match is_repeat {
+                true => leader.handle_write(core, cx, repeat.clone(), execute, Class::Readers),
+                false => leader.handle_read(core, cx, read.clone(), view, Class::Readers),
+            });
+            !answers.is_empty()
+        };
+        let answered = (0..5000).take_while(is_answered).count();
+        assert!((100..1000).contains(&answered), "{answered}");
+    }
+}
+
+#[test]
 fn a_write_on_cold_cells_runs_when_they_have_been_warmed() {
     let mut shard = Leading::serving();
     shard.host.disk.is_cold = true;

@@ -52,7 +52,7 @@ impl Pipeline<'_, '_> {
             self.refuse_in(write.class, request.id.session.client);
             return Ok(());
         }
-        if self.deduplicate(request)? == Deduplicated::Handled {
+        if self.deduplicate(request, write.class)? == Deduplicated::Handled {
             return Ok(());
         }
         let executed = self.execute_write(write, mode)?;

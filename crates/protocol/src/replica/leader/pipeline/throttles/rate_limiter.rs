@@ -7,6 +7,7 @@
 
 use crate::bounds::Bounds;
 use crate::ids::Now;
+use crate::message::Class;
 use crate::replica::leader::parked::{Blocker, Parked, Work};
 use crate::replica::leader::pipeline::ExecutionMode;
 use crate::replica::{Context, WarmId};
@@ -14,6 +15,9 @@ use crate::settings::ReplicaSettings;
 
 /// How far one shard's long reads may run ahead of their rate. That is 8 MB at the default rate.
 const READ_BURST_US: u64 = 32_000;
+/// Readers' replies count as long from this length. One frame holds thousands of requests, and
+/// their replies all wait in memory until the round ends.
+const LONG_READERS_BYTES: usize = 2 << 10;
 /// How often we look whether the requests that wait may run.
 const POLL_US: u64 = 1_000;
 
@@ -52,6 +56,13 @@ impl RateLimiter {
             let cost_us = (bytes * 1000 / bounds.read_bytes_per_ms) as u64;
             let start_us = self.reads_end_us.clamp(now.mono_us, now.mono_us + READ_BURST_US);
             self.reads_end_us = self.reads_end_us.max(start_us + cost_us);
+        }
+    }
+
+    /// Charges for a reply that [`RateLimiter::note_reply`] has let off, if it is a reader's.
+    pub fn note_class_of_reply(&mut self, bounds: &Bounds, class: Class, bytes: usize, now: Now) {
+        if class == Class::Readers && bytes <= bounds.long_read_bytes {
+            self.note_reply(&Bounds { long_read_bytes: LONG_READERS_BYTES, ..*bounds }, bytes, now);
         }
     }
 
