@@ -26,3 +26,9 @@ attack now caused an election, and the waits were 0.24 s and 1.1 s on a crowded 
 ## The cost
 
 The gateway reads the clock once for each command, and once for each turn.
+
+## The review
+
+The peer port had been left out, for strangers and for users: see
+[S511](S511-handshakes-on-the-peer-port-stop-the-cluster.md) and
+[S510](S510-rust-clients-hold-the-network-threads.md).

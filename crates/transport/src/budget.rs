@@ -39,6 +39,12 @@ impl SocketLimits {
             redis_unauthenticated: (files / 2).min(files - files.min(1024) * 3 / 4),
         }
     }
+
+    /// How many of a port's places are open to users who may not write. The rest are kept, so that
+    /// they cannot shut out writers and admins.
+    pub fn open_to_readers(places: usize) -> usize {
+        places - places / 10
+    }
 }
 
 /// The bounds on the large buffers of one port's connections.

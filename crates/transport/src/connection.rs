@@ -21,7 +21,7 @@ use crate::budget::BufferBudget;
 use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
 use crate::turns::Flow;
-use crate::{Error, Frame, Link, Stream};
+use crate::{Error, Frame, Link, Stream, Ticket, commands_since};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;
@@ -53,8 +53,20 @@ pub(crate) async fn run(
         is_timer_set: false,
     };
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
+    let (limiter, mut ticket) = (connection.stream.limiter.take(), Ticket::default());
     poll_fn(|cx| {
-        connection.read(cx, &mut receive)?;
+        match &limiter {
+            None => connection.read(cx, &mut receive, || true)?,
+            Some(limiter) => {
+                if let allowed @ 1.. = limiter.enter(&mut ticket, cx.waker()) {
+                    let began = std::time::Instant::now();
+                    let read =
+                        connection.read(cx, &mut receive, || commands_since(began) < allowed);
+                    limiter.note_started(1 + commands_since(began));
+                    read?;
+                }
+            }
+        }
         connection.watch_for_congestion(writer);
         if !connection.write(cx, writer)? {
             return Poll::Ready(Ok(()));
@@ -119,20 +131,23 @@ struct Connection {
 }
 
 impl Connection {
+    /// Takes what has arrived. It stops after a frame once there is no time left.
     fn read(
         &mut self,
         cx: &mut Context,
         receive: &mut impl FnMut(Frame) -> Result<(), Error>,
+        has_time: impl Fn() -> bool,
     ) -> Result<(), Error> {
         let Stream { socket, input, limit, share, .. } = &mut self.stream;
         loop {
-            let mut had_large_frame = false;
-            while let Some(payload) = frame::take_payload(input, *limit)? {
+            let (mut had_large_frame, mut is_turn_over) = (false, false);
+            while !is_turn_over && let Some(payload) = frame::take_payload(input, *limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
                 if !payload.is_empty() {
                     self.owes_answer = true;
                     receive(Frame::parse(payload)?)?;
                 }
+                is_turn_over = !has_time();
             }
             // What is left of a large frame's buffer would keep all of it alive, and no budget
             // counts that.
@@ -146,6 +161,10 @@ impl Connection {
                 return Err(Error::OverBudget);
             }
             self.owes_answer |= !input.is_empty();
+            if is_turn_over {
+                cx.waker().wake_by_ref();
+                return Ok(());
+            }
             if input.capacity() - input.len() < self.read_bytes / 4 {
                 input.reserve(self.read_bytes);
             }
@@ -218,8 +237,17 @@ impl Connection {
 
     /// Charges a user's link for its buffers. One that has gone quiet keeps none that are large.
     fn account(&mut self, link: &Link) -> Result<(), Error> {
-        let Stream { input, share: Some(share), .. } = &mut self.stream else { return Ok(()) };
-        if !self.is_timer_set {
+        let Stream { input, share: Some(share), is_readers, .. } = &mut self.stream else {
+            return Ok(());
+        };
+        if *is_readers {
+            // Twice the length, so that a queue which is growing is not copied each time.
+            self.output.bytes.shrink_to(MIN_READ_BYTES.max(2 * self.output.bytes.len()));
+            link.shrink_to(MIN_READ_BYTES.max(2 * link.queued_bytes()));
+            if self.read_bytes > MIN_READ_BYTES && input.len() <= MAX_READ_BYTES {
+                (*input, self.read_bytes) = (BytesMut::from(&input[..]), MIN_READ_BYTES);
+            }
+        } else if !self.is_timer_set {
             self.output.bytes.shrink_to(BufferBudget::FREE_BYTES);
             link.shrink_to(BufferBudget::FREE_BYTES);
             if input.is_empty() && self.read_bytes > BufferBudget::FREE_BYTES {

@@ -49,7 +49,12 @@ impl IoPool {
 
     /// Each thread in turn.
     pub fn pick(&self) -> &IoThread {
-        &self.0.threads[self.0.next.fetch_add(1, Ordering::Relaxed) % self.0.threads.len()]
+        &self.0.threads[self.pick_number()]
+    }
+
+    /// As [`IoPool::pick`], but it gives the thread's place in [`IoPool::threads`].
+    pub(crate) fn pick_number(&self) -> usize {
+        self.0.next.fetch_add(1, Ordering::Relaxed) % self.0.threads.len()
     }
 
     /// The task shares its thread with sockets, so it must never block.

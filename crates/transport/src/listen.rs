@@ -21,9 +21,9 @@ use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::validate::Validator;
 use crate::{
-    Access, Endpoint, Error, Handler, IoThread, Link, NODE_CHANNEL, Preamble, Refusal, Security,
-    Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome, accept_next, connection,
-    prepare_listener,
+    Access, Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, NODE_CHANNEL, Preamble,
+    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome,
+    accept_next, connection, prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,20 +65,41 @@ impl Endpoint {
     }
 }
 
+/// Those of one network thread. Each kind of dialer queues among its own, and nodes' links in none.
+struct Limiters {
+    strangers: Arc<FairnessLimiter>,
+    readers: Arc<FairnessLimiter>,
+    writers: Arc<FairnessLimiter>,
+}
+
+impl Limiters {
+    fn start(thread: &IoThread) -> Arc<Limiters> {
+        let start = || FairnessLimiter::start(thread);
+        Arc::new(Limiters { strangers: start(), readers: start(), writers: start() })
+    }
+
+    fn of_user(&self, access: Access) -> Arc<FairnessLimiter> {
+        if access < Access::ReadWrite { &self.readers } else { &self.writers }.clone()
+    }
+}
+
 async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
     let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
+    let pool = &endpoint.0.pool;
+    let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
     loop {
         let (tcp, address) = accept_next(&listener).await;
         let mut permit = handshakes.admit(address.ip()).await;
-        let (endpoint, thread) = (endpoint.clone(), endpoint.0.pool.pick().clone());
+        let (endpoint, number) = (endpoint.clone(), pool.pick_number());
+        let (thread, limiters) = (pool.threads()[number].clone(), limiters[number].clone());
         thread.clone().spawn(async move {
             let outcome = async {
-                let handshake =
-                    permit.unless_evicted(timeout(HANDSHAKE_TIMEOUT, handshake(&endpoint, tcp)));
+                let handshake = limiters.strangers.in_turns(handshake(&endpoint, tcp));
+                let handshake = permit.unless_evicted(timeout(HANDSHAKE_TIMEOUT, handshake));
                 let (stream, purpose) = handshake.await.ok_or(Error::TimedOut)???;
                 drop(permit);
-                serve(&endpoint, thread, stream, purpose).await
+                serve(&endpoint, thread, &limiters, stream, purpose).await
             };
             match outcome.await {
                 Ok(()) | Err(Error::Closed | Error::Refused(Refusal::Starting)) => {}
@@ -186,10 +207,7 @@ async fn admit(
         (Some(Lane::Client), Some((node, _)), Some(key)) => {
             Ok(Purpose::Pair { node, client: key.id(), joins: hello.joins_pair })
         }
-        (Some(Lane::Client), _, Some(_))
-            if access < Access::Member
-                && endpoint.client_count() >= SocketLimits::of_this_process().native_clients =>
-        {
+        (Some(Lane::Client), _, Some(_)) if endpoint.client_count() >= most_clients(access) => {
             Err(Refusal::TooManyClients)
         }
         (Some(Lane::Client), _, Some(key)) => {
@@ -202,6 +220,16 @@ async fn admit(
         }
         _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => Ok(Purpose::Call(access)),
         _ => Err(Refusal::WrongLane),
+    }
+}
+
+/// With this many clients connected, a new one with this access is refused.
+fn most_clients(access: Access) -> usize {
+    let places = SocketLimits::of_this_process().native_clients;
+    match access {
+        Access::ReadOnly => SocketLimits::open_to_readers(places),
+        Access::ReadWrite | Access::Admin => places,
+        Access::Member => usize::MAX,
     }
 }
 
@@ -218,6 +246,7 @@ fn check_cluster(endpoint: &Endpoint, dialers: Option<u64>) -> Result<(), Refusa
 async fn serve(
     endpoint: &Endpoint,
     thread: IoThread,
+    limiters: &Limiters,
     mut stream: Stream,
     purpose: Purpose,
 ) -> Result<(), Error> {
@@ -264,6 +293,8 @@ async fn serve(
             if access < Access::Member {
                 stream.limit = MAX_USER_FRAME_BYTES;
                 stream.share = Some(endpoint.0.client_buffers.share(Some(access), user));
+                stream.limiter = Some(limiters.of_user(access));
+                stream.is_readers = access < Access::ReadWrite;
             }
             let link = Link::new(endpoint.0.dialer.queue_bound_bytes(Lane::Client));
             endpoint.add_client(client, link.clone());
@@ -292,5 +323,15 @@ async fn serve(
             let request = stream.recv().await?;
             stream.send(&handler.call(request).await).await?;
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_leave_places_for_other_users_clients() {
+        assert!(most_clients(Access::ReadOnly) < most_clients(Access::ReadWrite));
     }
 }

@@ -1,5 +1,6 @@
 //! A connection that carries whole, checksummed chunks both ways and loses none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -9,7 +10,7 @@ use tokio::time::timeout;
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
 use crate::traffic::TrafficCounter;
-use crate::{BufferShare, Error, Socket};
+use crate::{BufferShare, Error, FairnessLimiter, Socket};
 
 /// A stream that makes no progress for this long has failed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,11 +24,16 @@ pub struct Stream {
     pub(crate) counter: TrafficCounter,
     /// Set for a user's link. The cluster's own are few, and have bounds of their own.
     pub(crate) share: Option<BufferShare>,
+    /// A read-only user's link keeps no spare room in its buffers, which no budget would count.
+    pub(crate) is_readers: bool,
+    /// Set for a user's link, which is read only in its turns.
+    pub(crate) limiter: Option<Arc<FairnessLimiter>>,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
-        Stream { socket, input: BytesMut::new(), limit: MAX_HELLO_BYTES, counter, share: None }
+        let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
+        Stream { socket, input, limit, counter, share: None, is_readers: false, limiter: None }
     }
 
     /// Sends one chunk, which the other side receives whole. It may be empty.

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Class, Lane};
-use onetrip_transport::{Addressee, Frame};
+use onetrip_transport::{Addressee, Batch, Frame};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::event::Event;
@@ -25,6 +25,8 @@ pub const MAX_WORKERS: usize = 128;
 const LOG_BYTES_A_SYNC: usize = 512 << 10;
 /// About a millisecond of work.
 const CLIENT_BYTES_A_ROUND: usize = 128 << 10;
+/// A message costs memory and time even when it is empty.
+const OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
 pub enum Source {
@@ -180,8 +182,9 @@ pub fn deliver(
     source: Source,
     frame: &Frame,
 ) {
-    // A message costs memory and time even when it is empty.
-    const OVERHEAD_BYTES: usize = 64;
+    if let Source::Client(_, Class::Readers) = source {
+        return deliver_in_pieces(inboxes, worker_of, source, frame);
+    }
     let mut shares = [0; MAX_WORKERS];
     for (shard, message) in frame.slices_for(Addressee::Node) {
         shares[worker_of(shard)] += message.len() + OVERHEAD_BYTES;
@@ -192,10 +195,33 @@ pub fn deliver(
     }
 }
 
+/// A worker takes a frame whole, and keeps all of it alive until then. So the messages of a client
+/// that is not trusted to be modest are copied into frames of one round's size.
+fn deliver_in_pieces(
+    inboxes: &[Arc<Inbox>],
+    worker_of: impl Fn(ShardId) -> usize,
+    source: Source,
+    frame: &Frame,
+) {
+    let (mut pieces, at) = (vec![(Batch::default(), 0); inboxes.len()], Instant::now());
+    let push = |worker: usize, (batch, bytes): (Batch, usize)| {
+        inboxes[worker].push(Arrival { source, frame: batch.into(), at, bytes })
+    };
+    for (shard, message) in frame.slices_for(Addressee::Node) {
+        let worker = worker_of(shard);
+        let (batch, bytes) = &mut pieces[worker];
+        batch.push_encoded(shard, message);
+        *bytes += message.len() + OVERHEAD_BYTES;
+        if *bytes >= CLIENT_BYTES_A_ROUND {
+            push(worker, std::mem::take(&mut pieces[worker]));
+        }
+    }
+    let rest = pieces.into_iter().enumerate().filter(|(_, (_, bytes))| *bytes > 0);
+    rest.for_each(|(worker, piece)| push(worker, piece));
+}
+
 #[cfg(test)]
 mod tests {
-    use onetrip_transport::Batch;
-
     use super::*;
 
     #[test]
@@ -225,5 +251,23 @@ mod tests {
         let mut round = RoundInput::default();
         inboxes[0].take(&mut round);
         assert!(matches!(round.arrivals[0].source, Source::Client(_, Class::Plain)));
+    }
+
+    #[test]
+    fn a_readers_frame_is_spread_over_rounds_and_keeps_only_what_is_charged() {
+        let (inboxes, mut batch) = ([Arc::new(Inbox::new(16 << 20))], Batch::default());
+        (0..60_000).for_each(|_| batch.push(0, &0u8));
+        batch.push_for(Addressee::Client, 0, &vec![0u8; 1 << 20]);
+        deliver(&inboxes, |_| 0, Source::Client(7, Class::Readers), &batch.into());
+
+        let (mut messages, mut is_behind) = (0, true);
+        while is_behind {
+            let mut round = RoundInput::default();
+            is_behind = inboxes[0].take(&mut round);
+            let frames = || round.arrivals.iter().map(|arrival| &arrival.frame);
+            assert!(frames().map(Frame::size_bytes).sum::<usize>() < 20_000);
+            messages += frames().flat_map(Frame::slices).count();
+        }
+        assert_eq!(messages, 60_000);
     }
 }

@@ -1,6 +1,6 @@
 //! What unauthenticated and greedy clients can take of the peer port.
 
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
 
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::codec;
@@ -107,4 +107,65 @@ fn a_list_of_countless_keys_is_not_built() {
         program: Default::default(),
     };
     assert!(codec::decode::<Command>(&codec::encode(&command)).is_err());
+}
+
+/// The endpoint runs on the test's own thread, which hears nothing until the link gives way.
+#[tokio::test]
+async fn a_readers_endless_input_is_spread_over_passes() {
+    const FRAMES: usize = 200;
+    let frame_time = std::time::Duration::from_millis(2);
+    let mut node =
+        TestNode::start_on(IoPool::current(), frame_time, 0, crate::refusals::with_users());
+    let mut hog = user(&node, "reader").await;
+    let question = frame(Batch::of(0, &ToReplica::<&[u8]>::AskView).as_bytes());
+    hog.write_all(&question.repeat(FRAMES)).await.unwrap();
+    node.next().await;
+    assert!(node.heard.len() < FRAMES / 4, "one pass took {} frames", node.heard.len());
+    for _ in 1..FRAMES {
+        node.next().await;
+    }
+}
+
+/// A task on the node's network thread counts the hellos that are answered between its own turns.
+#[tokio::test]
+async fn strangers_handshakes_are_spread_over_passes() {
+    let authority = Authority::generate().unwrap();
+    let (node_tls, client_tls) = tls(&authority, &authority);
+    let node = TestNode::start(0, Security { tls: Some(node_tls), ..Security::default() });
+    let tap = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = tap.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        Dialer::user(None, Some(client_tls)).open(&address, None, Lane::Client as u8).await.is_ok()
+    });
+    // A preamble, and a record of TLS whose header ends with its length.
+    let (mut tapped, mut hello) = (tap.accept().await.unwrap().0, vec![0; Preamble::BYTES + 3]);
+    tapped.read_exact(&mut hello).await.unwrap();
+    let mut record = vec![0; tapped.read_u16().await.unwrap().into()];
+    tapped.read_exact(&mut record).await.unwrap();
+    hello.extend((record.len() as u16).to_be_bytes().into_iter().chain(record));
+
+    let count = SocketLimits::of_this_process().handshakes.min(900);
+    let connect = |_| std::net::TcpStream::connect(&node.address).unwrap();
+    let mut waiting = Vec::from_iter((0..count).map(connect));
+    let most_in_a_pass = node.endpoint.pool().spawn(async move {
+        for mut stranger in &waiting {
+            _ = stranger.write_all(&hello);
+            stranger.set_nonblocking(true).unwrap();
+        }
+        let mut most = 0;
+        while !waiting.is_empty() {
+            tokio::task::yield_now().await;
+            // On a crowded machine some time out, and are closed unanswered.
+            let mut answered = 0;
+            waiting.retain(|stranger| {
+                let peeked = stranger.peek(&mut [0]);
+                answered += *peeked.as_ref().unwrap_or(&0);
+                peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+            });
+            most = most.max(answered);
+        }
+        most
+    });
+    let most = most_in_a_pass.await.unwrap();
+    assert!(most < 450, "one pass shook hands with {most}");
 }
