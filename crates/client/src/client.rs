@@ -18,6 +18,8 @@ use crate::{ClientSettings, Clock, Pending, Recipient, Stats};
 pub struct Client {
     shards: Arc<Shards>,
     settings: Arc<ClientSettings>,
+    /// Makes the stream of a command that is given none.
+    fresh_stream: fn() -> StreamId,
 }
 
 /// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one
@@ -49,6 +51,7 @@ impl Client {
         Client {
             shards: Shards::start(network, clock, map, settings),
             settings: Arc::new(settings.clone()),
+            fresh_stream: StreamId::fresh,
         }
     }
 
@@ -61,6 +64,12 @@ impl Client {
         settings: ClientSettings,
     ) -> Client {
         Client::start(Network::Hosted(host.clone()), clock, map, &settings)
+    }
+
+    /// The same client, but the commands that are given no stream are in
+    /// [readers'](StreamId::fresh_for_reader).
+    pub fn for_reader(&self) -> Client {
+        Client { fresh_stream: StreamId::fresh_for_reader, ..self.clone() }
     }
 
     /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
@@ -107,7 +116,7 @@ impl Client {
 
     /// Sends a command now, in no order with any other.
     pub fn submit(&self, command: Command) -> Pending {
-        self.submit_on(StreamId::fresh(), command)
+        self.submit_on((self.fresh_stream)(), command)
     }
 
     /// Sends a command now, without waiting for the stream's earlier ones.
@@ -140,7 +149,8 @@ impl Client {
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new(&self.shards);
-        self.shards.submit(Some(shard), StreamId::fresh().0, command, Instant::now(), recipient, 0);
+        let stream = (self.fresh_stream)();
+        self.shards.submit(Some(shard), stream.0, command, Instant::now(), recipient, 0);
         pending
     }
 }

@@ -11,6 +11,7 @@ use onetrip_transport::{
     accept_next,
 };
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -52,6 +53,9 @@ impl Gateway {
                 limits.buffer_bytes,
                 limits.readers_buffer_bytes,
             ),
+            readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
+                limits.places(),
+            ))),
             limits,
             security,
             admin,
@@ -94,7 +98,7 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
     let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
     let sockets = SocketLimits::of_this_process();
-    let max_connections = shared.limits.max_connections.min(sockets.redis);
+    let max_connections = shared.limits.places();
     if max_connections < shared.limits.max_connections {
         tracing::warn!(
             max_connections,

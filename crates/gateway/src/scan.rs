@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use onetrip_client::Client;
 use onetrip_commands::{Reply, Scan, ScanPage, is_option, limits, parse_cursor, parse_integer};
 
 use crate::replies::page;
@@ -19,12 +20,17 @@ const TYPE_BYTES: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `args` is the cursor and then the options.
-pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply> {
+pub async fn scan(
+    shared: Arc<Shared>,
+    client: Client,
+    may_write: bool,
+    args: Vec<Bytes>,
+) -> Result<Reply, Reply> {
     let cursor = parse_cursor(&args[0])?;
     let mut step = parse_options(&args[1..])?;
     // Before it is copied for each shard.
     step.check_pattern()?;
-    let shards = shared.client.map().shards();
+    let shards = client.map().shards();
     let Some((first, from)) = shared.cursors.recall(cursor) else {
         return Err(Reply::error(
             "ERR invalid cursor: it is too old, or came from another node; start again from 0",
@@ -32,13 +38,13 @@ pub async fn scan(shared: Arc<Shared>, args: Vec<Bytes>) -> Result<Reply, Reply>
     };
     let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
     step.from = from;
-    let ask = |shard| (shard, shared.client.submit_to_shard(shard, step.command()));
+    let ask = |shard| (shard, client.submit_to_shard(shard, step.command()));
     let (mut keys, mut cursor) = (Vec::new(), 0);
     for (shard, asked) in (first..shards).take(at_once).map(ask).collect::<Vec<_>>() {
         let page = page(asked).await?;
         keys.extend(page.keys.into_iter().map(Reply::Bulk));
         cursor = match &page.next {
-            Some(next) => shared.cursors.remember(shard, next.clone()),
+            Some(next) => shared.cursors.remember(may_write, shard, next.clone()),
             None => u64::from((shard + 1) % shards),
         };
         if page.next.is_some() || keys.len() >= step.limit as usize {
@@ -68,10 +74,10 @@ fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
 }
 
 /// Counts by walking. A counter would make every new key conflict with every other.
-pub async fn dbsize(shared: Arc<Shared>) -> Result<Reply, Reply> {
+pub async fn dbsize(client: Client) -> Result<Reply, Reply> {
     let mut count = 0;
     let step = Scan { count_only: true, ..Scan::default() };
-    walk_all(&shared, "DBSIZE", step, |page| {
+    walk_all(&client, "DBSIZE", step, |page| {
         count += page.count;
         Ok(())
     })
@@ -79,10 +85,10 @@ pub async fn dbsize(shared: Arc<Shared>) -> Result<Reply, Reply> {
     Ok(Reply::Int(count as i64))
 }
 
-pub async fn keys(shared: Arc<Shared>, pattern: Bytes) -> Result<Reply, Reply> {
+pub async fn keys(client: Client, pattern: Bytes) -> Result<Reply, Reply> {
     let (mut keys, mut bytes) = (Vec::new(), 0);
     let step = Scan { pattern: Some(pattern), ..Scan::default() };
-    walk_all(&shared, "KEYS", step, |page| {
+    walk_all(&client, "KEYS", step, |page| {
         let found = page.keys.iter().map(Reply::bulk);
         keys.extend(found.inspect(|key| bytes += key.size()));
         if bytes <= limits::REPLY_BYTES {
@@ -98,11 +104,11 @@ pub async fn keys(shared: Arc<Shared>, pattern: Bytes) -> Result<Reply, Reply> {
 }
 
 /// One of the first keys of a random shard, or of the next one that has any.
-pub async fn random_key(shared: Arc<Shared>) -> Result<Reply, Reply> {
-    let (began, shards) = (Instant::now(), shared.client.map().shards());
+pub async fn random_key(client: Client) -> Result<Reply, Reply> {
+    let (began, shards) = (Instant::now(), client.map().shards());
     let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
     let ask = |shard, from| {
-        (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
+        (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };
     let first = rand::random_range(0..shards);
     let mut waiting = (first..shards).chain(0..first);
@@ -123,17 +129,17 @@ pub async fn random_key(shared: Arc<Shared>) -> Result<Reply, Reply> {
 
 /// Gives `visit` every page of every shard. The shards are walked side by side.
 async fn walk_all(
-    shared: &Shared,
+    client: &Client,
     name: &str,
     step: Scan,
     mut visit: impl FnMut(&ScanPage) -> Result<(), Reply>,
 ) -> Result<(), Reply> {
     let (began, step) = (Instant::now(), Scan { limit: u32::MAX, ..step });
     let ask = |shard, from| {
-        (shard, shared.client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
+        (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };
     let mut walks: VecDeque<_> =
-        (0..shared.client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
+        (0..client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
     while let Some((shard, asked)) = walks.pop_front() {
         check_time(began, name)?;
         let page = page(asked).await?;

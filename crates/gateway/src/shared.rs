@@ -7,7 +7,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_client::Client;
 use onetrip_commands::Reply;
-use onetrip_transport::{BoxFuture, BufferBudgets, Security};
+use onetrip_transport::{BoxFuture, BufferBudgets, Security, SocketLimits};
+use tokio::sync::Semaphore;
 
 use crate::cursors::Cursors;
 use crate::directory::Directory;
@@ -27,6 +28,13 @@ pub struct Limits {
     pub readers_buffer_bytes: usize,
     /// Bound on what TLS may hold for connections that have not logged in.
     pub stranger_bytes: usize,
+}
+
+impl Limits {
+    /// [`Limits::max_connections`], or as many as the limit on open files allows.
+    pub(crate) fn places(&self) -> usize {
+        self.max_connections.min(SocketLimits::of_this_process().redis)
+    }
 }
 
 impl Default for Limits {
@@ -85,6 +93,8 @@ pub(crate) struct Shared {
     pub draining: AtomicBool,
     pub buffers: BufferBudgets,
     pub connections: AtomicUsize,
+    /// A connection takes one of these when a user who may not write logs in.
+    pub readers_places: Arc<Semaphore>,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,
 }

@@ -1,9 +1,11 @@
 //! What clients send as they connect.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Reply, parse_integer};
+use onetrip_transport::Access;
 
 use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
@@ -66,7 +68,16 @@ impl Session {
         self.after(check, move |session, access| {
             let wrong =
                 || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
-            (session.access, session.user) = (Some(access.ok_or_else(wrong)?), number);
+            let access = access.ok_or_else(wrong)?;
+            if access < Access::ReadWrite && session.readers_place.is_none() {
+                let Ok(place) = session.shared.readers_places.clone().try_acquire_owned() else {
+                    session.shared.refused.fetch_add(1, Relaxed);
+                    session.closing = true;
+                    return Err(Reply::error("ERR max number of clients reached"));
+                };
+                session.readers_place = Some(place);
+            }
+            (session.access, session.user) = (Some(access), number);
             then(session)
         })
     }

@@ -146,11 +146,14 @@ impl Session {
             Verb::Script => return self.script(args),
             Verb::Onetrip => return self.admin(args),
             Verb::Feed => return self.feed(args),
-            Verb::Scan => return self.answer_in_turn(scan::scan(self.shared.clone(), args)),
-            Verb::DbSize => return self.answer_in_turn(scan::dbsize(self.shared.clone())),
-            Verb::RandomKey => return self.answer_in_turn(scan::random_key(self.shared.clone())),
+            Verb::Scan => {
+                let (shared, client) = (self.shared.clone(), self.client_of_user());
+                return self.answer_in_turn(scan::scan(shared, client, self.may_write(), args));
+            }
+            Verb::DbSize => return self.answer_in_turn(scan::dbsize(self.client_of_user())),
+            Verb::RandomKey => return self.answer_in_turn(scan::random_key(self.client_of_user())),
             Verb::Keys => {
-                return self.answer_in_turn(scan::keys(self.shared.clone(), args[0].clone()));
+                return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
             }
             Verb::FlushDb | Verb::FlushAll => {
                 return self.answer_in_turn(flush::flush(self.shared.clone(), args));

@@ -25,7 +25,7 @@ impl Session {
                 Ok(())
             }
             (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
-                let client = self.shared.client.clone();
+                let client = self.client_of_user();
                 let fetches: Vec<Command> =
                     shas.iter().map(|sha| Command::fetch_script(sha)).collect();
                 self.answer_in_turn(async move {
@@ -70,7 +70,7 @@ impl Session {
         if let Some(source) = self.shared.scripts.get(sha) {
             return self.run_script(op, once, Some(source));
         }
-        let fetch = self.shared.client.submit(Command::fetch_script(sha.as_bytes()));
+        let fetch = self.client_of_user().submit(Command::fetch_script(sha.as_bytes()));
         self.after(fetch, move |session, outcome| {
             // Whatever became of the read, the script has not been sent.
             let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_client::{StreamId, moment};
+use onetrip_client::{Client, StreamId, moment};
 use onetrip_commands::{Command, Once, Op, Reply, late, limits};
 use onetrip_transport::{Access, BoxFuture, IoThread};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::block::{Block, Watches};
 use crate::replies::{Purpose, Replies};
@@ -45,6 +46,8 @@ pub struct Session {
     pub(super) access: Option<Access>,
     /// The number of the user who has logged in, if there are users.
     pub(super) user: Option<usize>,
+    /// Held from a read-only user's login until the connection ends.
+    pub(super) readers_place: Option<OwnedSemaphorePermit>,
     pub(super) name: Option<Bytes>,
     /// Set between MULTI and EXEC.
     pub(super) block: Option<Block>,
@@ -70,6 +73,7 @@ impl Session {
             replies: Replies::new(thread),
             version: Version::Resp2,
             user: None,
+            readers_place: None,
             name: None,
             block: None,
             watches: Watches::default(),
@@ -160,10 +164,18 @@ impl Session {
             return recipient.complete(ticket, Err(onetrip_client::Error::TryAgain(late::REFUSAL)));
         }
         let sent = self.arrived_after.unwrap_or_else(Instant::now);
-        let may_write = self.access >= Some(Access::ReadWrite);
-        let fresh = if may_write { StreamId::fresh } else { StreamId::fresh_for_reader };
+        let fresh = if self.may_write() { StreamId::fresh } else { StreamId::fresh_for_reader };
         let stream = *self.stream.get_or_insert_with(fresh);
         self.shared.client.submit_to(stream, command, sent, recipient, ticket);
+    }
+
+    pub(super) fn may_write(&self) -> bool {
+        self.access >= Some(Access::ReadWrite)
+    }
+
+    /// For commands that are sent outside the connection's stream.
+    pub(super) fn client_of_user(&self) -> Client {
+        if self.may_write() { self.shared.client.clone() } else { self.shared.client.for_reader() }
     }
 
     pub(super) fn answer(&mut self, reply: Reply) -> Handled {

@@ -250,6 +250,54 @@ fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
     (1..=20).for_each(|count| writer.expect(&[("INCR n", &format!(":{count}"))]));
 }
 
+#[test]
+fn readers_leave_places_for_other_users_connections() {
+    let cluster =
+        Cluster::start("single-node", |options| with_readers(options.set("max_connections", 100)));
+    let log_in = |login: &[&str]| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        (wire.call(login).text, wire)
+    };
+    let readers = Vec::from_iter((0..91).map(|_| log_in(&["AUTH", "reader", "reads"])));
+    assert!(readers[..90].iter().all(|(reply, _)| reply == "+OK"));
+    assert_eq!(readers[90].0, "-ERR max number of clients reached");
+    assert_eq!(log_in(&["AUTH", "secret"]).0, "+OK");
+
+    drop(readers);
+    let is_let_in = || Ok((log_in(&["AUTH", "other", "reads"]).0 == "+OK").then_some(()));
+    assert!(wait_for(Duration::from_secs(120), is_let_in).unwrap().is_some());
+}
+
+/// The gateway makes these requests itself, outside the connection's stream.
+#[test]
+fn readers_who_ask_for_many_scripts_have_no_writer_refused() {
+    let cluster = Cluster::start("single-node", |options| {
+        with_readers(
+            options.set("memory_mb", 128).set("shards", 1).set("request_timeout_ms", 200_000),
+        )
+    });
+    let log_in = |login| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        wire.expect(&[(login, "+OK")]);
+        wire
+    };
+    let (mut writer, mut readers) =
+        (log_in("AUTH secret"), [(); 40].map(|()| log_in("AUTH reader reads")));
+    let (mut requests, mut count) = (Vec::new(), 0);
+    (0..4).for_each(|_| encode(&mut requests, &[&["SCRIPT", "EXISTS"][..], &["0"; 1024]].concat()));
+    let mut has_refused = || {
+        readers.iter_mut().for_each(|reader| reader.write(&requests).unwrap());
+        for _ in 0..20 {
+            count += 1;
+            writer.expect(&[("INCR n", &format!(":{count}"))]);
+        }
+        let replies = readers.iter_mut().flat_map(|it| [(); 4].map(|()| it.read().unwrap()));
+        replies.filter(|reply| reply.text.starts_with("-TRYAGAIN")).count() > 0
+    };
+    let is_full = || Ok(has_refused().then_some(()));
+    assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
+}
+
 /// Such a client passes no gateway, so it is the leader's room for waiting requests that it fills.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_only_rust_client_has_no_writer_refused() {
@@ -281,6 +329,33 @@ async fn a_read_only_rust_client_has_no_writer_refused() {
     for count in [1, 3, 5] {
         writer.expect(&[(script, &format!(":{count}")), ("INCR n", &format!(":{}", count + 1))]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_only_rust_clients_keep_no_room_from_their_long_replies() {
+    let cluster = Cluster::start("single-node", |options| {
+        with_readers(
+            options.set("memory_mb", 256).set("shards", 1).set("request_timeout_ms", 50_000),
+        )
+    });
+    let mut writer = Wire::open(&cluster.node(0).resp);
+    writer.expect(&[("AUTH secret", "+OK")]);
+    assert_eq!(writer.call(&["SET", "save", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
+    let (mut talkers, before_mb) = (tokio::task::JoinSet::new(), peak_mb(&cluster));
+    for _ in 0..150 {
+        let mut options = Options::new([&cluster.node(0).peer]);
+        options.login = Some(("reader".into(), Secret::new("reads")));
+        options.settings.give_up_after_us = 600_000_000;
+        let reader = Client::connect(options).await.unwrap();
+        reader.pipeline().call(&["GET", "save"]).await.unwrap();
+        talkers.spawn(async move {
+            while reader.pipeline().call(&["GET", "n"]).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let grown_mb = peak_mb(&cluster) - before_mb;
+    assert!(grown_mb < 25, "the node took {grown_mb} MB more");
 }
 
 #[test]
