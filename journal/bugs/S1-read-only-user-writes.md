@@ -47,3 +47,6 @@ The reproducers were ported to wire version 11 again, with the longer lock step,
 Forged stamps, dates, sessions and steps at a shut gate were traced through the leader and its
 replay. The fuzz test sent no `AskDate`, and unlike the test that it replaced it forged no read's
 session, view or writes to follow. It now does both.
+
+A later review ran all twelve native reproducers on commit 04b04c3, and none did harm. It found S510
+to S517.
