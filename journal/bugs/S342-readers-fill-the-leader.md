@@ -16,7 +16,7 @@ script also queued behind all the readers' scripts.
 ## The fix
 
 A request has a class. Gateways mark those of read-only users, and a node marks all that a read-only
-Rust client sends. Reads across shards count as readers' too, since nothing says whose they are.
+Rust client sends. Reads across shards all counted as readers' at first.
 
 - Readers' requests take no room from others, and their logged reads leave a quarter of the log's
   tail free.
@@ -35,14 +35,14 @@ and `a_readers_flood_neither_drops_nor_delays_a_write`.
 
 Wire 12 has two more kinds of request, and the others are unchanged. Waiting requests may take twice
 their share of the leader's memory, and inboxes half as much again. A reader that overloads a shard now
-waits for its timeout where it was refused at once. The class is lost for requests that a handoff
-passes on.
+waits for its timeout where it was refused at once.
 
 ## The review
 
 The new kinds pass the same checks at a node's door as the old ones. They were not fuzzed, which
-`the_requests_meant_for_readers_allow_no_user_more` now does. Reads across shards still share the
-readers' room: see [S390](S390-readers-crowd-out-reads-across-shards.md).
+`the_requests_meant_for_readers_allow_no_user_more` now does. Reads across shards still shared the
+readers' room: see [S390](S390-readers-crowd-out-reads-across-shards.md). A second review found that
+[those which lock](S530-readers-decisions-fill-the-leader.md) took the writers' room.
 
 A later review added the new kinds to the byte fuzzer and to the simulator's intruder, and found
 [S513](S513-requests-that-lose-their-class.md).

@@ -219,7 +219,7 @@ pub enum ToReplica<B = Bytes> {
 }
 
 /// Whose a request is, which decides what room the leader has for it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Class {
     /// Anybody's.
     Plain,

@@ -11,6 +11,7 @@ use onetrip_commands::{Command, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{LeaderEpoch, NodeId, ShardId};
+use crate::message::Class;
 
 /// It may be sent to any replica of the other shard, which passes it on to its leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub enum ShardBody {
         command: Command,
         /// The last peek of a round is confirmed unasked, since its keys are free to change.
         is_last: bool,
+        /// Whose read it is.
+        class: Class,
     },
     /// The answer to a peek.
     Peeked {

@@ -53,6 +53,7 @@ pub use self::outcome::{Completion, Failure, Path, Refusal};
 use self::pending::{Id, Kind, Pending, Waiter};
 pub use self::readers::FIRST_READERS_STREAM;
 pub(crate) use self::readers::ReadersPart;
+pub(crate) use self::readers::is_readers;
 pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;

@@ -15,7 +15,7 @@ use super::raft::{Entry, Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, Term};
-use crate::message::{ClientBody, PeerBody, ToReplica};
+use crate::message::{Class, ClientBody, PeerBody, ToReplica};
 use crate::sabotage::{Break, broken};
 
 /// What a replica remembers of handoffs to and from it. None of it survives a restart.
@@ -102,10 +102,10 @@ impl Replica {
         let term = self.core.term();
         self.core.raft.step_down();
         self.handoff.outgoing = Some(OutgoingHandoff { term, transferee });
-        for (client, message) in
+        for (class, (client, message)) in
             self.leader.take().into_iter().flat_map(|leader| leader.into_unserved())
         {
-            self.forward_to_transferee(cx, client, message);
+            self.forward_to_transferee(cx, client, message, class);
         }
     }
 
@@ -116,6 +116,7 @@ impl Replica {
         cx: &mut Context,
         client: ClientId,
         message: ToReplica,
+        class: Class,
     ) {
         let core = &self.core;
         let Some(OutgoingHandoff { term, transferee }) =
@@ -128,6 +129,10 @@ impl Replica {
         if let ToReplica::Read { read, .. } = &message {
             core.tell_client(cx, client, ClientBody::Probed { ticket: read.ticket, term });
         }
-        core.tell_peer(cx, transferee, PeerBody::Forwarded { client, message });
+        core.tell_peer(
+            cx,
+            transferee,
+            PeerBody::Forwarded { client, message: message.in_class(class) },
+        );
     }
 }

@@ -274,7 +274,7 @@ impl Replica {
                     (Some(_), None) => {
                         let request = Bytes::copy_from_slice(bytes);
                         let write = ToReplica::Write { request, record: false, execute };
-                        self.forward_to_transferee(cx, from, write)
+                        self.forward_to_transferee(cx, from, write, class)
                     }
                     (None, _) => {}
                 }
@@ -282,7 +282,7 @@ impl Replica {
             ToReplica::Read { read, .. } if read.session.client != from => {}
             ToReplica::Read { read, view } => match &mut self.leader {
                 Some(leader) => leader.handle_read(core, cx, read, view, class),
-                None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }),
+                None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }, class),
             },
             // It may have forgotten a later term.
             ToReplica::Probe { .. } if !core.is_sure() && !broken(Break::DoubtedConfirmsReads) => {}

@@ -131,12 +131,17 @@ struct Context<'a, T> {
 
 impl<T> Context<'_, T> {
     fn send(&mut self, purpose: Purpose, shard: ShardId, command: Command) {
+        self.send_in(0, purpose, shard, command);
+    }
+
+    /// Steps on a key stay in order in any stream, which only says whose room they take.
+    fn send_in(&mut self, stream: u64, purpose: Purpose, shard: ShardId, command: Command) {
         // Only nodes resolve locks. A user's client that sent any other step off the list would be
         // disconnected each time that it tried.
         if !matches!(purpose, Purpose::Resolve(_) | Purpose::Verify(_) | Purpose::ScanLedger) {
             debug_assert_eq!(command.screen(), Ok(()));
         }
-        self.host.submit(shard, 0, command, Token::Step(Ticket { purpose, shard }));
+        self.host.submit(shard, stream, command, Token::Step(Ticket { purpose, shard }));
     }
 }
 

@@ -43,6 +43,8 @@ mod transactions;
 
 use std::sync::Arc;
 
+use onetrip_commands::transaction::Step;
+
 use self::handoff::OutgoingHandoff;
 use self::maintenance::{Maintenance, orphans};
 use self::membership::Membership;
@@ -143,8 +145,13 @@ impl Leader {
         execute: Execute,
         class: Class,
     ) {
-        // A connection keeps its stream if it logs in again, as a writer.
-        let class = if request.command.read_only { class } else { Class::Plain };
+        // A connection keeps its stream if it logs in again, as a writer. But a decision is marked
+        // only if all its requests read. A lock runs none of them, and a release will follow it.
+        let is_decision = || Step::heading(&request.command).is_some_and(|it| !it.takes_locks);
+        let class = match class {
+            Class::Readers if request.command.read_only || is_decision() => Class::Readers,
+            _ => Class::Plain,
+        };
         self.rebalancer.note_write(request.region);
         if self.shard.parked.is_full(&core.settings, class) {
             self.shard.parked.note_no_room(request.id, cx.now);
@@ -386,10 +393,10 @@ impl Leader {
     }
 
     /// The requests that have yet to run, as their clients sent them, for the transferee to run.
-    pub fn into_unserved(self) -> impl Iterator<Item = (ClientId, ToReplica)> {
+    pub fn into_unserved(self) -> impl Iterator<Item = (Class, (ClientId, ToReplica))> {
         let view = self.view().version;
-        let reads = self.transactions.into_reads().map(|read| Work::read(read, Class::Readers));
-        self.shard.parked.into_work().chain(reads).filter_map(move |work| work.into_message(view))
+        let unserved = self.shard.parked.into_work().chain(self.transactions.into_reads());
+        unserved.filter_map(move |work| Some((work.class(), work.into_message(view)?)))
     }
 
     /// Fills in the leader's part of a replica's status.

@@ -20,7 +20,7 @@ use self::reading::Reading;
 use self::staged::{LockEnd, Staged};
 use super::queue::JobId;
 use super::{Context, Coordinator, Purpose, Serial};
-use crate::client::{Completion, Failure, Path};
+use crate::client::{Completion, FIRST_READERS_STREAM, Failure, Path, is_readers};
 use crate::ids::{Now, ShardId};
 use crate::sabotage::{Break, broken};
 
@@ -31,6 +31,8 @@ pub struct Attempt {
     pub home: ShardId,
     /// In the order in which they run.
     pub jobs: Vec<JobId>,
+    /// The [stream](Coordinator::stream_for) of its steps.
+    stream: u64,
     /// The parts of the locked values that the jobs are expected to read.
     pub wanted: Wanted,
     /// By shard, the home included.
@@ -104,6 +106,7 @@ impl Attempt {
             id,
             home,
             jobs: Vec::new(),
+            stream: 0,
             wanted,
             parts: BTreeMap::new(),
             phase: Phase::Locking,
@@ -158,7 +161,8 @@ impl Attempt {
         };
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
-        cx.send(Purpose::Attempt(serial), shard, step.on(part.keys.clone(), cx.now.wall_ms));
+        let command = step.on(part.keys.clone(), cx.now.wall_ms);
+        cx.send_in(self.stream, Purpose::Attempt(serial), shard, command);
     }
 }
 
@@ -167,7 +171,15 @@ impl<T> Coordinator<T> {
         self.attempts.get_mut(&serial).expect("the attempt is under way")
     }
 
+    /// The steps of jobs that are all reads by users who may not write go in a readers' stream.
+    fn stream_for(&self, jobs: &[JobId]) -> u64 {
+        let mut jobs = jobs.iter().map(|&job| &self.queue[job]);
+        let are_readers = jobs.all(|job| is_readers(job.stream) && job.command.read_only);
+        if are_readers { FIRST_READERS_STREAM } else { 0 }
+    }
+
     pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
+        attempt.stream = self.stream_for(&attempt.jobs);
         for (&shard, part) in &mut attempt.parts {
             let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);
             part.stamp_ms =
@@ -230,7 +242,7 @@ impl<T> Coordinator<T> {
             keys.extend_from_slice(&attempt.part(home).keys);
             Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
         };
-        cx.send(Purpose::Attempt(serial), home, step.on(keys, cx.now.wall_ms));
+        cx.send_in(attempt.stream, Purpose::Attempt(serial), home, step.on(keys, cx.now.wall_ms));
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };
         self.woken.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));

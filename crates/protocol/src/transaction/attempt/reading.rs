@@ -95,7 +95,8 @@ impl<T> Coordinator<T> {
         attempt.phase = Phase::Reading(Box::new(reading));
         let requests = attempt.jobs.iter().map(|&job| self.queue[job].command.clone()).collect();
         let step = Step::Read { requests, wanted: attempt.wanted.clone(), busiest };
-        cx.send(
+        cx.send_in(
+            self.stream_for(&attempt.jobs),
             Purpose::Attempt(serial),
             attempt.home,
             step.on(vec![attempt.id.key().clone()], cx.now.wall_ms),

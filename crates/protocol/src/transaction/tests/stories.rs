@@ -491,3 +491,20 @@ fn an_attempt_that_keeps_giving_way_starts_again_only_at_the_next_tick() {
         }
     }
 }
+
+#[test]
+fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
+    let readers = crate::client::FIRST_READERS_STREAM;
+    for leaders_assist in [false, true] {
+        for (stream, name, expected) in
+            [(readers + 7, "MGET", readers), (7, "MGET", 0), (readers + 7, "DEL", 0)]
+        {
+            let settings = ClientSettings { leaders_assist, ..ClientSettings::default() };
+            let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
+            let command = super::Command::parse(&[name, "a", "b"], Default::default()).unwrap();
+            let mut wire = super::Wire::default();
+            coordinator.submit(Now { mono_us: 0, wall_ms: 1 }, stream, command, 0, &mut wire);
+            assert!(!wire.sent.is_empty() && wire.sent.iter().all(|sent| sent.0 == expected));
+        }
+    }
+}

@@ -99,8 +99,8 @@ impl Parked {
     }
 
     /// Whether there is room for a transaction's step that could also be sent back to its client.
-    pub fn has_room_to_spare(&self, settings: &ReplicaSettings) -> bool {
-        self.bytes_against(Class::Plain) <= settings.tail_bytes / 4
+    pub fn has_room_to_spare(&self, settings: &ReplicaSettings, class: Class) -> bool {
+        self.bytes_against(class) <= settings.tail_bytes / 4
     }
 
     /// Whether there is room for work that has met `blocker`. The room may be full of writes that

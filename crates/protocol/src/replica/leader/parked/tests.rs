@@ -1,9 +1,9 @@
-use onetrip_commands::transaction::{AttemptId, Step, Wanted};
+use onetrip_commands::transaction::AttemptId;
 
 use super::*;
 use crate::ids::Regions;
-use crate::message::{Read, Request};
-use crate::replica::leader::testing::{Leading, at, id, request};
+use crate::message::Request;
+use crate::replica::leader::testing::{at, id, request};
 
 /// A write that follows the one before it.
 fn write(id: RequestId) -> Work {
@@ -88,29 +88,4 @@ fn others_take_turns_with_readers_at_the_rate_limiter() {
     let next = || Some(parked.take_oldest(&Blocker::LongScript)?.session()?.client);
     assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [1, 5, 2, 6, 3, 4]);
     assert_eq!(parked.readers_bytes, 0);
-}
-
-/// Known issue S390. Such a read is dropped whenever it has to wait, until the readers relent.
-#[test]
-#[should_panic(expected = "S390")]
-fn readers_leave_room_for_a_writers_read_across_shards() {
-    let (mut parked, settings) = (Parked::default(), Leading::serving().host.core.settings);
-    let script = format!("EVAL_RO {} 1 x", "x".repeat(50_000));
-    for seq in 1.. {
-        let write = Write::new(request(id(1, seq), &script), Regions::NONE);
-        let write = Write { class: Class::Readers, ..write };
-        parked.park(Work::Write(write), Blocker::LongScript, at(0));
-        if parked.is_full(&settings, Class::Readers) {
-            break;
-        }
-    }
-    let has_room = |command| {
-        let (session, follows) = (id(2, 1).session, Default::default());
-        let read = Read { session, ticket: 1, began_at: 1, follows, origin: None, command };
-        parked.has_room_for(&settings, Work::read(read, Class::Plain).class(), &Blocker::LongScript)
-    };
-    let get = request(id(2, 1), "GET x").command;
-    assert!(has_room(get.clone()));
-    let step = Step::Read { requests: vec![get.clone()], wanted: Wanted::default(), busiest: 0 };
-    assert!(has_room(step.on(get.keys, 0)), "S390: the writer's read is dropped");
 }

@@ -1,6 +1,6 @@
 //! What the leader is asked to run, and what can be in its way.
 
-use onetrip_commands::transaction::{AttemptId, Step};
+use onetrip_commands::transaction::AttemptId;
 use onetrip_commands::{Command, Key};
 
 use crate::codec;
@@ -57,7 +57,7 @@ pub enum RemoteStep {
     /// It writes a transaction's changes back, and unlocks the keys.
     Release,
     /// It shows keys to one round of a read of several shards.
-    Peek { from: Address, round: Serial, is_last: bool },
+    Peek { from: Address, round: Serial, is_last: bool, class: Class },
     /// It reads again the keys of this attempt's lock, which were written beneath the lock, last in
     /// that entry.
     Grant { id: AttemptId, written_at: Index },
@@ -120,12 +120,12 @@ impl Work {
         }
     }
 
-    /// Nothing says for whom a read of several shards is made, so it may be for a reader.
+    /// Whose it is.
     pub fn class(&self) -> Class {
         match self {
-            Work::Read(read, ..) if Step::is_step(&read.command) => Class::Readers,
-            Work::Remote { step: RemoteStep::Peek { .. }, .. } => Class::Readers,
-            Work::Write(Write { class, .. }) | Work::Read(_, class, _) => *class,
+            Work::Write(Write { class, .. })
+            | Work::Read(_, class, _)
+            | Work::Remote { step: RemoteStep::Peek { class, .. }, .. } => *class,
             Work::Remote { .. } => Class::Plain,
         }
     }

@@ -38,7 +38,6 @@ use super::parked::{Address, Blocker, Parked, RemoteStep, Work};
 use super::shard::{Flusher, Output, Shard};
 use super::tail::Tail;
 use crate::ids::{Index, LeaderEpoch, Now};
-use crate::message::Read;
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
 use crate::shard_message::{Serial, ShardBody, ShardMessage};
@@ -94,7 +93,7 @@ impl Transactions {
                 // waiting for ever.
                 let may_stage = after.is_empty() && !flusher.holds_locks_back();
                 let early = EarlyDecision { id, after, requests, may_stage };
-                match self.decisions.complete(core, cx, shard, &write.request, early) {
+                match self.decisions.complete(core, cx, shard, write, early) {
                     Ok(completed) => {
                         write.completed = completed;
                         Prepared::Ready
@@ -102,8 +101,8 @@ impl Transactions {
                     Err(blocker) => Prepared::Waits(blocker),
                 }
             }
-            (Some(step @ Step::Read { .. }), Work::Read(read, ..)) => {
-                let is_begun = self.readings.begin(core, cx, &mut self.mailbox, read, step);
+            (Some(step @ Step::Read { .. }), Work::Read(read, class, _)) => {
+                let is_begun = self.readings.begin(core, cx, &mut self.mailbox, read, *class, step);
                 if is_begun { Prepared::TakenOver } else { Prepared::Ready }
             }
             _ => Prepared::Ready,
@@ -150,10 +149,9 @@ impl Transactions {
             ShardBody::Release(command) => {
                 return Some(mailbox.remote_work(command, RemoteStep::Release));
             }
-            ShardBody::Peek { round, command, is_last } => {
-                return Some(
-                    mailbox.remote_work(command, RemoteStep::Peek { from, round, is_last }),
-                );
+            ShardBody::Peek { round, command, is_last, class } => {
+                let step = RemoteStep::Peek { from, round, is_last, class };
+                return Some(mailbox.remote_work(command, step));
             }
             ShardBody::Check { round, keys, peek } => {
                 let is_unchanged = |key| shard.peeked.is_unchanged_since(key, peek.number);
@@ -198,7 +196,7 @@ impl Transactions {
             RemoteStep::Grant { ref id, written_at } => {
                 grants::grant_afresh(core, cx, &mut self.mailbox, id.clone(), written_at, &reply);
             }
-            RemoteStep::Peek { from, round, is_last } => {
+            RemoteStep::Peek { from, round, is_last, .. } => {
                 let peek = self.mailbox.next_serial();
                 self.mailbox.send(core, cx, from, ShardBody::Peeked { round, peek, reply });
                 if is_last {
@@ -256,7 +254,7 @@ impl Transactions {
     }
 
     /// The reads that are under way, for a transferee to begin again.
-    pub fn into_reads(self) -> impl Iterator<Item = Read> {
+    pub fn into_reads(self) -> impl Iterator<Item = Work> {
         self.readings.into_reads()
     }
 }

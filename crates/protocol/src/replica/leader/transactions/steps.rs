@@ -151,7 +151,7 @@ impl Transactions {
         let until_us = cx.now.mono_us + LOCK_TIMEOUTS * core.settings.election_timeout_us;
         let waits = heading.is_early
             && !(behind_older && self.decisions.is_wanted(id))
-            && parked.has_room_to_spare(&core.settings)
+            && parked.has_room_to_spare(&core.settings, write.class)
             && parked.lock_queue().wait(
                 (&rank, id),
                 write.request.id,

@@ -1,11 +1,11 @@
-use onetrip_commands::Reply;
 use onetrip_commands::transaction::{Carried, Receipt, StepReply, Wanted};
+use onetrip_commands::{Executor, Outcome, Reply};
 
 use super::*;
 use crate::codec;
-use crate::message::{PeerBody, Request};
+use crate::message::{Class, Execute, PeerBody, Read, Request};
 use crate::replica::leader::Leader;
-use crate::replica::leader::testing::{Leading, command, id, request};
+use crate::replica::leader::testing::{Answer, Leading, command, id, request};
 use crate::shard_message::LockNews;
 
 /// The leader of shard 0 of two.
@@ -67,7 +67,7 @@ fn a_peek_is_confirmed_by_a_commit_unless_its_key_has_changed() {
     let (mut shard, incr) = (leading(), format!("INCR {}", name_in(0)));
     let (keys, round) = (command(&incr).keys, Serial { epoch: shard.leader.epoch(), number: 0 });
     let command = Step::Peek { wanted: Wanted::default() }.on(keys.clone(), shard.host.now.wall_ms);
-    hear(&mut shard, ShardBody::Peek { round, command, is_last: false });
+    hear(&mut shard, ShardBody::Peek { round, command, is_last: false, class: Class::Plain });
     let [ShardBody::Peeked { peek, .. }] = sent(&mut shard)[..] else { panic!("no answer") };
 
     let check = ShardBody::Check { round, keys, peek };
@@ -196,4 +196,100 @@ fn a_read_that_wants_too_much_is_not_copied_to_other_shards() {
         shard.read_with(Step::Read { requests, wanted, busiest: 0 }.on(keys, 0));
         assert_eq!(sent(&mut shard).len(), peeks);
     }
+}
+
+/// Has readers fill their room with scripts that wait their turn. Each is made by `command`.
+fn fill_as_readers(shard: &mut Leading, command: impl Fn(&mut Leading, u64) -> Command) {
+    shard.host.core.settings.tail_bytes = 200_000;
+    let execute = Execute { view: shard.leader.view().version, witnesses: Default::default() };
+    for client in 100..500 {
+        let request = write_as(client, command(shard, client));
+        shard.step(|leader, core, cx| {
+            leader.handle_write(core, cx, request, execute, Class::Readers)
+        });
+    }
+    assert!(shard.leader.shard.parked.is_full(&shard.host.core.settings, Class::Readers));
+}
+
+/// A script on both shards that is too long to run without waiting its turn.
+fn long_read() -> Command {
+    let script = format!("for\ti=1,1e6\tdo\tend--{}", "x".repeat(2_000));
+    command(&format!("EVAL_RO {script} 2 {} {}", name_in(0), name_in(1)))
+}
+
+/// Sends a read of both shards, as that client. Shard 1 is peeked at last.
+fn read_across(shard: &mut Leading, client: u64, class: Class) -> Vec<Answer> {
+    let keys = vec![AttemptId::new(name_in(0).as_bytes(), 1, client, 1).key().clone()];
+    let step = Step::Read { requests: vec![long_read()], wanted: Wanted::default(), busiest: 1 };
+    let (session, follows, command) = (id(client, 1).session, Default::default(), step.on(keys, 0));
+    let read = Read { session, ticket: 1, began_at: 1, follows, origin: None, command };
+    let view = shard.leader.view().version;
+    shard.step(|leader, core, cx| leader.handle_read(core, cx, read, view, class))
+}
+
+#[test]
+fn readers_leave_room_for_a_writers_read_across_shards() {
+    for class in [Class::Plain, Class::Readers] {
+        let mut shard = leading();
+        read_across(&mut shard, 1, class);
+        let [ShardBody::Peek { round, ref command, class: told, .. }] = sent(&mut shard)[..] else {
+            panic!("no peek")
+        };
+        assert_eq!(told, class);
+        let (peek, cells) = (round, std::collections::BTreeMap::new());
+        let Outcome::Done { reply, .. } =
+            Executor::default().execute(command, Default::default(), 0, &cells)
+        else {
+            panic!("nothing was seen")
+        };
+        hear(&mut shard, ShardBody::Peeked { round, peek, reply });
+        sent(&mut shard);
+        shard.commit();
+        sent(&mut shard);
+
+        fill_as_readers(&mut shard, |_, _| long_read());
+        let refused = shard.host.core.counters.refused_full;
+        hear(&mut shard, ShardBody::Checked { round, peek, holds: true });
+        let is_dropped = shard.host.core.counters.refused_full > refused;
+        assert_eq!(is_dropped, class == Class::Readers);
+    }
+}
+
+#[test]
+fn readers_leave_room_for_a_writers_peek() {
+    for class in [Class::Plain, Class::Readers] {
+        let mut shard = leading();
+        fill_as_readers(&mut shard, |_, _| long_read());
+        shard.write(request(id(1, 1), &format!("SET long {}", "x".repeat(20_000))));
+        // From then on, all reads wait for the rate of long replies.
+        while !shard.read("GET long").is_empty() {}
+        let (keys, round) =
+            (vec![Key::user(b"x")], Serial { epoch: shard.leader.epoch(), number: 0 });
+        let command = Step::Peek { wanted: Wanted::default() }.on(keys, shard.host.now.wall_ms);
+        hear(&mut shard, ShardBody::Peek { round, command, is_last: false, class });
+        shard.host.now.mono_us += 100_000;
+        assert_eq!(sent(&mut shard).is_empty(), class == Class::Readers);
+    }
+}
+
+#[test]
+fn readers_reads_that_are_under_way_leave_room_for_a_writers() {
+    let mut shard = leading();
+    shard.host.core.settings.tail_bytes = 20_000;
+    let mut is_turned_away = |client, class| !read_across(&mut shard, client, class).is_empty();
+    assert!((100..200).any(|client| is_turned_away(client, Class::Readers)));
+    assert!(!is_turned_away(1, Class::Plain));
+}
+
+/// A reader need only ask the time to have its script run as a decision, with locks.
+#[test]
+fn readers_decisions_leave_room_for_writers() {
+    let mut shard = leading();
+    fill_as_readers(&mut shard, |shard, client| {
+        let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, client, 1);
+        hear(shard, ShardBody::Lock { id: id.clone(), news: LockNews::Granted(absent_key()) });
+        let keys = vec![id.key().clone()];
+        Step::DecideEarly { id, after: Vec::new(), requests: vec![long_read()] }.on(keys, 0)
+    });
+    assert!(shard.leader.shard.parked.has_room_to_spare(&shard.host.core.settings, Class::Plain));
 }

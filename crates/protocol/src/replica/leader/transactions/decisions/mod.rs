@@ -26,7 +26,7 @@ use super::mailbox::Mailbox;
 use super::{shard_count, staging};
 use crate::ids::{Index, Now, RequestId, ShardId};
 use crate::message::{Origin, Request};
-use crate::replica::leader::parked::{Address, Blocker, Parked};
+use crate::replica::leader::parked::{Address, Blocker, Parked, Write};
 use crate::replica::leader::shard::Shard;
 use crate::replica::{Context, Core};
 use crate::shard_message::{LockNews, ShardBody};
@@ -107,7 +107,7 @@ impl Decisions {
         core: &Core,
         cx: &Context,
         shard: &Shard,
-        request: &Request,
+        Write { request, class, .. }: &Write,
         EarlyDecision { id, after, requests, may_stage }: EarlyDecision,
     ) -> Result<Option<Command>, Blocker> {
         let parts = shard_count(cx).and_then(|shards| keys_by_shard(&requests, shards));
@@ -126,7 +126,7 @@ impl Decisions {
         let receipts: Vec<_> = decision.unconfirmed.values().cloned().collect();
         let awaits_commits = !receipts.is_empty() && (decision.must_not_stage || !may_stage);
         if awaits_commits || !parts.keys().eq(decision.granted.keys()) {
-            let may_wait = shard.parked.has_room_to_spare(&core.settings)
+            let may_wait = shard.parked.has_room_to_spare(&core.settings, *class)
                 && cx.now.mono_us < decision.until_us;
             return if may_wait { Err(Blocker::Shards(request.id)) } else { Ok(None) };
         }

@@ -23,7 +23,7 @@ use self::reading::{Next, Reading};
 use super::mailbox::Mailbox;
 use super::shard_count;
 use crate::ids::{Now, SessionId, ShardId};
-use crate::message::Read;
+use crate::message::{Class, Read};
 use crate::replica::leader::parked::{Address, Work};
 use crate::replica::{Context, Core};
 use crate::shard_message::Serial;
@@ -35,6 +35,8 @@ pub struct Readings {
     /// Each read's session and ticket, so that a retry is known.
     under_way: BTreeSet<(SessionId, u64)>,
     bytes: usize,
+    /// The part of that in [`Class::Readers`], which takes no room from others.
+    readers_bytes: usize,
 }
 
 impl Readings {
@@ -46,14 +48,16 @@ impl Readings {
         cx: &mut Context,
         mailbox: &mut Mailbox,
         read: &Read,
+        class: Class,
         step: Step,
     ) -> bool {
         if self.under_way.contains(&(read.session, read.ticket)) {
             return true;
         }
-        let shards = shard_count(cx).filter(|_| self.bytes <= core.settings.tail_bytes / 2);
-        let reading =
-            shards.and_then(|shards| Reading::new(&core.settings, cx.now, shards, read, step));
+        let bytes = self.bytes - if class == Class::Plain { self.readers_bytes } else { 0 };
+        let shards = shard_count(cx).filter(|_| bytes <= core.settings.tail_bytes / 2);
+        let reading = shards
+            .and_then(|shards| Reading::new(&core.settings, cx.now, shards, read, class, step));
         reading.is_some_and(|reading| self.begin_round(core, cx, mailbox, reading).is_none())
     }
 
@@ -112,7 +116,7 @@ impl Readings {
     }
 
     /// The reads that are under way, as their clients sent them.
-    pub fn into_reads(self) -> impl Iterator<Item = Read> {
+    pub fn into_reads(self) -> impl Iterator<Item = Work> {
         self.by_round.into_values().map(Reading::into_read)
     }
 
@@ -145,6 +149,7 @@ impl Readings {
     fn put(&mut self, round: Serial, reading: Reading) {
         self.under_way.insert(reading.id());
         self.bytes += reading.bytes();
+        self.readers_bytes += reading.readers_bytes();
         assert!(
             self.by_round.insert(round, reading).is_none(),
             "each round has a serial of its own"
@@ -155,6 +160,7 @@ impl Readings {
         let reading = self.by_round.remove(&round)?;
         self.under_way.remove(&reading.id());
         self.bytes -= reading.bytes();
+        self.readers_bytes -= reading.readers_bytes();
         Some(reading)
     }
 }

@@ -24,6 +24,7 @@ const MAX_PEEKS_BYTES: usize = 1 << 20;
 /// A client's read, and how far it has got.
 pub struct Reading {
     read: Read,
+    class: Class,
     requests: Vec<Command>,
     wanted: Wanted,
     /// The size of `wanted` in a peek.
@@ -66,6 +67,7 @@ impl Reading {
         now: Now,
         shards: u16,
         read: &Read,
+        class: Class,
         step: Step,
     ) -> Option<Reading> {
         let Step::Read { requests, wanted, busiest } = step else { return None };
@@ -81,6 +83,7 @@ impl Reading {
         let (read, parts) = (read.clone(), parts.collect());
         Some(Reading {
             read,
+            class,
             requests,
             wanted,
             wanted_bytes,
@@ -100,6 +103,11 @@ impl Reading {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         OVERHEAD + 3 * self.read.command.program.len() + self.peeks_bytes() + self.seen_bytes()
+    }
+
+    /// The same if it is for a user who may not write, and otherwise none.
+    pub fn readers_bytes(&self) -> usize {
+        if self.class == Class::Readers { self.bytes() } else { 0 }
     }
 
     /// Whether its time is up.
@@ -203,17 +211,17 @@ impl Reading {
         let leader = (peek.epoch.term, peek.epoch.first_index);
         let at = LastPeek { shard: self.busiest, leader, number: peek.number };
         let seen = self.parts.into_values().filter_map(|part| Some(part.seen?.1)).collect();
-        answer(self.read, Step::Evaluate { requests: self.requests, seen, at })
+        answer(self.read, self.class, Step::Evaluate { requests: self.requests, seen, at })
     }
 
     /// The work that tells the client to manage without us.
     pub fn give_up(self) -> Work {
-        answer(self.read, Step::Unassisted)
+        answer(self.read, self.class, Step::Unassisted)
     }
 
     /// The read as its client sent it.
-    pub fn into_read(self) -> Read {
-        self.read
+    pub fn into_read(self) -> Work {
+        Work::read(self.read, self.class)
     }
 
     fn seen(&self) -> impl Iterator<Item = &Seen> + Clone {
@@ -237,7 +245,10 @@ impl Reading {
     fn peek(&self, round: Serial, shard: ShardId) -> (ShardId, ShardBody) {
         let step = Step::Peek { wanted: self.wanted.clone() };
         let command = step.on(self.parts[&shard].keys.clone(), self.read.command.clock_ms());
-        (shard, ShardBody::Peek { round, command, is_last: shard == self.busiest })
+        (
+            shard,
+            ShardBody::Peek { round, command, is_last: shard == self.busiest, class: self.class },
+        )
     }
 }
 
@@ -245,7 +256,7 @@ fn round_deadline_us(settings: &ReplicaSettings, now: Now) -> u64 {
     now.mono_us + 2 * settings.election_timeout_us
 }
 
-fn answer(mut read: Read, step: Step) -> Work {
+fn answer(mut read: Read, class: Class, step: Step) -> Work {
     read.command = step.on(read.command.keys.clone(), read.command.clock_ms());
-    Work::read(read, Class::Readers)
+    Work::read(read, class)
 }

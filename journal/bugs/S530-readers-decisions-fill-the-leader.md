@@ -1,0 +1,27 @@
+# S530: a read-only user filled the writers' room with decisions
+
+## How it showed
+
+By reading, in a review of [S342](S342-readers-fill-the-leader.md), and then in a unit test.
+
+## The cause
+
+A script that reads several shards takes locks if it asks the time, or if its keys keep changing. It
+then runs in a decision, which is a write, and the leader took every write for a writer's. So a
+read-only user's endless scripts waited in the writers' room, and in their turns.
+
+## The fix
+
+The coordinator marks such an attempt's steps, as for
+[S390](S390-readers-crowd-out-reads-across-shards.md), and the leader keeps the mark on a decision.
+One that waits for its locks' values is bounded by the readers' room too. Locks stay in the writers'
+class, since they run no script and their releases must not wait.
+
+## The test
+
+`readers_decisions_leave_room_for_writers`.
+
+## The cost
+
+A reader's decision may be dropped, or wait longer, while its keys are locked. The lock resolver
+ends that after about 3 s, as before.
