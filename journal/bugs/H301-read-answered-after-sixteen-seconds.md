@@ -49,3 +49,6 @@ A command without keys, such as a step of a scan, could still wait for the date 
 shard, 10 s each. It now passes through the coordinator too
 (`a_held_command_without_keys_gets_no_second_timeout`). By reading, a command that is passed on keeps
 its stamp and its place in its pipeline, and only a read gets `TRYAGAIN` once it has been sent.
+
+A second review found nothing wrong in that path. But its test had let the fake host take a command
+without keys in every test. Now only that test may send one, and its shard is checked.

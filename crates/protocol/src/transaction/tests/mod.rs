@@ -23,6 +23,8 @@ struct Wire {
     /// With the stream.
     sent: Vec<(u64, Command, Token<usize>)>,
     finished: Vec<(usize, Result<Completion, Failure>)>,
+    /// The shard to which a command without keys should go, if the test sends one.
+    takes_keyless_for: Option<ShardId>,
 }
 
 fn is_plain(token: &Token<usize>) -> bool {
@@ -41,7 +43,10 @@ impl Host<usize> for Wire {
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
-        assert!(command.keys.is_empty() || command.placement(SHARDS) == Placement::Shard(shard));
+        match self.takes_keyless_for.filter(|_| command.keys.is_empty()) {
+            Some(expected) => assert_eq!(shard, expected),
+            None => assert_eq!(command.placement(SHARDS), Placement::Shard(shard)),
+        }
         self.sent.push((stream, command, token));
     }
 

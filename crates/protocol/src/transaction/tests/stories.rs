@@ -453,6 +453,7 @@ fn a_held_command_without_keys_gets_no_second_timeout() {
     let timeout_us = settings.give_up_after_us;
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
     let command = onetrip_commands::flush::Flush::progress_command();
+    wire.takes_keyless_for = Some(1);
     coordinator.submit_to_shard(at(timeout_us / 2), 0, (1, 0), command, 7, &mut wire);
     assert_eq!((wire.sent.len(), coordinator.requests()), (1, 0));
     coordinator.tick(at(timeout_us - 1), &|_| false, &mut wire);
