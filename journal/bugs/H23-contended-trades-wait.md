@@ -81,3 +81,21 @@ So a gateway now gathers only while 24 of its jobs have waited that long
 timeouts of 60, 75 and 100 clients fell from 47, 173 and 600 to 19, 49 and 260, and no read timed
 out. Those of 150 clients rose from 540 to 703. Contended trades do still time out while leaders
 change, so `no_trade_times_out_while_leaders_change` is expected to fail.
+
+## The second review
+
+One cause of those timeouts was that the fallback stuck. A change of leader fails an early decision,
+and all its jobs then took their steps one by one for good, as did every job that later shared an
+attempt with one of them. Now a job that gives way in those steps tries the leaders again
+(`a_job_that_gives_way_step_by_step_goes_back_to_the_leaders`). If leaders cannot reach each other,
+that costs it an election timeout each time.
+
+Under the crashes of the expected failure, over twelve seeds, the timeouts of 60, 100, 150 and 300
+clients went from 36, 622, 1,556 and 1,156 to 38, 409, 516 and 240. So the test still fails. It now
+tries six sizes of crowd, since one seed of one size may have no timeout by chance.
+
+These did not do better, over four seeds. Three early tries before the fallback left a twentieth of
+the timeouts under crashes, but with one shard silent the others' trades timed out 97 times against
+13. Allowing them only to shared attempts whose shards had all answered made no clear difference,
+and nor did gathering from 12 old jobs. Gathering from 16 helped at two sizes beside the three
+tries, and so did suspecting a lock after 1.6 s, which would abort more live attempts.

@@ -106,10 +106,8 @@ fn no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out() {
     assert_nobody_starves(5_000, 300, |_| None);
 }
 
-/// Known issue H23. A leading node crashes every 8 s, and is back after 4.
-#[test]
-#[should_panic(expected = "in time")]
-fn no_trade_times_out_while_leaders_change() {
+/// A leading node crashes every 8 s, and is back after 4.
+fn assert_nobody_starves_while_leaders_change(clients: usize) {
     let (mut dead, mut due_us) = (None, BEGIN_US + 2_000_000);
     let crash_or_restart = |world: &mut World| {
         if world.env.now_us < due_us || dead.is_none() && due_us >= END_US {
@@ -121,5 +119,12 @@ fn no_trade_times_out_while_leaders_change() {
             None => dead = world.leader(0).map(|(node, _)| node).inspect(|&it| world.crash(it)),
         }
     };
-    assert_nobody_starves_under(150, 30, |_| None, crash_or_restart);
+    assert_nobody_starves_under(clients, 30, |_| None, crash_or_restart);
+}
+
+/// Known issue H23. Whether a given crowd has a timeout is a matter of chance, so it tries several.
+#[test]
+#[should_panic(expected = "in time")]
+fn no_trade_times_out_while_leaders_change() {
+    [150, 120, 110, 100, 90, 75].into_iter().for_each(assert_nobody_starves_while_leaders_change);
 }

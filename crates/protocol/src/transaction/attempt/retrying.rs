@@ -65,6 +65,11 @@ impl<T> Coordinator<T> {
         let attempt = self.attempt(serial);
         let gives_way = attempt.part(shard).times_blocked > 1 && rival.is_older_than(&attempt.id);
         if gives_way || is_abandoned || cx.now.mono_us >= attempt.began_us + RENEW_AFTER_US {
+            // The leaders may have failed it only because one of them was replaced. These steps
+            // queue nowhere, and every job that shared an attempt with it would take them too.
+            for &job in &self.attempts[&serial].jobs {
+                self.queue[job].unassisted = 0;
+            }
             self.withdraw(cx, serial);
         } else if shard == attempt.home {
             self.proceed_if_locked(cx, serial);

@@ -509,3 +509,23 @@ fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
         }
     }
 }
+
+#[test]
+fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
+    use onetrip_commands::transaction::{AttemptId, Step, StepReply};
+
+    let (mut wire, now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9 });
+    let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
+    let command = super::Command::parse(&["DEL", "a", "b"], Default::default()).unwrap();
+    coordinator.submit(now, 7, command, 0, &mut wire);
+    let blocked = || StepReply::Blocked(AttemptId::new(b"older", 1, 2, 3));
+    let mut were_early = Vec::new();
+    for (second, reply) in (1..).zip([StepReply::Unassisted, blocked(), blocked(), blocked()]) {
+        let (_, step, token) = wire.sent.pop().expect("the attempt goes on");
+        were_early.push(Step::heading(&step).expect("it locks or decides").is_early);
+        let super::Token::Step(ticket) = token else { panic!("no step") };
+        let answer = super::Completion { reply: reply.encode(), path: super::Path::Ordered };
+        coordinator.handle(Now { mono_us: second * 100_000, ..now }, ticket, Ok(answer), &mut wire);
+    }
+    assert_eq!(were_early, [true, false, false, true]);
+}
