@@ -66,20 +66,49 @@ completes by the ordered path, which changed that word in the scenario
 `staged_trade_is_undone_if_its_lock_is_lost`. Writes to these keys still wait for the locks, up to
 1.7 s in the simulator. No format changes.
 
-## What is still open
+## The second fix
 
 Reads that lock exclude each other, and distant leaders serve about one gateway's turn a second. So
-with 10 gateways and 26 reads a second, 16 of 1,049 time out in the simulator, and with 15 gateways
-and 45 a second, 254 of 1,826. `reads_through_fifteen_gateways_keep_up` is expected to fail. With
-leaders in one region, none timed out at over 500 reads and 500 writes a second.
+with many gateways they still timed out. Two more rules keep them from locking.
 
-We tried more reads without locks before the fallback, and a return to them when a lock is taken or
-refused. Neither helped much, and most variants were worse. Never locking is best at 19 writes a
-second, with 3 timeouts among 15 gateways, but it starves a fifth of the reads at 75.
+- **Pins.** A round that begins over 125 ms after the first has plain writes to its keys wait for
+  its check. Pins are shared, are not logged, and all lapse at each full second of the date. The
+  check is as before, so no answer depends on them. Rounds may now begin for 1.5 s, in a batch too.
+- **A reader's lock is no change.** One bit of an attempt's id says that it only reads. Decisions
+  and releases that would change a value under such an id are refused. So a peek needs no record of
+  it, and its steps fail no check. The model needs no change, since such an attempt is one that is
+  not there. With pins alone, 4 s of trades set off locks that kept each other going for good.
 
-We have not tried locks that readers share. If an attempt's id said that it only reads, peeks could
-ignore its locks, which would even hold the keys still for them. That changes the argument for why a
-read without locks is right, so it needs the model as well.
+These are 40 s of simulated load on eight keys, with leaders in five regions, and one seed.
+
+| Gateways, reads and writes a second | Reads timed out, before and after | Median read, s | Slowest write, s |
+|---|---|---|---|
+| 5, 11, 19 | 0, 0 | 2.2, 0.6 | 1.3, 0.7 |
+| 15, 55, 85 | 331 of 2,154, 0 | 2.0, 0.7 | 1.7, 1.2 |
+| The same in one pipeline for each gateway | 499 of 2,027, 0 | 6.8, 1.7 | 1.7, 1.2 |
+| The second, with 4 s of trades at first | 339 of 2,158, 1 | 1.9, 0.7 | 1.3, 2.1 |
+| The second, with 4 trades a second | 372 of 2,172, 277 | 2.0, 1.8 | 1.5, 2.1 |
+
+The tests are `reads_through_fifteen_gateways_keep_up`, `reads_recover_from_a_spell_of_trades`, four
+unit tests of the leader, and the scenarios `read_across_shards_does_not_trust_its_pins` and
+`read_across_shards_notices_a_lock_after_its_peek`. The last catches `SnapshotMissesLock`.
+
+A write may wait up to a second for pins, and then for a lock. In the last row its median went from
+0.3 to 0.8 s. A read may spend up to 5 s without locks. A peek is one byte longer, within
+`WIRE_VERSION` 13. Among leaders in one region the simulated times did not change.
+
+A first version had a write look for pins each time that it was woken. It was then passed between
+pins and locks until it timed out, so it now looks only on arrival.
+
+## What is still open
+
+Pins keep no trade out, since its other shards would give up on it. So where the same keys are
+traded all the time, reads still lock, and take turns with the trades. That is no better than
+before, and in one load worse: 78 of 951 timed out where 37 had, with 10 gateways and 11 trades a
+second. `reads_keep_up_beside_steady_trades` is expected to fail.
+
+Never locking is better at up to 4 trades a second, but starves four reads in five at 11. More
+rounds before the locks helped at the first rate and hurt at the second.
 
 ## The review
 

@@ -332,6 +332,8 @@ breaks! {
     SnapshotUnconfirmed,
     /// It takes a locked key's old value, though the lock's holder may have committed.
     SnapshotIgnoresLocks,
+    /// It takes a writer's lock, like a reader's, for no change of the key.
+    SnapshotMissesLock,
     /// It starts before its stream's earlier transactions on its keys have ended.
     SnapshotOvertakes,
     /// It is believed though it saw an earlier instant than the read before it in its stream.

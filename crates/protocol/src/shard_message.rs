@@ -48,6 +48,8 @@ pub enum ShardBody {
         command: Command,
         /// The last peek of a round is confirmed unasked, since its keys are free to change.
         is_last: bool,
+        /// Plain writes on the keys should wait for the check, unless this is the last peek.
+        pins: bool,
         /// Whose read it is.
         class: Class,
     },

@@ -15,6 +15,18 @@ const STEP_US: u64 = 5_000;
 /// Each shard has one key, and each region leads some shards. A read asks for two or three keys.
 /// An answer cuts a step short, so the true rates are up to a quarter higher.
 fn assert_none_times_out(gateways: usize, reads_per_s: f64, writes_per_s: f64) {
+    assert_none_times_out_beside(gateways, reads_per_s, writes_per_s, |_| 0.0, 0);
+}
+
+/// The same beside trades of two keys, whose rate depends on how long the load has lasted. For
+/// its first `excused_us`, requests may time out.
+fn assert_none_times_out_beside(
+    gateways: usize,
+    reads_per_s: f64,
+    writes_per_s: f64,
+    trades_per_s: fn(u64) -> f64,
+    excused_us: u64,
+) {
     let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
     let mut setup = Setup { shards: SHARDS, ..Setup::calm(5) };
     setup.gateways = Regions::all(5).iter().collect::<Vec<_>>().repeat(gateways / 5);
@@ -29,16 +41,18 @@ fn assert_none_times_out(gateways: usize, reads_per_s: f64, writes_per_s: f64) {
     let (mut sent, mut open) = (0, 0);
     while open > 0 || world.env.now_us < END_US {
         let now_us = world.env.now_us;
-        for (is_read, per_s) in [(true, reads_per_s), (false, writes_per_s)] {
-            if now_us >= END_US || !dice.chance(per_s * STEP_US as f64 / 1e6) {
+        let trades = ("MSET", trades_per_s(now_us - BEGIN_US));
+        for (name, per_s) in [("MGET", reads_per_s), ("INCR", writes_per_s), trades] {
+            if now_us >= END_US || per_s == 0.0 || !dice.chance(per_s * STEP_US as f64 / 1e6) {
                 continue;
             }
             let mut left = Vec::from_iter(keys.iter().map(String::as_str));
             let count = 2 + dice.below(2);
             let mut key = || left.swap_remove(dice.below(left.len()));
-            let words: Vec<_> = match is_read {
-                true => ["MGET"].into_iter().chain((0..count).map(|_| key())).collect(),
-                false => vec!["INCR", key()],
+            let words: Vec<_> = match name {
+                "MGET" => [name].into_iter().chain((0..count).map(|_| key())).collect(),
+                "INCR" => vec![name, key()],
+                _ => vec![name, key(), "1", key(), "1"],
             };
             let command = Command::parse(&words, Moment { now_ms: 0, seed: 0 }).unwrap();
             world.submit(dice.below(gateways), sent as u64, command, sent);
@@ -50,7 +64,10 @@ fn assert_none_times_out(gateways: usize, reads_per_s: f64, writes_per_s: f64) {
         world.env.coverage = Default::default();
         for notice in std::mem::take(&mut world.env.notices) {
             let Notice::Answered(number, result) = notice else { continue };
-            assert!(result.is_ok(), "request {number} got {result:?}");
+            assert!(
+                result.is_ok() || now_us < BEGIN_US + excused_us,
+                "request {number} got {result:?}"
+            );
             open -= 1;
         }
     }
@@ -61,15 +78,28 @@ fn reads_keep_up_among_distant_leaders() {
     assert_none_times_out(5, 11.0, 17.0);
 }
 
-/// Most of these have to take locks.
+/// Most of these have to pin their keys.
 #[test]
 fn reads_of_keys_that_never_stand_still_keep_up() {
     assert_none_times_out(5, 30.0, 60.0);
 }
 
-/// Known issue H300. So many gateways cannot each have a turn at the locks within the timeout.
+/// So many gateways could not each have a turn at the locks within the timeout.
 #[test]
-#[should_panic(expected = "in time")]
 fn reads_through_fifteen_gateways_keep_up() {
     assert_none_times_out(15, 40.0, 60.0);
+}
+
+/// The trades make some reads lock. If those locks made other reads fail, that would never end.
+#[test]
+fn reads_recover_from_a_spell_of_trades() {
+    let trades_per_s = |us| if us < 3_000_000 { 10.0 } else { 0.0 };
+    assert_none_times_out_beside(15, 40.0, 60.0, trades_per_s, 30_000_000);
+}
+
+/// Known issue H300. Pins keep no trade out, so these reads lock after all.
+#[test]
+#[should_panic(expected = "in time")]
+fn reads_keep_up_beside_steady_trades() {
+    assert_none_times_out_beside(15, 40.0, 60.0, |_| 10.0, 0);
 }

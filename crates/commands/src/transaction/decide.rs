@@ -143,6 +143,7 @@ impl<'a> Run<'a> {
         let mut write_back = Vec::with_capacity(carried.len());
         let mut traffic = Vec::new();
         for mut slot in slots {
+            require(!(slot.changed && id.only_reads()))?;
             if slot.changed && slot.exists() && slot.key.user_name().is_some() {
                 let count = slot.header.traffic.note(self.now_ms);
                 traffic.extend((count > 2).then(|| (slot.key.clone(), count)));

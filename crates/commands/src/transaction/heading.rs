@@ -98,6 +98,17 @@ impl Step {
         matches!(body(command), Some([tag::SCAN_LEDGER | tag::READ..=tag::UNASSISTED, ..]))
     }
 
+    /// Whether the command is a lock, a decision or a release of an attempt that
+    /// [only reads](AttemptId::for_reading).
+    pub fn is_for_reading(command: &Command) -> bool {
+        use tag::{DECIDE, DECIDE_EARLY, LOCK, RELEASE, STAGE};
+        let Some([LOCK | DECIDE | DECIDE_EARLY | STAGE | RELEASE, rest @ ..]) = body(command)
+        else {
+            return false;
+        };
+        postcard::from_bytes::<AttemptId>(rest).is_ok_and(|id| id.only_reads())
+    }
+
     /// Whether every attempt that a [screened](Command::screen) command names was begun by
     /// `client`. An attempt's id is no secret: a lock that is in the way gives it away.
     pub fn names_only_attempts_of(command: &Command, client: u64) -> bool {

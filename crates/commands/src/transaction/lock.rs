@@ -98,6 +98,7 @@ impl Run<'_> {
         let named = changes.into_iter().filter(|it| self.keys.binary_search(&it.key).is_ok());
         let mut updates: BTreeMap<_, _> =
             named.filter_map(|change| Some((change.key, change.update?))).collect();
+        require(updates.is_empty() || !id.only_reads())?;
         // No decision makes more. Its last request names up to the limit, and a long string is one
         // more for each key. The batch's earlier requests and the deletions of small hashes are
         // bounded in steps, to less.

@@ -60,6 +60,9 @@ pub const STEP_BATCH: usize = 256;
 
 /// An attempt's birth, client and serial.
 const ATTEMPT_NAME_BYTES: usize = 6 + 8 + 6;
+/// The highest bit of that serial, which says that the attempt only reads. Stored ids have no room
+/// for a field, and none has ever counted so far.
+const ONLY_READS: (usize, u8) = (6 + 8, 0x80);
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another
 /// attempt.
@@ -76,6 +79,20 @@ impl AttemptId {
         let name = [&born_ms.to_be_bytes()[2..], &client.to_be_bytes(), &serial.to_be_bytes()[2..]]
             .concat();
         AttemptId(Key::hidden(Space::Decision, tag, &name))
+    }
+
+    /// The id to use instead if all the attempt's requests only read. No step under it changes a
+    /// value, so to a read without locks it is as if the attempt did not exist.
+    pub fn for_reading(&self) -> AttemptId {
+        let (mut name, (at, bit)) = (self.name().to_vec(), ONLY_READS);
+        name[at] |= bit;
+        AttemptId(Key::hidden(Space::Decision, self.0.tag(), &name))
+    }
+
+    /// Whether it is such an id.
+    pub fn only_reads(&self) -> bool {
+        let (at, bit) = ONLY_READS;
+        self.is_well_formed() && self.name()[at] & bit != 0
     }
 
     pub fn key(&self) -> &Key {

@@ -55,8 +55,11 @@ impl LastPeek {
 impl Seen {
     /// The records that say what the locked keys' values are.
     pub fn records_needed(&self) -> impl Iterator<Item = &Key> {
-        let holders = self.locks.iter().map(|(_, holder)| holder.key());
-        holders.chain(self.receipts.iter().map(Receipt::key))
+        let holders = self.locks.iter().map(|(_, holder)| holder);
+        holders
+            .filter(|holder| !holder.only_reads())
+            .map(AttemptId::key)
+            .chain(self.receipts.iter().map(Receipt::key))
     }
 
     /// Whether some staged decision was seen, but not that all its locks are in their logs. Either

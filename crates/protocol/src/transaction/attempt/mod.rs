@@ -180,6 +180,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
         attempt.stream = self.stream_for(&attempt.jobs);
+        if attempt.jobs.iter().all(|&job| self.queue[job].command.read_only) {
+            attempt.id = attempt.id.for_reading();
+        }
         for (&shard, part) in &mut attempt.parts {
             let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);
             part.stamp_ms =

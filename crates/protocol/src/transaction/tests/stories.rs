@@ -512,8 +512,6 @@ fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
 
 #[test]
 fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
-    use onetrip_commands::transaction::{AttemptId, Step, StepReply};
-
     let (mut wire, now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9 });
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
     let command = super::Command::parse(&["DEL", "a", "b"], Default::default()).unwrap();

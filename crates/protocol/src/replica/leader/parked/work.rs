@@ -57,7 +57,7 @@ pub enum RemoteStep {
     /// It writes a transaction's changes back, and unlocks the keys.
     Release,
     /// It shows keys to one round of a read of several shards.
-    Peek { from: Address, round: Serial, is_last: bool, class: Class },
+    Peek { from: Address, round: Serial, is_last: bool, pins: bool, class: Class },
     /// It reads again the keys of this attempt's lock, which were written beneath the lock, last in
     /// that entry.
     Grant { id: AttemptId, written_at: Index },
@@ -179,6 +179,8 @@ pub enum Blocker {
     Write(RequestId),
     /// A transaction has locked this key.
     Lock(Key),
+    /// A read of several shards has pinned this key.
+    Pin(Key),
     /// It is this step of a transaction, and waits for other shards or in the lock queue.
     Shards(RequestId),
     /// It is part of a bulk load, and a follower must catch up.

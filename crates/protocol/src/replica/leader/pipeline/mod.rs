@@ -24,12 +24,12 @@ mod tests;
 mod throttles;
 pub mod write;
 
-use onetrip_commands::Command;
 use onetrip_commands::transaction::Step;
+use onetrip_commands::{Command, Key};
 
 use self::execute::ExecutionMode;
 pub use self::throttles::Throttles;
-use super::parked::{Blocker, RemoteStep, Work};
+use super::parked::{Blocker, RemoteStep, Work, Write};
 use super::phase::Phase;
 use super::shard::{Flusher, Shard};
 use super::transactions::{Prepared, Transactions};
@@ -60,10 +60,26 @@ impl Pipeline<'_, '_> {
         if !self.may_run_requests() || self.shard.parked.waits_for(&Blocker::Leader) {
             return self.park(work, Blocker::Leader);
         }
+        // Only here, so that no write is passed back and forth between pins and locks.
+        if let Some(key) = self.pinned_key(&work) {
+            return self.park(work, Blocker::Pin(key));
+        }
         self.attempt(work, ExecutionMode::PLAIN);
         // This request may have released a lock. What waited for the lock goes before the next
         // request, which might take it again.
         self.run_woken(ExecutionMode::PLAIN);
+    }
+
+    /// A key whose pins the work should wait for. A transaction's steps do not, since other shards
+    /// wait for them, and give up soon.
+    fn pinned_key(&self, work: &Work) -> Option<Key> {
+        let Work::Write(Write { request, class, .. }) = work else { return None };
+        let key = self.shard.pins.first_among(&request.command.keys)?;
+        let waits = !request.command.read_only
+            && !Step::is_step(&request.command)
+            && self.shard.tail.state().is_new(request.id)
+            && self.shard.parked.has_room_to_spare(&self.core.settings, *class);
+        waits.then(|| key.clone())
     }
 
     /// Without the date, no request and no replay can tell which keys have expired.
@@ -125,9 +141,8 @@ impl Pipeline<'_, '_> {
         // the transaction's client then sends the same step.
         if !self.shard.tail.is_full(self.core) {
             let output = self.execute(command, None, mode)?;
-            let keys = &command.keys;
             self.transactions
-                .finish_remote_step(self.core, self.cx, self.shard, step, keys, output);
+                .finish_remote_step(self.core, self.cx, self.shard, step, command, output);
         }
         Ok(())
     }

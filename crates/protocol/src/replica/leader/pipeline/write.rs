@@ -39,6 +39,8 @@ struct Executed<'w> {
     follow_up: Option<FollowUp>,
     /// It is a step of a transaction that no witness can replay.
     is_unwitnessed: bool,
+    /// It is a step of a transaction that only reads.
+    is_for_reading: bool,
     /// A successor that replayed it from a witness's record would come to the same reply.
     is_replayable: bool,
 }
@@ -111,6 +113,9 @@ impl Pipeline<'_, '_> {
             passed_locks,
             follow_up,
             is_unwitnessed,
+            is_for_reading: Step::is_for_reading(command)
+                || broken(Break::SnapshotMissesLock)
+                    && Step::heading(command).is_some_and(|it| it.takes_locks),
             is_replayable: !(is_long_read
                 || is_unwitnessed
                 || is_step_beneath_lock
@@ -227,7 +232,7 @@ impl Pipeline<'_, '_> {
                 is_hot = true;
             }
             if !changes_nothing {
-                self.shard.note_change(key);
+                self.shard.note_change(key, executed.is_for_reading);
             }
             self.shard.parked.wake_key(key);
         }

@@ -10,12 +10,14 @@ mod flush;
 mod gate;
 mod homes;
 mod peeked;
+mod pins;
 mod tag_collection;
 mod views;
 mod warming;
 
 use bytes::Bytes;
-use onetrip_commands::{Effects, Key, Reply, deletes_a_key};
+use onetrip_commands::transaction::Step;
+use onetrip_commands::{Command, Effects, Key, Reply, deletes_a_key};
 
 use self::conflicts::Conflicts;
 pub use self::flush::Flusher;
@@ -23,6 +25,7 @@ use self::gate::Gatekeeper;
 use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::peeked::Peeked;
+use self::pins::Pins;
 use self::tag_collection::TagCollector;
 pub use self::tag_collection::{TagSearch, marks_from};
 pub use self::views::Views;
@@ -48,6 +51,7 @@ pub struct Shard {
     pub gate: Gatekeeper,
     pub homes: Homes,
     pub peeked: Peeked,
+    pub pins: Pins,
     pub parked: Parked,
     pub warming: Warming,
     tags: TagCollector,
@@ -103,6 +107,7 @@ impl Shard {
             gate: Gatekeeper::default(),
             homes: Homes::default(),
             peeked: Peeked::default(),
+            pins: Pins::default(),
             parked: Parked::default(),
             tags: TagCollector::inherit(),
             warming: Warming::new(core.term()),
@@ -120,6 +125,7 @@ impl Shard {
         self.conflicts.prune(core.committed.index, now);
         self.homes.prune(now);
         self.peeked.tick(&core.settings, now);
+        self.pins.tick(now, &mut self.parked);
     }
 
     /// Whether the log shows that all the writes which `origin` follows have run.
@@ -213,31 +219,31 @@ impl Shard {
             keys.iter().for_each(|key| self.note_unwitnessed(core, key));
         }
         self.note_deletion(core, cx.now, keys);
+        keys.iter().for_each(|key| self.note_change(key, false));
         self.log_sessionless(core, cx, keys, effects);
     }
 
-    /// Logs a transaction's release of `keys`, which another shard's leader has asked for. Like an
+    /// Logs a transaction's `release`, which another shard's leader has asked for. Like an
     /// expiry, it has no session and no witness, and may be done any number of times.
     pub fn log_release(
         &mut self,
         core: &mut Core,
         cx: &Context,
-        keys: &[Key],
+        release: &Command,
         mut effects: Effects,
     ) {
+        let (keys, is_for_reading) = (&release.keys, Step::is_for_reading(release));
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         keys.iter().for_each(|key| self.conflicts.note_lock(key, self.tail.open_index(core)));
         if deletes_a_key(&effects) {
             self.note_deletion(core, cx.now, keys);
         }
+        keys.iter().for_each(|key| self.note_change(key, is_for_reading));
         self.log_sessionless(core, cx, keys, effects);
     }
 
     fn log_sessionless(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
-        for key in keys {
-            self.note_change(key);
-            self.parked.wake_key(key);
-        }
+        keys.iter().for_each(|key| self.parked.wake_key(key));
         tokens::log_effects(core, cx.store, &mut self.tail, effects);
         self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
     }
@@ -247,9 +253,12 @@ impl Shard {
         self.conflicts.note(key, None, self.tail.open_index(core), core.committed.index);
     }
 
-    /// Notes that the value of `key`, or its lock, may have changed.
-    pub fn note_change(&mut self, key: &Key) {
-        self.peeked.forget(key);
+    /// Notes that the value of `key`, or its lock, may have changed. The steps of an attempt that
+    /// only reads change no value, and peeks do not heed its locks.
+    pub fn note_change(&mut self, key: &Key, is_for_reading: bool) {
+        if !is_for_reading {
+            self.peeked.forget(key);
+        }
         self.parked.lock_queue().wake_key(key);
     }
 

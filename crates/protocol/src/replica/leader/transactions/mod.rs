@@ -149,13 +149,14 @@ impl Transactions {
             ShardBody::Release(command) => {
                 return Some(mailbox.remote_work(command, RemoteStep::Release));
             }
-            ShardBody::Peek { round, command, is_last, class } => {
-                let step = RemoteStep::Peek { from, round, is_last, class };
+            ShardBody::Peek { round, command, is_last, pins, class } => {
+                let step = RemoteStep::Peek { from, round, is_last, pins, class };
                 return Some(mailbox.remote_work(command, step));
             }
             ShardBody::Check { round, keys, peek } => {
                 let is_unchanged = |key| shard.peeked.is_unchanged_since(key, peek.number);
                 let holds = keys.iter().all(is_unchanged) || broken(Break::SnapshotIgnoresChange);
+                shard.pins.unpin(&keys, peek.number, &mut shard.parked);
                 if may_log && mailbox.has_issued(peek) && holds {
                     self.confirm_peek(core, cx, &mut shard.tail, from, round, peek);
                 } else {
@@ -180,29 +181,32 @@ impl Transactions {
         None
     }
 
-    /// Acts on the output of a remote step that has run on `keys`.
+    /// Acts on the output of a remote step that has run as `command`.
     pub fn finish_remote_step(
         &mut self,
         core: &mut Core,
         cx: &mut Context,
         shard: &mut Shard,
         step: &RemoteStep,
-        keys: &[Key],
+        command: &Command,
         Output { reply, effects, .. }: Output,
     ) {
         match *step {
             RemoteStep::Release if effects.is_empty() => {}
-            RemoteStep::Release => shard.log_release(core, cx, keys, effects),
+            RemoteStep::Release => shard.log_release(core, cx, command, effects),
             RemoteStep::Grant { ref id, written_at } => {
                 grants::grant_afresh(core, cx, &mut self.mailbox, id.clone(), written_at, &reply);
             }
-            RemoteStep::Peek { from, round, is_last, .. } => {
+            RemoteStep::Peek { from, round, is_last, pins, .. } => {
                 let peek = self.mailbox.next_serial();
                 self.mailbox.send(core, cx, from, ShardBody::Peeked { round, peek, reply });
                 if is_last {
                     self.confirm_peek(core, cx, &mut shard.tail, from, round, peek);
                 } else {
-                    shard.peeked.note(&core.settings, keys, peek.number);
+                    shard.peeked.note(&core.settings, &command.keys, peek.number);
+                    if pins {
+                        shard.pins.pin(&core.settings, cx.now, &command.keys, peek.number);
+                    }
                 }
             }
         }

@@ -5,7 +5,7 @@ use super::*;
 use crate::codec;
 use crate::message::{Class, Execute, PeerBody, Read, Request};
 use crate::replica::leader::Leader;
-use crate::replica::leader::testing::{Answer, Leading, command, id, request};
+use crate::replica::leader::testing::{Answer, Leading, at, command, id, request};
 use crate::shard_message::LockNews;
 
 /// The leader of shard 0 of two.
@@ -67,7 +67,10 @@ fn a_peek_is_confirmed_by_a_commit_unless_its_key_has_changed() {
     let (mut shard, incr) = (leading(), format!("INCR {}", name_in(0)));
     let (keys, round) = (command(&incr).keys, Serial { epoch: shard.leader.epoch(), number: 0 });
     let command = Step::Peek { wanted: Wanted::default() }.on(keys.clone(), shard.host.now.wall_ms);
-    hear(&mut shard, ShardBody::Peek { round, command, is_last: false, class: Class::Plain });
+    hear(
+        &mut shard,
+        ShardBody::Peek { round, command, is_last: false, pins: false, class: Class::Plain },
+    );
     let [ShardBody::Peeked { peek, .. }] = sent(&mut shard)[..] else { panic!("no answer") };
 
     let check = ShardBody::Check { round, keys, peek };
@@ -266,7 +269,7 @@ fn readers_leave_room_for_a_writers_peek() {
         let (keys, round) =
             (vec![Key::user(b"x")], Serial { epoch: shard.leader.epoch(), number: 0 });
         let command = Step::Peek { wanted: Wanted::default() }.on(keys, shard.host.now.wall_ms);
-        hear(&mut shard, ShardBody::Peek { round, command, is_last: false, class });
+        hear(&mut shard, ShardBody::Peek { round, command, is_last: false, pins: false, class });
         shard.host.now.mono_us += 100_000;
         assert_eq!(sent(&mut shard).is_empty(), class == Class::Readers);
     }
@@ -292,4 +295,91 @@ fn readers_decisions_leave_room_for_writers() {
         Step::DecideEarly { id, after: Vec::new(), requests: vec![long_read()] }.on(keys, 0)
     });
     assert!(shard.leader.shard.parked.has_room_to_spare(&shard.host.core.settings, Class::Plain));
+}
+
+/// Shard 1 peeks at the key here. Returns the check that would follow.
+fn peek_at_key(shard: &mut Leading, pins: bool) -> ShardBody {
+    let keys = vec![Key::user(name_in(0).as_bytes())];
+    let round = Serial { epoch: shard.leader.epoch(), number: 0 };
+    let command = Step::Peek { wanted: Wanted::default() }.on(keys.clone(), shard.host.now.wall_ms);
+    hear(shard, ShardBody::Peek { round, command, is_last: false, pins, class: Class::Plain });
+    let [ShardBody::Peeked { peek, .. }] = sent(shard)[..] else { panic!("no answer") };
+    ShardBody::Check { round, keys, peek }
+}
+
+/// Whether the check is confirmed.
+fn holds(shard: &mut Leading, check: ShardBody) -> bool {
+    hear(shard, check);
+    shard.commit();
+    sent(shard).iter().any(|body| matches!(body, ShardBody::Checked { holds: true, .. }))
+}
+
+#[test]
+fn a_write_waits_for_the_checks_of_all_that_have_pinned_its_key() {
+    let (mut shard, here) = (leading(), name_in(0));
+    let checks = [(); 2].map(|()| peek_at_key(&mut shard, true));
+    assert_eq!(shard.write(request(id(1, 1), &format!("INCR {here}"))), []);
+    for check in checks {
+        assert_eq!(shard.read(&format!("GET {here}"))[0].0, Reply::Nil);
+        assert!(holds(&mut shard, check));
+    }
+    assert_eq!(shard.read(&format!("GET {here}"))[0].0, Reply::bulk("1"));
+}
+
+#[test]
+fn pins_that_overlap_keep_a_write_waiting_for_a_second_at_most() {
+    let mut shard = leading();
+    let check = peek_at_key(&mut shard, true);
+    assert_eq!(shard.write(request(id(1, 1), &format!("INCR {}", name_in(0)))), []);
+    shard.host.now = at(900_000);
+    peek_at_key(&mut shard, true);
+    shard.host.now = at(1_000_000);
+    shard.leader.shard.tick(&shard.host.core, shard.host.now);
+    assert_eq!(shard.step(Leader::work).len(), 1);
+    assert!(!holds(&mut shard, check));
+}
+
+#[test]
+fn only_the_lock_and_release_of_an_attempt_that_reads_are_no_change() {
+    let writer = AttemptId::new(name_in(1).as_bytes(), at(0).wall_ms, 1, 1);
+    for id in [writer.for_reading(), writer] {
+        let (mut shard, keys) = (leading(), vec![Key::user(name_in(0).as_bytes())]);
+        let check = peek_at_key(&mut shard, false);
+        let lock = Step::Lock {
+            id: id.clone(),
+            is_early: false,
+            may_offer: false,
+            wanted: Wanted::default(),
+            spare_busy: false,
+            stamp_ms: None,
+        };
+        shard.write(write_as(1, lock.on(keys.clone(), 0)));
+        assert_eq!(holds(&mut shard, check), id.only_reads());
+
+        let check = peek_at_key(&mut shard, false);
+        let release = Step::Release { id: id.clone(), changes: Vec::new() };
+        hear(&mut shard, ShardBody::Release(release.on(keys, 0)));
+        assert_eq!(holds(&mut shard, check), id.only_reads());
+    }
+}
+
+#[test]
+fn nothing_is_written_under_the_id_of_an_attempt_that_reads() {
+    let (mut shard, set) = (leading(), command(&format!("SET {} a", name_in(0))));
+    let decide = |id: &AttemptId, requests, carried, mut keys: Vec<Key>| {
+        keys.push(id.key().clone());
+        Step::Decide { id: id.clone(), after: vec![], requests, carried }.on(keys, 0)
+    };
+    let writer = AttemptId::new(name_in(0).as_bytes(), at(0).wall_ms, 1, 1);
+    let reader = writer.for_reading();
+    let decision = decide(&reader, vec![set.clone()], vec![], set.keys);
+    assert!(shard.write(write_as(1, decision))[0].0.is_error());
+
+    let far = command(&format!("SET {} b", name_in(1)));
+    let reply = shard.write(write_as(2, decide(&writer, vec![far.clone()], absent_key(), vec![])));
+    let Some(StepReply::Committed(commit)) = StepReply::decode(&reply[0].0.encode()) else {
+        panic!("no commit")
+    };
+    let release = Step::Release { id: reader, changes: commit.write_back };
+    assert!(shard.write(write_as(3, release.on(far.keys, 0)))[0].0.is_error());
 }

@@ -15,6 +15,9 @@ use crate::shard_message::{Serial, ShardBody};
 
 /// After this many, the client is told to try again or to lock.
 const MAX_ROUNDS: u32 = 8;
+/// All the rounds among leaders in one region take less than this. One that begins later pins its
+/// keys, since they are unlikely to stand still for as long as it lasts.
+const PIN_AFTER_US: u64 = 125_000;
 /// What a reading is charged beyond its bytes.
 const OVERHEAD: usize = 1024;
 /// Each shard's peek has a copy of what is wanted. If a round's copies would take more than this,
@@ -33,6 +36,9 @@ pub struct Reading {
     busiest: ShardId,
     parts: BTreeMap<ShardId, Part>,
     rounds: u32,
+    began_us: u64,
+    /// The present round pins its keys.
+    pins: bool,
     /// No round begins later.
     last_round_us: u64,
     /// When the present round is late. Each has the whole time, since among distant leaders one
@@ -75,11 +81,8 @@ impl Reading {
         let wanted_bytes = codec::encode(&wanted).len();
         let parts = keys.into_iter().map(|(shard, keys)| (shard, Part { keys, ..Part::default() }));
         let until_us = round_deadline_us(settings, now);
-        // Where rounds are slow, the keys of a whole batch will not stand still, and more reads
-        // pile up behind it.
-        let is_batch = requests.len() > 1;
-        let last_round_us =
-            if is_batch { now.mono_us + settings.election_timeout_us / 4 } else { until_us };
+        // That leaves time for a round that is spoiled by the lapse of its pins, and for the next.
+        let last_round_us = now.mono_us + 3 * settings.election_timeout_us;
         let (read, parts) = (read.clone(), parts.collect());
         Some(Reading {
             read,
@@ -90,6 +93,8 @@ impl Reading {
             busiest,
             parts,
             rounds: 0,
+            began_us: now.mono_us,
+            pins: false,
             last_round_us,
             until_us,
         })
@@ -131,6 +136,7 @@ impl Reading {
         shards: u16,
     ) -> Vec<(ShardId, ShardBody)> {
         self.rounds += 1;
+        self.pins = now.mono_us >= self.began_us + PIN_AFTER_US;
         self.until_us = round_deadline_us(settings, now);
         // Records of earlier rounds stay, since their keys may not have been seen in the last one.
         for record in self.records().cloned().collect::<Vec<_>>() {
@@ -247,7 +253,13 @@ impl Reading {
         let command = step.on(self.parts[&shard].keys.clone(), self.read.command.clock_ms());
         (
             shard,
-            ShardBody::Peek { round, command, is_last: shard == self.busiest, class: self.class },
+            ShardBody::Peek {
+                round,
+                command,
+                is_last: shard == self.busiest,
+                pins: self.pins,
+                class: self.class,
+            },
         )
     }
 }
