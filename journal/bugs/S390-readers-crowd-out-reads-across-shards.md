@@ -2,7 +2,10 @@
 
 ## How it showed
 
-By reading, as what [S342](S342-readers-fill-the-leader.md) left, and then in a unit test.
+By reading, as what [S342](S342-readers-fill-the-leader.md) left, and then in a unit test. On
+real processes, nine read-only connections sent endless scripts of 20 kB on two shards for 20 s.
+Writers on other keys then got `TRYAGAIN` for 513 of 551 `MGET`s across shards, and for 78 of 112
+trades. With the fix none failed. That is one run of each.
 
 ## The cause
 

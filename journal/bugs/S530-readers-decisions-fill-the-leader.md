@@ -2,7 +2,10 @@
 
 ## How it showed
 
-By reading, in a review of [S342](S342-readers-fill-the-leader.md), and then in a unit test.
+By reading, in a review of [S342](S342-readers-fill-the-leader.md), and then on real processes.
+Nine read-only connections sent endless scripts on two shards that first asked the time. Writers on
+other keys got `TRYAGAIN the shard's log is full` and the like for 208 of 232 trades. With the fix
+none failed, though the slowest took 6.8 s on a crowded machine. That is one run of each.
 
 ## The cause
 
