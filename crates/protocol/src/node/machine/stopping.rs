@@ -126,6 +126,17 @@ impl Node {
 
     /// Whether the disk is as a clean stop left it, and its custodians have heard no run since.
     pub fn is_disk_as_left(&self) -> bool {
+        self.is_note_confirmed_but_for(&[])
+    }
+
+    /// Whether it lacks only the answers of custodians that are not being removed.
+    pub(super) fn may_yet_be_as_left(&self) -> bool {
+        let mut silent = self.active_peers();
+        silent.retain(|&node| !self.has_answered(node));
+        !self.is_disk_as_left() && self.is_note_confirmed_but_for(&silent)
+    }
+
+    fn is_note_confirmed_but_for(&self, excused: &[NodeId]) -> bool {
         let confirms = |custodian: &Custodian| {
             let Some(peer) = self.peers.get(&custodian.node) else {
                 return broken(Break::SilentCustodianConfirms);
@@ -138,7 +149,7 @@ impl Node {
         self.settings.stop_note.as_ref().is_some_and(|note| {
             note.disk == self.boot.disk
                 && (note.lsn == self.boot.lsn || broken(Break::NoteFitsAnyLog))
-                && note.custodians.iter().all(confirms)
+                && note.custodians.iter().all(|it| excused.contains(&it.node) || confirms(it))
         })
     }
 
