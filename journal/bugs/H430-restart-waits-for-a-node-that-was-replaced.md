@@ -25,3 +25,8 @@ The scenario `voter_that_does_not_know_it_answers_for_its_region`.
 
 During a move, an old copy that only the silent node could recognise now runs, and is doubted like
 any restarted disk. No format changes.
+
+## The review
+
+It ran 5,700 generated scenarios of replacements with clean stops, crashes and old copies, and no
+write was lost. It found [H590](H590-clean-stop-runs-before-its-note-is-confirmed.md).

@@ -23,3 +23,10 @@ its node file's sets the folder aside.
 ## The cost
 
 None.
+
+## The review
+
+Real nodes were killed some 450 times within a second of their start, also on empty folders and on
+folders that were to be set aside, while proxies held back and repeated their heartbeats. In half of
+the runs this program and that of 04b04c3 took turns on each folder. No sound folder was set aside,
+by this rule or by those of O470 and O6.

@@ -353,7 +353,8 @@ pub struct Status {
     pub is_doubted: bool,
     /// It knows of no leader, or has no entry of that leader's term yet.
     pub is_electing: bool,
-    /// Its log holds a change of members that is not complete.
+    /// Its log holds a change of members that is not complete. Only its own node needs to know.
+    #[serde(skip)]
     pub is_changing_members: bool,
     /// It votes, and its log ends short of what its leader last said was committed.
     pub is_behind: bool,
@@ -444,4 +445,16 @@ pub struct Counters {
     pub witness_full: u64,
     /// How often it replaced its cells with a snapshot.
     pub snapshots_installed: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes send it to each other for `onetrip status`, which is easy to overlook.
+    #[test]
+    fn a_status_keeps_its_form_on_the_wire() {
+        let bytes = crate::codec::encode(&Status::default()).len();
+        assert_eq!(bytes, 43, "skip a field that only its own node needs, or raise WIRE_VERSION");
+    }
 }
