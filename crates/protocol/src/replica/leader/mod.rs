@@ -38,7 +38,7 @@ mod replication;
 mod shard;
 mod tail;
 #[cfg(test)]
-mod testing;
+pub(super) mod testing;
 mod transactions;
 
 use std::sync::Arc;

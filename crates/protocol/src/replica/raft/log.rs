@@ -138,7 +138,7 @@ impl Log {
         Ok(log)
     }
 
-    fn last(&self) -> Index {
+    pub(super) fn last(&self) -> Index {
         self.stored.index + self.tail.len() as Index
     }
 

@@ -26,6 +26,8 @@
 //!   (3.8). Here it is doubted until a later term has welcomed it.
 //! - [`Raft::campaign_again`]: In Raft, a candidate with a majority leads (3.4). Here one that is
 //!   in only one half of a joint configuration must win the next term too.
+//! - [`Raft::handle_synced`]: raft-rs counts an entry as saved once any copy of it is. Here a copy
+//!   that is about to be replaced does not count.
 //! - [`Raft::install_snapshot`]: In Raft, the leader sends a snapshot in messages (5.1). Here the
 //!   hosts stream it, and Raft learns only its position.
 //!
@@ -90,6 +92,8 @@ const MAX_TIMEOUTS: usize = 64;
 /// One replica's Raft state machine, with its log.
 pub(super) struct Raft {
     node: RawNode<Log>,
+    /// The number of the last [`Ready`] that replaced entries.
+    last_replacing: u64,
 }
 
 impl Raft {
@@ -114,7 +118,7 @@ impl Raft {
             ..raft_rs::Config::default()
         };
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-        Ok(Raft { node: node.map_err(|error| Damaged(error.to_string()))? })
+        Ok(Raft { node: node.map_err(|error| Damaged(error.to_string()))?, last_replacing: 0 })
     }
 
     /// The current term, which may not be on disk yet.

@@ -41,6 +41,9 @@ impl Raft {
             send_when_synced: raw.take_persisted_messages(),
             committed: raw.take_committed_entries(),
         };
+        if ready.entries.first().is_some_and(|first| first.index <= self.log().last()) {
+            self.last_replacing = ready.number;
+        }
         self.log_mut().append(&ready.entries);
         self.node.advance_append_async(raw);
         Some(ready)
@@ -61,8 +64,14 @@ impl Raft {
     }
 
     /// The [`Ready`] with this number is on disk, and so are all before it.
+    ///
+    /// One leader may replace an entry, and the next put it back, while its first save is still
+    /// under way. raft-rs would take that save for the last, and the store could get the entry
+    /// while the disk has the other. So it hears nothing until every replacement is on disk.
     pub fn handle_synced(&mut self, number: u64) {
-        self.node.on_persist_ready(number);
+        if number >= self.last_replacing {
+            self.node.on_persist_ready(number);
+        }
     }
 
     /// The committed entries through `index` have been applied.
@@ -90,5 +99,38 @@ impl Raft {
             self.node.raft.raft_log.applied = state.index;
         }
         is_taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::leader::testing::{Disk, voter};
+    use crate::replica::raft::Log;
+    use crate::settings::ReplicaSettings;
+
+    /// The store would get the entry, and a crash could leave the log with the second leader's.
+    #[test]
+    fn an_entry_that_was_replaced_and_came_back_is_applied_only_once_it_is_saved_again() {
+        let (state, settings) =
+            (State::initial((0..5).map(voter).collect()), ReplicaSettings::new(5));
+        let log = Log::open(&state, HardState::default(), None, Box::<Disk>::default(), &settings);
+        let mut raft = Raft::open(voter(0), &settings, log.unwrap()).unwrap();
+        let index = state.index + 1;
+        let mut append = |leader, term, entry_term, commit| {
+            let mut message = raft.message_from(voter(leader), MessageType::MsgAppend);
+            (message.term, message.commit) = (term, commit);
+            (message.index, message.log_term) = (state.index, state.term);
+            message.entries.push(Entry { index, term: entry_term, ..Entry::default() });
+            raft.step(message);
+            raft.take_ready().unwrap().number
+        };
+        let saves = [append(1, 5, 5, 0), append(2, 6, 6, 0), append(1, 7, 5, index)];
+
+        let applied = saves.map(|number| {
+            raft.handle_synced(number);
+            raft.take_ready().map_or(0, |ready| ready.committed.len())
+        });
+        assert_eq!(applied, [0, 0, 1]);
     }
 }

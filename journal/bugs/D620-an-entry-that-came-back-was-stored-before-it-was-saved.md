@@ -1,0 +1,29 @@
+# D620: an entry that was replaced and came back could be stored before it was saved
+
+## How it showed
+
+By reading, in a review of [D453](D453-an-older-log-beside-a-newer-store.md), and then in a unit test.
+No node and no schedule has been seen to meet it.
+
+## The cause
+
+A follower's disk is slow. It begins to save an entry, a second leader replaces that, and a third puts
+it back and commits it. When the first of the three saves ends, raft-rs finds the same index and term
+in its log, and counts the entry as saved. So it was applied, and could reach the store. A crash
+between the second save and the third then left a log that was shorter than the store, or had another
+entry, and the next start set a sound disk aside. Before D453's fix, the other entry would have counted
+as committed.
+
+## The fix
+
+raft-rs hears of no save while a later one that replaces entries is under way. No answer to a peer or
+a client changes, since each already waited for its own save.
+
+## The test
+
+`an_entry_that_was_replaced_and_came_back_is_applied_only_once_it_is_saved_again`. There is no
+scenario or deliberate break, since a scenario cannot crash a node between two saves that wait together.
+
+## The cost
+
+A follower whose entries are being replaced may apply the ones before them one fsync later.
