@@ -30,3 +30,9 @@ takes 117 MB, and writes stop for 0.8 s.
 
 A read of over 16 KiB that has another command on its key right behind it in a pipeline waits for a
 commit. While a replay waits for room, so do the shard's new requests.
+
+## The review
+
+It pipelined seven other commands with long replies or large effects. Memory stayed within the budget,
+but three of them still stopped the shard's writes: see
+[H621](H621-a-long-replay-starved-other-keys.md).

@@ -41,7 +41,7 @@ pub struct Parked {
 
 struct Queue {
     since_us: u64,
-    /// In order of arrival, but for those that have passed readers.
+    /// In order of arrival, but for those that have passed readers or a long replay.
     ids: VecDeque<WorkId>,
     /// From here on there are only readers. It is kept only for the rate limiter's queues.
     readers_from: usize,
@@ -229,6 +229,19 @@ impl Parked {
             self.waiting.remove(blocker);
         }
         Some(self.take(id))
+    }
+
+    /// Sends the work that is first in line to the back, with all that shares its session or,
+    /// further back still, one of its keys. Its replays may go on filling the log for minutes.
+    pub fn let_others_pass_oldest(&mut self, blocker: &Blocker) {
+        let Some(Queue { ids, .. }) = self.waiting.get_mut(blocker) else { return };
+        let oldest = &self.work[&ids[0]];
+        let keys: BTreeSet<_> = oldest.command().keys.iter().collect();
+        ids.make_contiguous().sort_by_cached_key(|id| {
+            let work = &self.work[id];
+            let shares_a_key = work.command().keys.iter().any(|key| keys.contains(key));
+            (shares_a_key, work.session() == oldest.session())
+        });
     }
 
     /// Drops the reads at the head of that line whose callers have most likely given up. Otherwise

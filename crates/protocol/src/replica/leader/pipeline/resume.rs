@@ -100,11 +100,14 @@ impl Pipeline<'_, '_> {
         if let Phase::Replaying(replay) = self.phase
             && let Some(id) = replay.needed_before(work.command())
         {
-            let has_time = self.cx.executor.has_time_for_brief();
-            if has_time {
-                replay.replay(self.core, self.cx, self.shard, self.flusher, id);
+            if !self.cx.executor.has_time_for_brief() {
+                return false;
             }
-            return has_time;
+            replay.replay(self.core, self.cx, self.shard, self.flusher, id);
+            if replay.waits_for_room(self.core) {
+                self.shard.parked.let_others_pass_oldest(&Blocker::Leader);
+            }
+            return true;
         }
         let work = self.shard.parked.take_oldest(&Blocker::Leader).expect("it is waiting");
         self.attempt(work, ExecutionMode::PLAIN);

@@ -91,9 +91,13 @@ impl Replay {
         }
     }
 
-    /// Whether nothing may be replayed until the log has committed more.
+    /// Whether nothing may be replayed until the log has committed or stored more. The requests
+    /// that go first afterwards would be refused if the tail were still full.
     pub fn waits_for_room(&self, core: &Core) -> bool {
-        self.filled_at.is_some_and(|index| index > core.committed.index)
+        let log = core.raft.log();
+        let is_crowded = log.tail_bytes() > core.settings.tail_bytes / 2;
+        self.filled_at
+            .is_some_and(|index| index > core.committed.index || index > log.stored() && is_crowded)
     }
 
     /// Whether [`Replay::replay_in_order`] has found nothing left, so that the barrier is due.

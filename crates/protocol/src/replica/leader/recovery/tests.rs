@@ -178,3 +178,23 @@ fn a_replay_that_has_filled_the_log_waits_for_it_to_commit() {
     assert!(shard.leader.phase.has_logged_barrier());
     assert_eq!(shard.read("STRLEN big")[0].0, Reply::Int(1_000_050));
 }
+
+#[test]
+fn a_replay_that_keeps_filling_the_log_lets_other_keys_through() {
+    let mut shard = recovered_pipeline("APPEND big x", 50);
+    (2..=50).for_each(|seq| _ = shard.write(request(id(1, seq), "APPEND big x")));
+    assert_eq!(shard.write(request(id(1, 51), "INCR gold")), []);
+    let mut answers = Vec::new();
+    for _ in 0..2 {
+        shard.leader.shard.tail.close(&mut shard.host.core, shard.host.now);
+        shard.host.core.raft.take_ready();
+        let index = shard.commit();
+        let bytes = shard.leader.shard.tail.bytes(&shard.host.core);
+        answers.extend(shard.step(Leader::work));
+        assert_eq!(shard.leader.shard.tail.bytes(&shard.host.core), bytes, "the store is behind");
+        shard.host.core.raft.log_mut().release_through(index);
+        answers.extend(shard.step(Leader::work));
+    }
+    assert_eq!(answers, [(Reply::Int(1), CommitRule::Ordered)]);
+    assert!(!shard.leader.phase.has_logged_barrier());
+}
