@@ -26,5 +26,5 @@ sorted set in `times.rs` has longer members now, since it must be too large to t
 
 ## The cost
 
-A later try may carry a whole collection of up to 4 MiB. Of a larger one, each member that depends
-on the last still takes a try.
+A later try may carry a whole collection of up to about 5,000 members. If a request has two larger
+ones in different shards, each member of one that depends on the last still takes a try.

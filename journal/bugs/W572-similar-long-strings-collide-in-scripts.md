@@ -23,4 +23,5 @@ of the runaway scripts in `sandbox.rs` ran away only through this bug, so its lo
 ## The cost
 
 Each new string of over 32 bytes takes more steps: by counting instructions, up to about 60, and
-about one more for each 40 bytes beyond 256.
+about one more for each 40 bytes beyond 256. A review found that scripts reach the limit 12% sooner
+when they get values of 1 MB, and at least a third sooner when they list values of 256 bytes.

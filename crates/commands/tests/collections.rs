@@ -288,7 +288,7 @@ fn a_script_that_names_a_member_after_a_busy_counter_gets_through() {
 
 #[test]
 fn a_guess_that_makes_a_transaction_too_large_is_given_up() {
-    let mut shard = Shard::default();
+    let mut shard = Shard { may_narrow: true, ..Shard::default() };
     for rank in 0..2_500 {
         shard.run(&format!("ZADD board {rank} {rank:04000}"));
     }
@@ -296,6 +296,28 @@ fn a_guess_that_makes_a_transaction_too_large_is_given_up() {
     let request = Command::parse(&["EVAL", script, "2", "board", "id"], Moment::default()).unwrap();
     let (reply, ..) = shard.submit_across(&request, |key| *key == Key::user(b"board"));
     assert_eq!(array(reply), [Reply::bulk(format!("{:04000}", 1200))]);
+}
+
+#[test]
+fn a_set_that_travels_in_the_hope_that_it_fits_takes_nothing_from_a_hash() {
+    let check = "for n = 1, 3 do if not redis.call('ZSCORE', KEYS[1], 'p' .. 999 * n) then return \
+        end end";
+    let fields = "for n = 0, 299 do if not redis.call('HGET', KEYS[2], n) then return end end";
+    for (members, value_bytes, then) in
+        [(4_000, 13_000, "redis.call('HVALS', KEYS[2])"), (20_000, 1_300, fields)]
+    {
+        let mut shard = Shard::default();
+        fill(&mut shard, "board", 0..members);
+        for field in 0..300 {
+            shard.run(&format!("HSET items {field} {}", "x".repeat(value_bytes)));
+        }
+        let script = format!("{check} {then} return 1");
+        let words = ["EVAL", &script, "3", "board", "items", "wallet"];
+        let request = Command::parse(&words, Moment::default()).unwrap();
+        let (reply, attempts, _) =
+            shard.submit_across(&request, |key| *key != Key::user(b"wallet"));
+        assert!(reply == Reply::Int(1) && attempts < 10, "{reply:?} after {attempts}");
+    }
 }
 
 #[test]

@@ -70,6 +70,9 @@ fn the_time_that_a_key_has_left_counts_from_the_date_by_which_keys_expire() {
         (&["TTL late"], 0, false),
         (&["SET own 1 PX 500", "PTTL own"], 500, false),
         (&["SET own 1 PX 500", "PTTL late"], 30, true),
+        (&["SET own 1 PX 20", "PTTL late", "PTTL own"], 20, true),
+        (&["SET own 1 PX 500", "RENAME own moved", "PTTL moved"], 500, false),
+        (&["SET own 1 PXAT 1080", "PTTL own"], 30, true),
         (&["PTTL late", "PEXPIRE late 30", "PEXPIRETIME late"], 1_080, true),
     ] {
         let mut shard = shard_at(1_050);

@@ -81,6 +81,17 @@ fn a_script_whose_slow_tries_are_overtaken_is_not_refused_as_too_large() {
 }
 
 #[test]
+fn a_script_that_names_a_field_after_a_time_to_live_ends() {
+    let (mut shard, _) = large_key(NOTES[0]);
+    shard.run("SET near 1 PX 100000");
+    let script = "return redis.call('HSET', KEYS[1], redis.call('PTTL', KEYS[2]), 1)";
+    let request = Command::parse(&["EVAL", script, "2", "k", "near"], shard.moment()).unwrap();
+    shard.now_ms += 50;
+    let (reply, attempts, _) = shard.submit_across_while(&request, is_far, |it| it.now_ms += 50);
+    assert_eq!((reply, attempts), (Reply::Int(1), 2));
+}
+
+#[test]
 fn scripts_that_round_up_one_anothers_times_do_not_run_away() {
     let (mut shard, _) = large_key(NOTES[0]);
     for turn in 0..50 {

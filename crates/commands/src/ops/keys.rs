@@ -64,7 +64,7 @@ pub fn ttl(call: Call) -> Answer {
     Ok(Reply::Int(match call.slot.expire_at_ms() {
         None if call.slot.exists() => -1,
         None => -2,
-        Some(at_ms) => clock.tell(at_ms, call.now_ms),
+        Some(at_ms) => clock.tell(at_ms, *call.spans.get(&at_ms).unwrap_or(&call.now_ms)),
     }))
 }
 

@@ -15,7 +15,7 @@ pub mod scanning;
 mod strings;
 
 pub use self::collections::algebra::destinations;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use self::collections::{algebra, sets, sorted};
 use crate::date::Date;
@@ -40,8 +40,10 @@ pub struct Scope<'s, 'a> {
     pub fixed_time_ms: Option<u64>,
     /// What TIME has answered. It stands still from then on.
     pub told_ms: Option<u64>,
-    /// The slots whose deadlines the request has changed.
-    redated: BTreeSet<usize>,
+    /// TTL or PTTL has gone by the date.
+    pub has_caught_up: bool,
+    /// Each deadline that the request has given as a span, with the time from which that counted.
+    spans: BTreeMap<u64, u64>,
 }
 
 /// A command and its first key.
@@ -54,6 +56,7 @@ struct Call<'s, 'a> {
     now_ms: u64,
     /// The leader's date, if the request may go on to look at the key.
     date: Option<&'s Date<'s>>,
+    spans: &'s mut BTreeMap<u64, u64>,
     /// For a command that [draws](Spec::draws). Each of a request's has another.
     seed: u64,
 }
@@ -66,18 +69,29 @@ impl<'s, 'a> Scope<'s, 'a> {
         date: &'s Date<'s>,
     ) -> Scope<'s, 'a> {
         let (is_one_command, fixed_time_ms, told_ms) = (false, None, None);
-        let redated = BTreeSet::new();
-        Scope { slots, meter, moment, date, is_one_command, fixed_time_ms, told_ms, redated }
+        let (has_caught_up, spans) = (false, BTreeMap::new());
+        Scope {
+            slots,
+            meter,
+            moment,
+            date,
+            is_one_command,
+            fixed_time_ms,
+            told_ms,
+            has_caught_up,
+            spans,
+        }
     }
 
     /// Keys expire by the date, so the time that one has left counts from that too, unless the
     /// request has given it that time itself. So do later spans, which may be made of the answer.
     fn catch_up_for_ttl(&mut self, index: usize, clock: Clock) {
         if let Some(at_ms) = self.slots[index].expire_at_ms()
-            && !self.redated.contains(&index)
+            && !self.spans.contains_key(&at_ms)
+            && self.fixed_time_ms.is_none()
             && clock.tell(at_ms, self.date.now_ms) < clock.tell(at_ms, self.moment.now_ms)
         {
-            self.moment.now_ms = self.date.go_by();
+            (self.moment.now_ms, self.has_caught_up) = (self.date.go_by(), true);
         }
     }
 
@@ -201,12 +215,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
         let (date, slot) = ((!self.is_one_command).then_some(self.date), &mut self.slots[index]);
-        let deadline_ms = slot.expire_at_ms();
-        let answer = run(Call { spec, slot, args: &args[1..], meter, now_ms, date, seed });
-        if !self.is_one_command && self.slots[index].expire_at_ms() != deadline_ms {
-            self.redated.insert(index);
-        }
-        answer
+        let spans = &mut self.spans;
+        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, spans, seed })
     }
 }
 
@@ -264,6 +274,9 @@ impl Call<'_, '_> {
         {
             self.slot.delete(self.meter).map(drop)
         } else {
+            if self.date.is_some() && !clock.since_epoch {
+                self.spans.insert(at_ms as u64, self.now_ms);
+            }
             self.slot.set_expiry(Some(at_ms as u64), self.meter)
         }
     }

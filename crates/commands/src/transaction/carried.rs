@@ -158,6 +158,11 @@ impl Wanted {
         is_less
     }
 
+    /// A key that is best not carried at all. The request should be decided in its shard.
+    pub fn stubborn_key(&self) -> Option<&Key> {
+        self.missed.stubborn_key()
+    }
+
     /// Keeps the names of missed fields within what a step may hold.
     pub(super) fn trim(&mut self) {
         self.missed.trim(&mut self.whole);

@@ -25,6 +25,8 @@ const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
 /// After this many tries no hash is read in the hope that it fits.
 const ROOMY_TRIES: u8 = 8;
+/// The try after this many has had all the room that there is.
+const STUBBORN_TRIES: u8 = 4;
 /// How often a request may go back for new fields or because it asks the time, and how often for
 /// anything else.
 const MAX_TRIES_FOR_NAMES: u16 = 1_000;
@@ -79,6 +81,12 @@ impl Missed {
         limits::TRANSACTION_BYTES.min(FIRST_ROOM_BYTES << growth)
     }
 
+    /// The key that has lacked the most, once room to travel whole has not helped.
+    pub fn stubborn_key(&self) -> Option<&Key> {
+        let most = self.hashes.iter().max_by_key(|hash| hash.names.len());
+        most.filter(|_| self.tries > STUBBORN_TRIES).map(|hash| &hash.key)
+    }
+
     /// Notes names that one try lacked. Call [`Missed::trim`] afterwards.
     pub fn note(&mut self, key: &Key, mut names: BTreeSet<Bytes>) {
         self.tries = self.tries.max(1);
@@ -131,7 +139,8 @@ impl Tries {
     /// Adds what a try was `missing` to what is `wanted`. True if another could get further.
     pub fn widen(&mut self, wanted: &mut Wanted, missing: &Wanted) -> bool {
         let names = wanted.missed.count();
-        let is_wider = wanted.add(missing);
+        // A guess may have taken the room of a hash that must travel whole.
+        let is_wider = wanted.add(missing) || wanted.narrow();
         // One that is overtaken on its keys is told another time, and so may need other members.
         // That says nothing of its size.
         let is_for_names = wanted.missed.count() > names || wanted.has_times();

@@ -38,6 +38,9 @@ const MARGIN_SEED: u64 = u64::MAX;
 /// Hardly any member takes less room on its way, with its share of the trees.
 const LEAST_MEMBER_BYTES: usize = FIELD_OVERHEAD + 16;
 
+/// Reading all of a collection takes less than this, unless its members are long.
+const STEPS_PER_MEMBER: usize = 500;
+
 /// The calls that one request makes on one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rehearsal {
@@ -247,10 +250,18 @@ impl<'r> Rehearser<'r> {
             fields: RefCell::default(),
             room: Cell::new(Some(room)),
         };
-        if summary.members <= whole_bytes / LEAST_MEMBER_BYTES {
-            let recorder = recorder(whole_bytes);
-            Collection::open(&Slot::load(slot.key, &recorder), summary.kind, meter)?.read_all()?;
-            if recorder.room.get().is_some() {
+        // A guess must leave the step's meter enough for what is known to be needed.
+        let spare_steps = (limits::STEPS / 2).saturating_sub(meter.steps() + meter.store_steps());
+        let affordable = spare_steps / STEPS_PER_MEMBER;
+        if summary.members <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
+            let (recorder, own) = (recorder(whole_bytes), Meter::default());
+            let taken_steps = limits::STEPS - spare_steps;
+            own.charge_store(taken_steps)?;
+            let outcome = Collection::open(&Slot::load(slot.key, &recorder), summary.kind, &own)
+                .and_then(|mut collection| collection.read_all());
+            meter.charge_store(own.store_steps() - taken_steps)?;
+            meter.charge(own.steps())?;
+            if outcome.is_ok() && recorder.room.get().is_some() {
                 return Ok((recorder.fields.take(), true));
             }
         }

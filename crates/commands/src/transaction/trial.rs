@@ -40,6 +40,8 @@ pub struct Trial<'t, 'a, 'p> {
     fixed_time_ms: Option<u64>,
     /// What TIME answered in the last run.
     told_ms: Option<u64>,
+    /// Whether TTL or PTTL went by the date in it.
+    has_caught_up: bool,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
     pub bytes: usize,
@@ -54,7 +56,18 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         lua: &'t mut Interpreter,
     ) -> Self {
         let (fixed_time_ms, told_ms, steps, bytes) = (None, None, 0, 0);
-        Trial { program, originals, stand_ins, date, lua, fixed_time_ms, told_ms, steps, bytes }
+        Trial {
+            program,
+            originals,
+            stand_ins,
+            date,
+            lua,
+            fixed_time_ms,
+            told_ms,
+            has_caught_up: false,
+            steps,
+            bytes,
+        }
     }
 
     /// Gives the reply and the changed keys, and adds what it lacked to `missing`. `encoded` is the
@@ -62,8 +75,8 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
     pub fn run(&mut self, encoded: &[u8], missing: &mut Option<Wanted>) -> (Bytes, Vec<Slot<'a>>) {
         let mut outcome = self.run_once();
         let told_ms = self.told_ms;
-        if let Some(told_ms) = told_ms
-            && self.needs_move_with_time(told_ms)
+        if let Some(time_ms) = told_ms.or(self.has_caught_up.then_some(self.date.now_ms))
+            && self.needs_move_with_time(time_ms)
         {
             // The date is another in each try, so it would never have what it needs.
             let floor_ms = self.date.floor_ms(self.originals.iter().map(|it| it.told_elsewhere()));
@@ -125,7 +138,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         self.stand_ins.iter().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
-        self.told_ms = scope.told_ms;
+        (self.told_ms, self.has_caught_up) = (scope.told_ms, scope.has_caught_up);
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
         self.bytes += meter.written_bytes() + reply.len();
         (reply, copies)

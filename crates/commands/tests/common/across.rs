@@ -60,8 +60,8 @@ impl Shard {
                 };
                 let carried = match self.step(lock, &far) {
                     StepReply::Granted(carried) => carried,
-                    StepReply::TooLarge if wanted.narrow() => continue,
-                    _ => panic!("the lock was refused"),
+                    StepReply::TooLarge if self.may_narrow && wanted.narrow() => continue,
+                    other => panic!("the lock was refused: {other:?} in try {attempt}"),
                 };
                 let (bytes, record) =
                     (carried.iter().map(|value| value.size()).sum(), [id.key().clone()]);

@@ -22,6 +22,8 @@ pub struct Shard {
     pub written: usize,
     /// What the feed would give out, as text.
     pub changes: Vec<String>,
+    /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
+    pub may_narrow: bool,
 }
 
 pub fn op(words: &[&str]) -> Op {

@@ -56,9 +56,10 @@ impl<T> Coordinator<T> {
         let key = self.hot_keys.hottest(&self.queue[id].command.keys);
         if let Some(&serial) = self.queue.usage(key).lockers.last()
             && let attempt = &self.attempts[&serial]
-            && let first = &self.queue[attempt.jobs[0]].command.keys
+            && let first = &self.queue[attempt.jobs[0]]
             && !attempt.is_deciding()
-            && self.hot_keys.hottest(first) == key
+            && first.wanted.stubborn_key().is_none()
+            && self.hot_keys.hottest(&first.command.keys) == key
         {
             self.withdraw(cx, serial);
         }
@@ -90,7 +91,10 @@ impl<T> Coordinator<T> {
         if is_new && job.command.keys.iter().any(|key| self.hot_keys.is_fought_over(key)) {
             return;
         }
-        let hottest = &self.home_key(&job.command.keys).clone();
+        // A script may name another field in each try, after a busy key that is not locked.
+        let stubborn = job.wanted.stubborn_key().filter(|key| job.command.keys.contains(key));
+        let is_home_certain = stubborn.is_some();
+        let hottest = &stubborn.unwrap_or_else(|| self.home_key(&job.command.keys)).clone();
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };
         if !self.may_join(cx, id, batch) {
             return;
@@ -104,7 +108,7 @@ impl<T> Coordinator<T> {
             attempt_id,
             batch.home,
             job.wanted.clone(),
-            self.hot_keys.is_hot(hottest),
+            is_home_certain || self.hot_keys.is_hot(hottest),
             cx.now,
         );
         self.gather(cx, batch, &mut attempt, crowd);

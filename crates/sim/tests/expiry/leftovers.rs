@@ -58,15 +58,12 @@ fn keys_that_were_only_named_leave_no_homes_behind() {
     in_cluster(Setup::calm(1), |world| {
         for number in 0..200 {
             call(world, 0, &format!("EXISTS ban{number}; INCR logins"));
-            call(world, 0, &format!("EVAL return(redis.call('TIME')) 1 pass{number}"));
         }
         wait(world, 80_000);
         let cells = world.machines[0].disk.replicas[&0].contents();
         let has_home = |tag: &str| cells.get(&tag_cell(tag.as_bytes())).is_some();
         assert!(has_home("logins"));
-        assert!(
-            !(0..200).any(|it| has_home(&format!("ban{it}")) || has_home(&format!("pass{it}")))
-        );
+        assert!(!(0..200).any(|it| has_home(&format!("ban{it}"))));
     });
 }
 

@@ -5,7 +5,7 @@ use onetrip_protocol::client::Path;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Filter, Host, Hosts, Kind, Notice, World};
 
-use crate::{answer, call, in_cluster, outcome, wait};
+use crate::{answer, call, in_cluster, outcome, send, wait};
 
 /// The verb, and what the script does before it asks the time.
 type Script = (&'static str, &'static str);
@@ -154,4 +154,24 @@ fn a_crowd_of_scripts_that_ask_the_time_unforeseen_does_not_time_out() {
             }
         });
     }
+}
+
+#[test]
+fn a_script_that_names_a_member_of_a_large_set_after_a_busy_counter_does_not_time_out() {
+    in_cluster(two_shards(), |world| {
+        for first in (0..8_000).step_by(1_000) {
+            let members = String::from_iter((first..first + 1_000).map(|it| format!(" old{it}")));
+            call(world, 0, &format!("SADD {{b}}orders{members}"));
+        }
+        let script = "EVAL return(redis.call('SADD',KEYS[2],redis.call('INCR',KEYS[1]))) 2 {a}id";
+        let mut reply = None;
+        for round in 1..500 {
+            send(world, round % 2 * 3, round, &format!("{script} {{c}}small{round}"));
+            if round == 50 {
+                send(world, 3, 0, &format!("{script} {{b}}orders"));
+            }
+            reply = reply.or(outcome(world, 0, 25));
+        }
+        assert!(matches!(reply, Some(Ok((Reply::Int(1), _)))), "{reply:?}");
+    });
 }
