@@ -24,3 +24,9 @@ before it. If they do not, the node sets its data aside.
 ## The cost
 
 A start reads one more entry for each replica.
+
+## The review
+
+Nodes were killed during and after 60 snapshots, with and without the feed's entries, and no disk was
+set aside. But the store could get ahead of a sound log: see
+[D620](D620-an-entry-that-came-back-was-stored-before-it-was-saved.md).

@@ -23,3 +23,9 @@ as a node does, but only on a thread that it has made a call fail for. Any other
 ## The cost
 
 None.
+
+## The review
+
+A real node whose fsync of the folder was made to fail exited with its message, and lost nothing. The
+fault test is as strict as before: it excuses only the panics at which a node exits, and the next start
+must still find all that was confirmed.
