@@ -18,3 +18,7 @@ and never its wall clock's reading (`calendar.rs`).
 the break `PeersDateBearsOutClock`.
 
 **Cost.** None. Heartbeats keep their form.
+
+**The review.** It had clocks creep at up to eight seconds a second, with cut and slow links and
+restarts. No date ran away, but clocks that crept in turn could take it 3 s along, which is
+[D635](D635-clock-that-was-right-unheard-makes-a-majority.md).

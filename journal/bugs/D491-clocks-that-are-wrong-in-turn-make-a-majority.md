@@ -14,10 +14,6 @@ all the other clocks have been read since (`node/dates.rs`). Meanwhile the node 
 takes a peer's. A heartbeat shows no reading that is over 100 ms old, so the receiver knows how old
 one can be.
 
-A node that has had no date since it started takes the first majority that it hears, or every start
-would need another round of heartbeats. It can be misled only if the wrong clocks change places
-between its first answers, and none of those has the date.
-
 **Test.** `clocks_that_are_wrong_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates.rs`, and
 the scenario `clocks_that_are_wrong_in_turn_expire_nothing` with the break `ClocksOfTwoMomentsAgree`.
 The simulator's judge used to excuse any date once half of the nodes had had a wrong clock. It now
@@ -25,3 +21,10 @@ does so only if they had one at the same time.
 
 **Cost.** When most clocks really step, the date follows one or two heartbeats later than it did. If
 all step at once, requests are held for that much longer. Heartbeats keep their form.
+
+**The review.** It changed the wrong minority at random, with cut and slow links and restarts. In 217
+of 3,000 simulated runs a date was over 2 s out. The causes were
+[D635](D635-clock-that-was-right-unheard-makes-a-majority.md), whose fix has senders say when their
+clocks stepped, and [D636](D636-nodes-without-a-date-take-it-from-clocks-wrong-in-turn.md). After
+those fixes none of 8,000 was. The judge's change excuses nothing that the old one did not. It
+cannot change the verdict on a random schedule, whose wrong clocks are always the same minority.

@@ -6,7 +6,8 @@
 //! silent and others wrong, this node keeps the date that it had, or takes it from a peer that has.
 //!
 //! That holds only for what the clocks said at one moment. One that has just gone wrong and one
-//! that has just been put right must not make a majority together.
+//! that has just been put right must not make a majority together. So each reading says since when
+//! its clock has been steady, and counts only if all the others were taken after that.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,9 @@ const OPERATOR_TOLERANCE_MS: u64 = 2_000;
 pub(super) struct Dated {
     /// By the sender's own wall clock.
     wall_ms: u64,
+    /// For how long that clock has been steady. The receiver could not tell, since it may have been
+    /// put right and gone wrong again between two heartbeats.
+    steady_for_ms: u64,
     /// The cluster's date, if it knows that.
     date_ms: Option<u64>,
 }
@@ -40,7 +44,7 @@ struct Heard {
     at_us: u64,
     /// The peer read its clock after this.
     read_after_us: u64,
-    /// Its clock has been heard to say the same since then.
+    /// Its clock had been steady from this time or earlier.
     steady_since_us: u64,
     wall: Span,
     date: Option<Span>,
@@ -58,6 +62,8 @@ pub(super) struct Dates {
     read_at_us: u64,
     /// What was asked before this was asked before a step, and perhaps before a long suspension.
     stepped_at_us: u64,
+    /// Since when the own wall clock's offset has stayed near which.
+    steady: (u64, OffsetMs),
     heard: BTreeMap<NodeId, Heard>,
     unknown_since_us: Option<u64>,
 }
@@ -71,6 +77,7 @@ impl Dates {
             own_ms: None,
             read_at_us: 0,
             stepped_at_us: 0,
+            steady: (0, Calendar::UNSET.own_ms),
             heard: BTreeMap::new(),
             unknown_since_us: None,
         }
@@ -81,7 +88,8 @@ impl Dates {
         let own_ms = self.own_ms.filter(|_| now_us <= self.read_at_us + SHOWN_FOR_US)?;
         let wall_ms = (now_us / 1000).saturating_add_signed(own_ms);
         let date_ms = self.calendar.for_peer_ms(Now { mono_us: now_us, wall_ms });
-        Some(Dated { wall_ms, date_ms })
+        let steady_for_ms = now_us.saturating_sub(self.steady.0) / 1000;
+        Some(Dated { wall_ms, steady_for_ms, date_ms })
     }
 
     /// A peer has answered our heartbeat of `sent_us`, after holding it for `held_us`.
@@ -92,12 +100,10 @@ impl Dates {
             && sent_us >= self.stepped_at_us
             && held_us < FRESH_US
         {
-            let is_same = |it: &&Heard| it.wall.admits(wall.low_ms) || wall.admits(it.wall.low_ms);
-            let earlier = self.heard.get(&from).filter(is_same);
             let heard = Heard {
                 at_us,
                 read_after_us: at_us.saturating_sub(round_trip_us + SHOWN_FOR_US),
-                steady_since_us: earlier.map_or(at_us, |it| it.steady_since_us),
+                steady_since_us: at_us.saturating_sub(dated.steady_for_ms.saturating_mul(1000)),
                 wall,
                 date: dated.date_ms.and_then(span),
             };
@@ -125,6 +131,9 @@ impl Dates {
         if has_stepped {
             self.stepped_at_us = clocks.mono_us;
         }
+        if has_stepped || !is_near(self.steady.1, own_ms) {
+            self.steady = (clocks.mono_us, own_ms);
+        }
         self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
         if let Some(map) = map {
             self.judge(clocks, own, map);
@@ -147,12 +156,12 @@ impl Dates {
 
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
-        let (mut walls, mut regions, mut nodes, mut missed) = (Vec::new(), Regions::NONE, 0, 0);
+        let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
         let mut of_one_moment = Vec::new();
         for node in map.present() {
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
-                walls.push(wall);
+                walls += 1;
                 of_one_moment.extend((!self.is_newer_than_others(node.id)).then_some(wall));
                 regions = regions.with(node.region);
             } else {
@@ -178,35 +187,44 @@ impl Dates {
             self.calendar.take_from_peer(own_ms, span);
         } else if self.is_lost(clocks.mono_us)
             && regions.len() >= majority(map.regions.len())
-            && let Some(span) = self.last_resort(&walls, missed)
+            && let Some(span) = self.last_resort(walls, &of_one_moment, missed)
         {
             self.calendar.confirm(own_ms, span);
         }
     }
 
-    /// Whether the peer's clock may have stepped since some other's was read. A node that has yet
-    /// to learn a date does not ask, or every start would take another round of heartbeats.
-    fn is_newer_than_others(&self, peer: NodeId) -> bool {
-        let Some(Heard { steady_since_us, .. }) = self.heard.get(&peer) else { return false };
-        self.calendar != Calendar::UNSET
-            && self.heard.iter().any(|(&id, it)| id != peer && it.read_after_us < *steady_since_us)
+    /// Whether the clock of this node, or of a peer that was heard, may have stepped since some
+    /// other's was read.
+    fn is_newer_than_others(&self, node: NodeId) -> bool {
+        let since_us = self.heard.get(&node).map_or(self.steady.0, |it| it.steady_since_us);
+        self.heard.iter().any(|(&id, it)| id != node && it.read_after_us < since_us)
             && !broken(Break::ClocksOfTwoMomentsAgree)
     }
 
-    /// The date by fewer clocks than a majority's. `missed` more should have been heard.
-    fn last_resort(&self, walls: &[Span], missed: usize) -> Option<Span> {
+    /// The date by fewer clocks than a majority's. `walls` were read, and `missed` more should have
+    /// been.
+    fn last_resort(&self, walls: usize, of_one_moment: &[Span], missed: usize) -> Option<Span> {
         // Fewer than half are wrong, so half include a right one too.
-        let count = (walls.len() + missed).div_ceil(2).max(majority(walls.len()));
-        match shared_by(count, walls) {
-            Some(bounds) if bounds.is_narrow() => Some(bounds),
-            // No majority agrees. One has at least reached this.
-            Some(bounds) => (missed == 0).then_some(Span::exact(bounds.low_ms)),
+        let count = (walls + missed).div_ceil(2).max(majority(walls));
+        let earlier_ms = (self.calendar != Calendar::UNSET).then_some(self.calendar.date_ms);
+        if walls < count {
             // Regions of unequal size can serve without most of the nodes. All that are left may
             // have stepped wrongly, so the date from before the step is the safer one.
-            None if self.calendar != Calendar::UNSET => Some(Span::exact(self.calendar.date_ms)),
-            None => shared_by(walls.len(), walls)
-                .filter(|all| all.is_narrow())
-                .filter(|all| self.missing().next().is_none() || self.is_borne_out(*all)),
+            return earlier_ms.map(Span::exact).or_else(|| {
+                shared_by(walls, of_one_moment)
+                    .filter(|all| all.is_narrow())
+                    .filter(|all| self.missing().next().is_none() || self.is_borne_out(*all))
+            });
+        }
+        let bounds = shared_by(count, of_one_moment)?;
+        if bounds.is_narrow() {
+            Some(bounds)
+        } else if missed == 0 && of_one_moment.len() == walls {
+            // No majority agrees. One has at least reached this.
+            Some(Span::exact(bounds.low_ms))
+        } else {
+            // It stepped while its peers were down or restarting, so none has kept the date.
+            earlier_ms.filter(|&it| bounds.admits(it)).map(Span::exact)
         }
     }
 
