@@ -21,6 +21,8 @@ const STARTING_POLL: Duration = Duration::from_millis(100);
 /// A client that has not learnt the date by then is handed over all the same, and goes on asking.
 const DATE_TIMEOUT: Duration = Duration::from_secs(2);
 const DATE_POLL: Duration = Duration::from_millis(5);
+/// A hundred years.
+const LONGEST_WAIT_US: u64 = 100 * 365 * 86_400_000_000;
 
 /// How to reach a cluster.
 #[derive(Clone, Debug, Default)]
@@ -60,7 +62,7 @@ impl Client {
                         options.region.map_or(Ok(seed.region), |name| region_named(&map, name))?;
                     let network =
                         Network::outside(dialer.for_cluster(map.cluster, region), region, access);
-                    let settings = ClientSettings { once_ttl_ms, ..options.settings };
+                    let settings = ClientSettings { once_ttl_ms, ..bounded(options.settings) };
                     let clock = Arc::<Clock>::default();
                     let client = Client::start(network, clock.clone(), map, &settings);
                     _ = tokio::time::timeout(DATE_TIMEOUT, learn_date(&clock)).await;
@@ -70,6 +72,16 @@ impl Client {
             }
         }
         Err(failure)
+    }
+}
+
+/// A program may give the largest number for "never", which could not be added to a time.
+fn bounded(settings: ClientSettings) -> ClientSettings {
+    ClientSettings {
+        retry_after_us: settings.retry_after_us.min(LONGEST_WAIT_US),
+        give_up_after_us: settings.give_up_after_us.min(LONGEST_WAIT_US),
+        rotate_idle_us: settings.rotate_idle_us.min(LONGEST_WAIT_US),
+        ..settings
     }
 }
 

@@ -69,12 +69,16 @@ impl Pipeline {
 
     fn token(&self, token: &[u8]) -> Once {
         let life = self.once_ttl.unwrap_or_else(|| self.client.once_ttl());
-        Once::with_life(Bytes::copy_from_slice(token), life.as_millis() as u64)
+        token_with_life(token, life)
     }
 
     fn send(&self, command: Result<Command, Reply>) -> Answer {
         Answer(command.map(|command| self.client.submit_on(self.stream, command)))
     }
+}
+
+fn token_with_life(token: &[u8], life: Duration) -> Once {
+    Once::with_life(Bytes::copy_from_slice(token), life.as_millis().try_into().unwrap_or(u64::MAX))
 }
 
 fn parse(words: &[impl AsRef<[u8]>]) -> Result<Op, Reply> {
@@ -108,6 +112,11 @@ fn read_reply(encoded: &Bytes) -> Result<Reply, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_life_that_is_too_long_to_count_is_endless() {
+        assert_eq!(token_with_life(b"order", Duration::from_secs(1 << 61)).ttl_ms, u64::MAX);
+    }
 
     #[test]
     fn a_command_that_a_restore_turns_away_may_be_tried_again() {

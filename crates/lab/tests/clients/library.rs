@@ -152,3 +152,25 @@ async fn a_new_client_takes_as_many_commands_at_once_as_an_old_one() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_largest_timeouts_and_bounds_mean_never() {
+    let cluster = Cluster::start("single-node", |options| options.set("shards", 4));
+    let name = &cluster.node(0).name;
+    let waited = cluster.onetrip(name, &["bootstrap", "--wait", &u64::MAX.to_string()]).unwrap();
+    assert!(waited.status.success());
+    let mut options = Options::new([cluster.node(0).peer]);
+    let settings = &mut options.settings;
+    (settings.give_up_after_us, settings.rotate_idle_us) = (u64::MAX, u64::MAX);
+    (settings.max_pending, settings.max_pending_bytes) = (usize::MAX, usize::MAX);
+    let connect = async || Client::connect(options.clone()).await.ok();
+    let store = eventually("the seed answers", connect).await.pipeline();
+    let store = store.keeping_tokens_for(Duration::MAX);
+    for token in ["first", "second", "first"] {
+        let write = ["MSET", "a", token, "b", token, "c", token, "d", token];
+        eventually("it is written", async || store.once(token, &write).await.ok()).await;
+        eventually("it is written", async || store.call(&["SET", "e", token]).await.ok()).await;
+    }
+    let read = eventually("it is read", async || store.call(&["GET", "a"]).await.ok()).await;
+    assert_eq!(read, Reply::bulk("second"));
+}

@@ -203,8 +203,8 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         let (jobs, bytes) = self.queue.against(stream);
-        if jobs + self.cleanup.pending() >= SHARDS_OF_ROOM * self.settings.max_pending
-            || bytes >= SHARDS_OF_ROOM * self.settings.max_pending_bytes
+        if jobs + self.cleanup.pending() >= SHARDS_OF_ROOM.saturating_mul(self.settings.max_pending)
+            || bytes >= SHARDS_OF_ROOM.saturating_mul(self.settings.max_pending_bytes)
         {
             return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
         }

@@ -37,7 +37,7 @@ pub struct TrustArgs {
 }
 
 pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait);
+    let deadline = Instant::now() + Duration::from_secs(args.wait.min(u32::MAX.into()));
     if let Some(note) = args.target.grown_note().filter(|note| grown::exists(note)) {
         args.target.connect().and_then(|mut node| node.status()).with_context(|| {
             format!(
