@@ -35,6 +35,19 @@ others. That commit lacks the bookkeeping of S342.
 The medians are 4% apart, as before, which is less than the runs differ among themselves. This
 workload has no trades across shards, so it does not show what the fixes of H23 and W5 cost those.
 
+We measured a third time at ad849f5, which has S342, D450, H300, H434, H575, O470, S512 and S515.
+
+| | b542b10 | ad849f5 |
+|---|---|---|
+| Processor time for a write, in µs | 318 (300 to 320) | 324 (321 to 326) |
+| p50 over the floor in the worst region, in ms | 6.8 (6.2 to 7.2) | 6.9 (6.8 to 7.1) |
+| p99 over the floor in the worst region, in ms | 15.6 (13.1 to 16.6) | 14.2 (13.3 to 14.6) |
+| Bytes between regions for a write | 3,639 (3,638 to 3,641) | 3,648 (3,647 to 3,650) |
+| Writes on the fast path, in % | 98.6 | 98.7 |
+
+The medians are 2% apart, and the new code took more in each pair, by up to 9%. Both took more than
+before on this machine, so compare only within a table.
+
 ## The move from b542b10
 
 We tried the move that the changelog describes, from three nodes with four shards to three with six.

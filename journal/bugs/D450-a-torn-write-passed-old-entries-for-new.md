@@ -26,11 +26,11 @@ any other is. Zeroing a file before its reuse would have doubled the log's write
 
 ## The cost
 
-About 40 bytes and one more entry in each batch, which is one fsync's worth of writes. The format's
-version stays, since batches without the LSN are read as before.
+About 40 bytes and one more entry in each batch, which is one fsync's worth of writes. `FORMAT_VERSION`
+is 10, for the reason below.
 
 ## The review
 
 Three nodes went back and forth between this program and that of 04b04c3 sixteen times, under purges
 and kills, and nothing was lost or set aside. Entries that the older program wrote have no LSN, so a
-file is guarded only once they have been overwritten.
+file would be guarded only once they had been overwritten. Such a folder is therefore refused now.

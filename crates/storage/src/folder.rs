@@ -7,7 +7,7 @@ use std::path::Path;
 use crate::StorageError;
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
-const FORMAT_VERSION: u32 = 9;
+const FORMAT_VERSION: u32 = 10;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "onetrip data format ";
 const DAMAGED_FILE: &str = "DAMAGED";
