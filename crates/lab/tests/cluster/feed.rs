@@ -353,6 +353,9 @@ fn a_cursor_from_beyond_the_logs_end_is_refused() {
     assert_refused(&cluster, node, &ahead, "beyond the end");
     let reply = cluster.insist(node, &["FEED", "READ", &cursor]);
     assert!(reply.is_error("FEEDGAP"), "{reply}");
+    let now = text(&cluster.insist(node, &["FEED", "NOW"]));
+    let reply = cluster.insist(node, &["FEED", "READ", &cursor, "UNTIL", &now]);
+    assert!(reply.is_error("FEEDGAP"), "it has not arrived, but {reply}");
 }
 
 #[test]
@@ -388,6 +391,11 @@ fn a_cursor_that_a_rolled_back_log_has_overtaken_is_refused() {
         assert_refused(&cluster, node, consumer, "another history");
     }
     assert!(cluster.insist(node, &["FEED", "READ", &last]).is_error("FEEDGAP"));
+    let (start, later) = (fs::read_to_string(&sound.cursor).unwrap(), now());
+    let read_until = |from, end| cluster.insist(node, &["FEED", "READ", from, "UNTIL", end]);
+    assert!(read_until(&last, &start).is_error("FEEDGAP"));
+    assert!(read_until(&start, &last).is_error("FEEDGAP"), "it could never arrive there");
+    assert_eq!(text(&parts(read_until(&later, &start))[0]), later);
     assert_eq!(by_key(&read(&cluster, node, &sound))["gold"], ["set kept"]);
 }
 

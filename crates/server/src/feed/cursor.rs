@@ -87,7 +87,7 @@ impl Cursor {
         self.places().map(|(shard, place)| (shard, place.index))
     }
 
-    fn place(&self, shard: ShardId) -> Option<Place> {
+    pub fn place(&self, shard: ShardId) -> Option<Place> {
         self.places.get(usize::from(shard.checked_sub(self.first_shard)?)).copied()
     }
 

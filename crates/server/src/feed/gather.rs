@@ -65,10 +65,12 @@ pub async fn gather(
 ) -> Result<Gathered, Reply> {
     let (began, node_state) = (Instant::now(), feed.server.node_state());
     let map = node_state.map.as_ref().expect("the gateway starts once there is a map");
+    let end_of = |shard| until.and_then(|until| until.place(shard));
     let search = |(shard, after): (ShardId, Place)| {
-        let through = until.and_then(|until| until.index(shard)).unwrap_or(Index::MAX);
+        // A cursor that seems to be past the end is checked too, since it may be of another log.
+        let through = end_of(shard).map_or(Index::MAX, |end| end.index.max(after.index));
         let wanted = Wanted { shard, after, through };
-        (after.index < through).then_some(Search {
+        (end_of(shard) != Some(after)).then_some(Search {
             wanted,
             asked: vec![],
             compacted_in: vec![],
@@ -118,7 +120,12 @@ pub async fn gather(
             for (at, mut search) in asked.into_iter().enumerate() {
                 match page.as_ref().map(|page| page.progress[at]) {
                     Some(Progress::Reached { place, has_more }) => {
-                        cursor.advance(search.wanted.shard, place);
+                        let shard = search.wanted.shard;
+                        if end_of(shard).is_some_and(|end| end.index == place.index && end != place)
+                        {
+                            return Err(rolled_back(shard));
+                        }
+                        cursor.advance(shard, place);
                         gathered.has_more |= has_more;
                         continue;
                     }
