@@ -112,6 +112,23 @@ impl Wanted {
         wanted
     }
 
+    /// What a step on these keys needs of it. The rest may be as long as the request, and would be
+    /// copied to every shard.
+    pub fn of_keys(&self, keys: &[Key]) -> Wanted {
+        if self.rehearsals.is_empty() && self.whole.is_empty() && self.missed.count() == 0 {
+            return self.clone();
+        }
+        let keys = BTreeSet::from_iter(keys);
+        let rehearsals = self.rehearsals.iter().filter(|it| keys.contains(&it.key));
+        Wanted {
+            fields: self.fields.clone(),
+            whole: self.whole.iter().filter(|key| keys.contains(key)).cloned().collect(),
+            parts: self.parts,
+            rehearsals: rehearsals.cloned().collect(),
+            missed: self.missed.of_keys(&keys),
+        }
+    }
+
     /// Whether the request asks the time. It then needs locks even if it only reads: they keep
     /// others from being told a later time meanwhile, and their releases bring its own back.
     pub fn has_times(&self) -> bool {

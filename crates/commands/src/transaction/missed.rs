@@ -20,7 +20,7 @@ use crate::{Key, limits};
 const FIRST_ROOM_BYTES: usize = 64 << 10;
 /// A hash that lacked more names than this has all the room at once.
 const FEW_NAMES: usize = 64;
-/// The names go to every shard in each step, so no more are kept.
+/// The names are sent again in each try, so no more are kept.
 const MAX_NAMES: usize = limits::REQUEST_FIELDS;
 const MAX_BYTES: usize = 512 << 10;
 /// After this many tries no hash is read in the hope that it fits.
@@ -68,6 +68,12 @@ impl Missed {
     /// The names that `key` lacked.
     pub fn names(&self, key: &Key) -> impl Iterator<Item = &Bytes> {
         self.find(key).ok().into_iter().flat_map(|at| &self.hashes[at].names)
+    }
+
+    /// The same, without the names that other keys lacked.
+    pub fn of_keys(&self, keys: &BTreeSet<&Key>) -> Missed {
+        let hashes = self.hashes.iter().filter(|hash| keys.contains(&hash.key));
+        Missed { hashes: hashes.cloned().collect(), ..*self }
     }
 
     /// How many bytes a step may read in all, if that lets `key` travel whole.

@@ -44,7 +44,7 @@ const STEPS_PER_MEMBER: usize = 500;
 /// The calls that one request makes on one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rehearsal {
-    key: Key,
+    pub(super) key: Key,
     /// A hash of the request, by which a better guess replaces a worse one.
     request: u64,
     /// For each call: its seed, its verb, and its arguments after the key.
@@ -103,6 +103,7 @@ impl Rehearsal {
         let mut note = |key, verb, args: &[&[u8]]| {
             by_key.entry(key).or_default().note(verb, args, program.moment.seed);
         };
+        let mut listed = BTreeSet::new();
         for call in &program.calls {
             let Call::Run(spec, args) = call else { continue };
             if spec.is_for_one_collection() {
@@ -112,7 +113,9 @@ impl Rehearsal {
                 note(args[1], Verb::SAdd, &args[2..]);
             } else if let Some(destinations) = destinations(spec.verb) {
                 let (count, last) = (LISTED_UNASKED.to_string(), (LISTED_UNASKED - 1).to_string());
-                for index in spec.key_indexes(args).into_iter().flatten().skip(destinations) {
+                let inputs = spec.key_indexes(args).into_iter().flatten().skip(destinations);
+                // The calls are far longer than a key's name, which may be given again and again.
+                for index in inputs.filter(|&index| listed.insert(args[index])) {
                     // One of the two is for the wrong type, and reads nothing.
                     note(args[index], Verb::SScan, &[b"0", b"COUNT", count.as_bytes()]);
                     note(args[index], Verb::ZRange, &[b"0", last.as_bytes()]);

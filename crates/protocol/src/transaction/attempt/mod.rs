@@ -155,7 +155,7 @@ impl Attempt {
             id: self.id.clone(),
             is_early: self.is_early,
             may_offer: self.may_stage,
-            wanted: self.wanted.clone(),
+            wanted: self.wanted.of_keys(&self.parts[&shard].keys),
             spare_busy: self.doubts_home,
             stamp_ms: self.part(shard).stamp_ms.filter(|_| !broken(Break::LockIgnoresStamps)),
         };

@@ -527,3 +527,30 @@ fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
     }
     assert_eq!(were_early, [true, false, false, true]);
 }
+
+/// How many times its own length a block's locks take. It has these calls, and reads most shards.
+fn growth_of_locks(calls: Vec<Vec<String>>) -> f64 {
+    let everywhere = (0..100).map(|number| vec!["GET".into(), format!("k{number}")]);
+    let parse = |words: Vec<String>| Op::parse(words.into_iter().map(Into::into).collect());
+    let ops: Vec<_> = calls.into_iter().chain(everywhere).map(|it| parse(it).unwrap()).collect();
+    let command = Command::block(&ops, &[], None, Moment::default()).unwrap();
+    let (bytes, mut wire) = (command.program.len(), super::Wire::default());
+    let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
+    let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
+    coordinator.submit(Now { mono_us: 0, wall_ms: 9 }, 7, command, 0, &mut wire);
+    assert!(wire.sent.len() > 32);
+    wire.sent.iter().map(|(_, lock, _)| lock.program.len()).sum::<usize>() as f64 / bytes as f64
+}
+
+#[test]
+fn locks_have_no_copies_of_the_calls_on_other_shards_sets() {
+    let ask = |number| vec!["SISMEMBER".into(), format!("s{number}"), "m".repeat(4_000)];
+    assert!(growth_of_locks((0..100).map(ask).collect()) < 1.1);
+}
+
+#[test]
+fn locks_do_not_grow_with_the_repeats_of_a_set_in_unions() {
+    let inputs = (0..1_000).map(|number| format!("s{}", number % 100));
+    let union = Vec::from_iter(["SUNION".into()].into_iter().chain(inputs));
+    assert!(growth_of_locks(vec![union; 50]) < 1.1);
+}
