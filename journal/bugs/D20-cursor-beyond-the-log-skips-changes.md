@@ -50,3 +50,5 @@ replicas keep different lengths of the log and their cells must be alike. Backup
 
 Backups of b542b10 and f25aecf passed `--check` and were restored with every key. A backup under
 load and the feed after it, through a failover, had each increment once.
+
+A read with `UNTIL` could pass these checks by: [W680](W680-until-hides-a-rolled-back-cursor.md).

@@ -42,3 +42,7 @@ is that run.
 
 A stop during a move may take up to 2.5 s longer, and a move pauses while a voter that it needs
 restarts. No format changes.
+
+## The review
+
+What is left is [H681](H681-restart-during-a-move-waits-for-the-operator.md).

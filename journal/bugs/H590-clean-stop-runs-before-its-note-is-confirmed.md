@@ -26,3 +26,8 @@ The scenario `clean_stop_waits_for_a_slow_custodian_during_a_replacement`.
 
 In H430's own case, a node that was stopped cleanly now also waits for a silent custodian, until that
 answers, restarts or is replaced, or the operator ends the wait. No format changes.
+
+## The review
+
+A slow custodian that is being removed is still not waited for:
+[H681](H681-restart-during-a-move-waits-for-the-operator.md).

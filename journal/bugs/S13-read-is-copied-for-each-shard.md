@@ -20,3 +20,7 @@ the client is told to take locks.
 ## The cost
 
 A read across shards that asks for so many names takes locks, and so more round trips.
+
+## The review
+
+The locks had such copies too: [S682](S682-locks-copy-a-request-for-each-shard.md).
