@@ -9,6 +9,8 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use onetrip_commands::Key;
 
+use crate::state::MAX_SESSIONS;
+
 /// Correctness and progress must hold for any values above zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -43,6 +45,9 @@ pub struct Bounds {
     pub long_read_bytes: usize,
     /// That rate.
     pub read_bytes_per_ms: usize,
+    /// Users who may not write begin no session in a shard that has this many, so they have
+    /// nobody's session forgotten.
+    pub readers_sessions: usize,
     /// A learner that is silent for this many election timeouts is dropped.
     pub learner_timeouts: u64,
     /// If set, keys have only this many different hashes in the indexes of witnesses and of
@@ -66,6 +71,7 @@ impl Default for Bounds {
             pack_bytes: 16 << 10,
             long_read_bytes: 16 << 10,
             read_bytes_per_ms: 256_000,
+            readers_sessions: MAX_SESSIONS / 2,
             learner_timeouts: 16,
             key_hashes: None,
         }

@@ -147,6 +147,8 @@ breaks! {
     ForwardedReadNotLogged,
     /// A gateway forwards a command although its own session has an earlier one of that connection.
     ForwardOvertakesLocal,
+    /// A leader takes orphans while it recovers, and so may close a session that it must replay.
+    OrphansBeforeBarrier,
     /// A forgotten session looks new.
     NoHorizon,
     /// A write that has timed out is reported as not applied.

@@ -30,8 +30,6 @@ pub const STATE_CELL: &[u8] = b"\0state";
 
 /// Beyond this many sessions, those unused for longest are forgotten early.
 pub const MAX_SESSIONS: usize = 32_768;
-/// Users who may not write begin none beyond this many, so they have nobody's session forgotten.
-pub const MAX_READERS_SESSIONS: usize = MAX_SESSIONS / 2;
 
 /// The protocol's own state, as of one entry of the log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -60,6 +60,9 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("swept_per_step", _) => {
                 setup.replica.bounds.swept_per_step = words.number(value) as usize
             }
+            ("readers_sessions", _) => {
+                setup.replica.bounds.readers_sessions = words.number(value) as usize
+            }
             ("small_pages", "yes") => {
                 let bounds = &mut setup.replica.bounds;
                 (bounds.listed_id_bytes, bounds.ids_per_fetch, bounds.fetches_per_round) =

@@ -204,7 +204,9 @@ impl Leader {
                 recovery.handle_list(core, cx, self.shard.tail.state(), from, page);
             }
             (PeerBody::Records { requests, .. }, Phase::Recovering(recovery)) => {
+                let orphans = broken(Break::OrphansBeforeBarrier).then(|| requests.clone());
                 recovery.handle_bodies(core, cx, requests);
+                orphans.inspect(|it| orphans::adopt(&mut self.pipeline(core, cx), it));
             }
             (PeerBody::Records { requests, .. }, Phase::Serving { .. }) => {
                 orphans::adopt(&mut self.pipeline(core, cx), &requests);

@@ -3,6 +3,9 @@
 //! A witness drops a record only when the write is committed, and until then it refuses other
 //! sessions' writes to the same keys. So it reports old records to the leader, which fetches them
 //! and runs them as if their clients had sent them.
+//!
+//! An orphan that may not run has its session closed instead. That must wait for the barrier, since
+//! a completed write of that session may have yet to be replayed.
 
 use bytes::Bytes;
 
@@ -15,6 +18,7 @@ use crate::replica::leader::phase::Phase;
 use crate::replica::leader::pipeline::Pipeline;
 use crate::replica::leader::tail::Tail;
 use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
 
 /// Asks the witness `from` for those of its orphans that are not logged. If it is our own witness,
 /// they are returned at once.
@@ -27,7 +31,9 @@ pub fn fetch(
     mut ids: Vec<RequestId>,
 ) -> Vec<Bytes> {
     ids.retain(|&id| tail.state().is_new(id));
-    if !ids.is_empty() && super::may_run(core, cx.now, phase, tail) {
+    if !ids.is_empty()
+        && (super::may_run(core, cx.now, phase, tail) || broken(Break::OrphansBeforeBarrier))
+    {
         let (term, max_bytes) = (core.term(), core.settings.page_bytes());
         if from == core.id {
             return core.witness.bodies(term, &ids, max_bytes);
@@ -48,7 +54,7 @@ pub fn adopt(pipeline: &mut Pipeline, bodies: &[Bytes]) {
         // A record does not say whose it is, so a read may be a reader's.
         let class = if request.command.read_only { Class::Readers } else { Class::Plain };
         let (now, session) = (pipeline.cx.now, request.id.session);
-        if pipeline.throttles.would_bloat(tail, now, &request, class) {
+        if pipeline.throttles.would_bloat(pipeline.core, tail, now, &request, class) {
             // If it were only refused, its record would stay, and keep all later ones on the disk.
             pipeline.shard.tail.log(pipeline.core, Op::CloseSession(session));
             pipeline.shard.tail.close_by(pipeline.core, now, 0);

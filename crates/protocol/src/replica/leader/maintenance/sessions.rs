@@ -14,7 +14,7 @@ use crate::message::Class;
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
-use crate::state::{MAX_READERS_SESSIONS, MAX_SESSIONS};
+use crate::state::MAX_SESSIONS;
 
 /// What the leader needs to tell a dead client from a slow one.
 pub struct SessionCleanup {
@@ -63,7 +63,7 @@ impl SessionCleanup {
                 }
                 // Closing a session adds it to the state. A reader's work is refused once woken.
                 let is_one_too_many = tail.state().sessions().len() + ops.len()
-                    >= MAX_READERS_SESSIONS
+                    >= core.settings.bounds.readers_sessions
                     && !tail.state().knows(missing.session)
                     && parked.oldest(&blocker).is_some_and(|work| work.class() == Class::Readers);
                 ops.extend((!is_one_too_many).then_some(Op::CloseSession(missing.session)));

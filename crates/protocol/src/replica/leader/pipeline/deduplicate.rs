@@ -45,7 +45,9 @@ impl Pipeline<'_, '_> {
             return Ok(Deduplicated::Handled);
         }
         match tail.state().dedup_status(id) {
-            DedupStatus::New if self.throttles.would_bloat(tail, now, request, class) => {
+            DedupStatus::New
+                if self.throttles.would_bloat(self.core, tail, now, request, class) =>
+            {
                 self.refuse_in(class, id.session.client);
             }
             DedupStatus::New => return self.check_order(request),

@@ -18,9 +18,10 @@ impl Pipeline<'_, '_> {
         class: Class,
         mode: ExecutionMode,
     ) -> Result<(), Blocker> {
+        let (tail, now) = (&self.shard.tail, self.cx.now);
         // If it waits in vain for a write, its session is closed, and so enters the state.
         if !read.follows.is_empty()
-            && self.throttles.refuses_session(&self.shard.tail, self.cx.now, read.session, class)
+            && self.throttles.refuses_session(self.core, tail, now, read.session, class)
         {
             self.refuse_in(class, read.session.client);
             return Ok(());

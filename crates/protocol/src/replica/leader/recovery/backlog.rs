@@ -100,7 +100,10 @@ impl Backlog {
             let Some((id, may_hold)) = self.unindexed.pop_first() else { break };
             let keys = self.bodies.request(core, id).map(|request| request.command.keys);
             assert!(
-                keys.is_some() || broken(Break::SkipMissingBody) || broken(Break::DropOnAppend)
+                keys.is_some()
+                    || broken(Break::SkipMissingBody)
+                    || broken(Break::OrphansBeforeBarrier)
+                    || broken(Break::DropOnAppend)
             );
             let keys: SmallVec<_> = keys.iter().flatten().map(|key| self.hash(key)).collect();
             for &key in &keys {

@@ -14,7 +14,6 @@ use crate::message::{Class, Request};
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
-use crate::state::MAX_READERS_SESSIONS;
 
 /// The state notes which replies are in cells as runs of consecutive writes. Beyond this many runs
 /// in all, a session that has more than [`FREE_RUNS`] may leave no further gaps.
@@ -60,21 +59,35 @@ impl Throttles {
 
     /// Whether a new write would grow a part of the state that is full. Honest clients alone never
     /// bring that about.
-    pub fn would_bloat(&self, tail: &Tail, now: Now, request: &Request, class: Class) -> bool {
+    pub fn would_bloat(
+        &self,
+        core: &Core,
+        tail: &Tail,
+        now: Now,
+        request: &Request,
+        class: Class,
+    ) -> bool {
         let (id, state) = (request.id, tail.state());
         let leaves_gap = || {
             id.seq > request.completed_below && state.is_new(RequestId { seq: id.seq - 1, ..id })
         };
         state.runs() > MAX_RUNS && state.runs_of(id.session) > FREE_RUNS && leaves_gap()
-            || self.refuses_session(tail, now, id.session, class)
+            || self.refuses_session(core, tail, now, id.session, class)
     }
 
     /// Whether the session is new, and one too many of those that cannot be forgotten yet, or of
     /// those that readers may begin.
-    pub fn refuses_session(&self, tail: &Tail, now: Now, session: SessionId, class: Class) -> bool {
+    pub fn refuses_session(
+        &self,
+        core: &Core,
+        tail: &Tail,
+        now: Now,
+        session: SessionId,
+        class: Class,
+    ) -> bool {
         let is_unborn = || session.born_ms > tail.session_date_ms(now) + DATES_DIFFER_BY_MS;
-        (self.refuses_unborn_sessions && is_unborn()
-            || class == Class::Readers && tail.state().sessions().len() >= MAX_READERS_SESSIONS)
+        let is_crowded = || tail.state().sessions().len() >= core.settings.bounds.readers_sessions;
+        (self.refuses_unborn_sessions && is_unborn() || class == Class::Readers && is_crowded())
             && !tail.state().knows(session)
     }
 }
