@@ -27,3 +27,11 @@ adds the session to the state, so a witness takes no record of an unknown sessio
 
 In a shard with that many sessions, a session's first writes take the ordered path. Each record
 costs a few more comparisons.
+
+## The review
+
+Closing a session is safe only behind the barrier. The scenarios `refused_orphan_ends_its_session`
+and `refused_orphan_waits_for_the_barrier`, and the break `OrphansBeforeBarrier`, now show that. A
+simulator whose leaders closed the sessions of two in three of all orphans broke no promise in
+12,000 schedules. A record can still stay during a flood: see
+[S651](S651-one-record-keeps-all-later-ones-on-the-disk.md).

@@ -11,8 +11,8 @@
 //! client has seen.
 //!
 //! A record goes only when the committed log has made it needless: never on a timer, a change of
-//! term or a client's word. Memory is bounded by refusing, which only sends a write by the ordered
-//! path.
+//! term or a client's word. Memory and disk are bounded by refusing, which only sends a write by
+//! the ordered path.
 
 mod arena;
 mod pool;
@@ -40,6 +40,8 @@ const FREE_KEYS: usize = 4;
 const CLAIM_BYTES: usize = 64;
 /// Once so many sessions have records, those that the shard has yet to hear of get none.
 const MANY_SESSIONS: usize = 1024;
+/// Saved batches may take twice as many bytes as the records' memory, or this if it is more.
+const LEAST_SAVED_BYTES: usize = 1 << 20;
 const ORPHANS_PER_OFFER: usize = 256;
 /// A page of the list ends once so many bytes of keys have been digested, which takes some 20 ms.
 const KEY_BYTES_PER_PAGE: usize = 16 << 20;
@@ -52,7 +54,7 @@ const KEPT_BATCH_BYTES: usize = 64 << 10;
 pub enum Refusal {
     /// Another session has a record on one of its keys.
     Conflict,
-    /// The records have reached the bound on their memory.
+    /// The records have reached the bound on their memory, or their batches that on the disk.
     Full,
 }
 
@@ -67,6 +69,8 @@ pub struct Witness {
     /// The saved batches from `first_batch` on, and last the one that is being filled.
     batches: VecDeque<Batch>,
     first_batch: u64,
+    /// Of those batches. They are deleted in order, so one record that stays keeps all later ones.
+    saved_bytes: usize,
     /// The disk has been told to drop the batches below this.
     freed_below: u64,
     /// The open batch: a run of (term, body).
@@ -79,6 +83,7 @@ struct Batch {
     /// How many of its records are still held.
     live: u32,
     saved_at_us: u64,
+    bytes: usize,
 }
 
 impl Witness {
@@ -100,6 +105,7 @@ impl Witness {
             key_hashes: settings.bounds.key_hashes,
             batches: VecDeque::from([Batch::default()]),
             first_batch,
+            saved_bytes: 0,
             freed_below: first_batch,
             unsaved: Vec::new(),
             offer_orphans_at_us: 0,
@@ -124,7 +130,7 @@ impl Witness {
                     witness.insert(term, request.id, request.keys(), body);
                 }
             }
-            witness.close_batch(now);
+            witness.close_batch(now, batch.len());
         }
         Ok(witness)
     }
@@ -167,6 +173,9 @@ impl Witness {
                 return Err(Refusal::Conflict);
             }
         }
+        if self.saved_bytes > self.max_bytes.saturating_mul(2).max(LEAST_SAVED_BYTES) {
+            return Err(Refusal::Full);
+        }
         if self.bytes() + body.len() + RECORD_OVERHEAD > self.max_bytes {
             if !broken(Break::EvictWhenFull) {
                 return Err(Refusal::Full);
@@ -183,8 +192,10 @@ impl Witness {
         self.first_batch + self.batches.len() as u64 - 1
     }
 
-    fn close_batch(&mut self, now: Now) {
-        self.batches.back_mut().expect("one is always open").saved_at_us = now.mono_us;
+    fn close_batch(&mut self, now: Now, bytes: usize) {
+        let batch = self.batches.back_mut().expect("one is always open");
+        (batch.saved_at_us, batch.bytes) = (now.mono_us, bytes);
+        self.saved_bytes += bytes;
         self.batches.push_back(Batch::default());
     }
 
@@ -200,7 +211,7 @@ impl Witness {
     pub fn take_unsaved(&mut self, now: Now) -> Option<(u64, Bytes)> {
         (!self.unsaved.is_empty()).then(|| {
             let number = self.open_batch();
-            self.close_batch(now);
+            self.close_batch(now, self.unsaved.len());
             // One copy of the right size costs less than growing a new buffer in every round.
             let batch = Bytes::copy_from_slice(&self.unsaved);
             self.unsaved.clear();
@@ -211,8 +222,10 @@ impl Witness {
 
     /// The number below which batches are no longer needed, if that has moved.
     pub fn take_freed(&mut self) -> Option<u64> {
-        while self.batches.len() > 1 && self.batches.pop_front_if(|batch| batch.live == 0).is_some()
+        while self.batches.len() > 1
+            && let Some(batch) = self.batches.pop_front_if(|batch| batch.live == 0)
         {
+            self.saved_bytes -= batch.bytes;
             self.first_batch += 1;
         }
         (std::mem::replace(&mut self.freed_below, self.first_batch) < self.first_batch)
@@ -317,6 +330,8 @@ impl Witness {
 
 #[cfg(test)]
 mod tests {
+    use onetrip_commands::Command;
+
     use super::*;
     use crate::entry::Op;
 
@@ -339,6 +354,28 @@ mod tests {
         };
         let records = (0..100).take_while(is_taken).count();
         assert!((1..16).contains(&records), "{records}");
+    }
+
+    #[test]
+    fn a_record_that_stays_keeps_only_so_many_later_ones_on_the_disk() {
+        let (mut witness, id, follows) = (empty(), first_of(0), Default::default());
+        let command = Command { read_only: true, program: vec![0; 100_000].into(), keys: vec![] };
+        let body =
+            Request { id, completed_below: 0, follows, region: 0, origin: None, command }.encode();
+        let passes = |witness: &mut Witness, client| {
+            let is_taken = witness.record(1, first_of(client), &[], &body).is_ok();
+            witness.take_unsaved(Now::default());
+            witness.drop_request(first_of(client));
+            witness.take_freed();
+            is_taken
+        };
+        assert!((1..500).all(|client| passes(&mut witness, client)));
+        assert!(witness.record(1, id, &[], &body).is_ok());
+        let taken = (1..500).filter(|&client| passes(&mut witness, client)).count();
+        assert!((40..100).contains(&taken), "{taken}");
+
+        witness.drop_request(id);
+        assert!(witness.take_freed().is_some() && passes(&mut witness, 1));
     }
 
     #[test]
