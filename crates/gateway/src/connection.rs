@@ -323,7 +323,13 @@ impl Connection {
             + self.session.held_bytes()
             + self.output.len();
         if !self.share.hold(held) || held > MAX_HELD_BYTES {
-            tracing::warn!(held, "closed a Redis connection whose buffers grew too large");
+            if let Some(left_out) = self.shared.buffer_warnings.admit(std::time::Instant::now()) {
+                tracing::warn!(
+                    held,
+                    left_out,
+                    "closed a Redis connection whose buffers grew too large"
+                );
+            }
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         Ok(())

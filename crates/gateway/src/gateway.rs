@@ -53,6 +53,7 @@ impl Gateway {
                 limits.buffer_bytes,
                 limits.readers_buffer_bytes,
             ),
+            buffer_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
                 limits.places(),
             ))),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_client::Client;
 use onetrip_commands::Reply;
-use onetrip_transport::{BoxFuture, BufferBudgets, Security, SocketLimits};
+use onetrip_transport::{BoxFuture, BufferBudgets, LogLimiter, Security, SocketLimits};
 use tokio::sync::Semaphore;
 
 use crate::cursors::Cursors;
@@ -92,6 +92,7 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub draining: AtomicBool,
     pub buffers: BufferBudgets,
+    pub buffer_warnings: LogLimiter,
     pub connections: AtomicUsize,
     /// A connection takes one of these when a user who may not write logs in.
     pub readers_places: Arc<Semaphore>,

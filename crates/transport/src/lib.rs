@@ -31,6 +31,7 @@ mod io_pool;
 mod joining;
 mod link;
 mod listen;
+mod log_limiter;
 mod pair;
 mod security;
 mod socket;
@@ -50,6 +51,7 @@ pub use hello::{ClientKey, NodeIdentity, Preamble, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
+pub use log_limiter::LogLimiter;
 pub use pair::Pairs;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
@@ -21,9 +21,9 @@ use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::validate::Validator;
 use crate::{
-    Access, Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, NODE_CHANNEL, Preamble,
-    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome,
-    accept_next, connection, prepare_listener,
+    Access, Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL,
+    Preamble, Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION,
+    Welcome, accept_next, connection, prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -88,11 +88,13 @@ async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
     let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
     let pool = &endpoint.0.pool;
     let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
+    let warnings = Arc::new(LogLimiter::default());
     loop {
         let (tcp, address) = accept_next(&listener).await;
         let mut permit = handshakes.admit(address.ip()).await;
         let (endpoint, number) = (endpoint.clone(), pool.pick_number());
         let (thread, limiters) = (pool.threads()[number].clone(), limiters[number].clone());
+        let warnings = warnings.clone();
         thread.clone().spawn(async move {
             let outcome = async {
                 let handshake = limiters.strangers.in_turns(handshake(&endpoint, tcp));
@@ -106,7 +108,11 @@ async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
                 Err(error @ (Error::Io(_) | Error::TimedOut)) => {
                     tracing::debug!(%address, %error, "lost a dialer")
                 }
-                Err(error) => tracing::warn!(%address, %error, "turned a dialer away"),
+                Err(error) => {
+                    if let Some(left_out) = warnings.admit(Instant::now()) {
+                        tracing::warn!(%address, %error, left_out, "turned a dialer away")
+                    }
+                }
             }
         });
     }

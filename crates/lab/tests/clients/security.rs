@@ -201,3 +201,15 @@ fn only_its_owner_may_read_a_data_folder() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+#[test]
+fn strangers_who_are_turned_away_do_not_fill_the_log() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let (node, began) = (cluster.node(0), std::time::Instant::now());
+    let mut strangers = Vec::from_iter((0..200).map(|_| TcpStream::connect(&node.peer).unwrap()));
+    strangers.iter_mut().for_each(|it| _ = it.write_all(b"1TRP\0\0\xff\0garbage!garbage!"));
+    strangers.iter().for_each(|it| _ = it.peek(&mut [0]));
+    let log = std::fs::read_to_string(&node.log).unwrap();
+    let lines = log.matches("turned a dialer away").count() as u64;
+    assert!(lines <= 20 * (2 + began.elapsed().as_secs() / 10), "{lines} warnings");
+}
