@@ -56,7 +56,4 @@ On a real node, a read-only user's scripts, `EVALSHA`, `MULTI`, repeats under `O
 `DBSIZE`, `FLUSHDB` and a restore into the flushed cluster all behaved. Backups of b542b10 and
 f25aecf, each taken with 20 such scripts under way, restored with their sums intact.
 
-A third review left the forged time as it is. A leader cannot tell it from one that was told before
-the majority's date was set back, which it must keep. A node's door could refuse it from users, but
-would then cut off honest Rust clients after such a setback. The writer gains nothing by it, since
-it can overwrite whatever a script stores.
+The forged time is now the known issue [S650](S650-a-writer-puts-time-ahead.md).

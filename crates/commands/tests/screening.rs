@@ -151,3 +151,18 @@ fn a_release_cannot_cut_short_the_token_of_anothers_write() {
     shard.sweep();
     assert_eq!(shard.submit(&pay(600_000)), Reply::Int(1));
 }
+
+/// Known issue S650. An honest release says the same once the date has been set back.
+#[test]
+#[should_panic(expected = "S650")]
+fn a_release_cannot_put_the_time_minutes_ahead() {
+    let (mut shard, id, key) = (Shard::default(), AttemptId::new(b"a", 1, 1, 1), Key::user(b"k"));
+    let told = postcard::to_stdvec(&(&key, 2u8, shard.now_ms + 300_000, None::<()>)).unwrap();
+    let changes = vec![postcard::from_bytes(&told).unwrap()];
+    let release = Step::Release { id: id.clone(), changes }.on(vec![key.clone()], 0);
+    for step in [lock(id, vec![key]), release] {
+        assert!(step.screen().is_ok() && !shard.submit(&step).is_error());
+    }
+    let Reply::Int(told_s) = shard.eval("return tonumber(redis.call('TIME')[1])") else { panic!() };
+    assert!(told_s as u64 <= shard.now_ms / 1000 + 60, "S650: TIME answered {told_s}");
+}

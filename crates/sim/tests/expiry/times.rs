@@ -107,6 +107,25 @@ fn time_does_not_go_back_in_a_shard_whose_leader_is_behind_the_one_that_told_it(
     }
 }
 
+/// The second key's shard logs nothing while the date is ahead, so only the release tells it.
+#[test]
+fn time_does_not_go_back_in_a_shard_that_slept_through_a_date_five_minutes_ahead() {
+    let keys = ["{a}k", "{b}k"];
+    for first in 0..2 {
+        in_cluster(two_shards(), |world| {
+            let leader = Host::Node(world.leader(0).unwrap().0);
+            world.set_date_error(leader, 300_000);
+            ask(world, 2, WRITES, &[keys[first]]);
+            let first_ms = told_ms(world, 2);
+            world.set_date_error(leader, 0);
+            for later in [&keys[..], &[keys[1 - first]]] {
+                ask(world, 3, WRITES, later);
+                assert!(told_ms(world, 3) >= first_ms, "{later:?}");
+            }
+        });
+    }
+}
+
 #[test]
 fn time_does_not_go_back_after_a_read_that_ran_beneath_a_lock() {
     for key in ["{a}k", "{b}k"] {
