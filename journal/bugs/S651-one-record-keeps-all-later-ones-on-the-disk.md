@@ -2,14 +2,15 @@
 
 ## How it showed
 
-A witness that held one record took 50 MB of others, which were all committed, and could delete none
-of them. It would have gone on so until its disk was full.
+In a unit test, a witness that held one record took 50 MB of others, which were all committed, and
+could delete none of them. It would have gone on so until its disk was full. On real nodes a
+read-only user kept a record for some seconds, but our flood did not keep it for longer.
 
 ## The cause
 
 Batches of records are deleted in order, and only the records' memory had a bound. A leader drops an
-orphan that only reads while readers fill its room, so a read-only user can keep a record for as
-long as it floods.
+orphan that only reads while readers fill its room, so a read-only user could keep a record for as
+long as it kept that room full.
 
 ## The fix
 

@@ -2,7 +2,7 @@
 //! too large to travel whole, and the script reads a field that no argument names. The load lasts
 //! longer than a request may wait, so reads that fall behind end up refused.
 
-use onetrip_commands::{Command, Executor, Moment, Reply};
+use onetrip_commands::{Command, Executor, Moment, Reply, limits};
 use onetrip_protocol::ids::Regions;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
@@ -79,4 +79,32 @@ fn no_pipelined_read_starves_for_a_field_whose_name_cannot_be_guessed() {
 #[test]
 fn no_pipelined_read_starves_while_leaders_are_in_two_regions() {
     assert_all_are_answered_in_order("'gold'", 2);
+}
+
+/// The shard has the room of one of four in a node of 2 GiB, and its store stalls for a second.
+#[test]
+fn sixty_pipelined_reads_of_the_longest_value_are_all_answered() {
+    let (mut setup, mut executor) = (Setup::calm(1), Executor::default());
+    setup.replica.tail_bytes = (2048 << 20) / 10 / 4;
+    let mut world = World::new(&setup, Dice::new(1), &mut executor, false);
+    let value = "x".repeat(limits::VALUE_BYTES);
+    let mut pipeline = |words: &[&str], count, expected: Reply| {
+        world.run_until(world.env.now_us + BEGIN_US);
+        world.machines[0].store_stalled_until_us = world.env.now_us + 1_000_000;
+        for ticket in 0..count {
+            world.submit(0, 0, Command::parse(words, Moment::default()).unwrap(), ticket);
+        }
+        let mut answered = 0;
+        while answered < count {
+            world.run_until(world.env.now_us + 1_000);
+            for notice in std::mem::take(&mut world.env.notices) {
+                let Notice::Answered(_, result) = notice else { continue };
+                let reply = Reply::decode(&result.unwrap().reply);
+                assert!(reply == expected, "{:.100}", format!("{reply:?}"));
+                answered += 1;
+            }
+        }
+    };
+    pipeline(&["SET", "big", &value], 1, Reply::OK);
+    pipeline(&["GET", "big"], 60, Reply::bulk(&value));
 }

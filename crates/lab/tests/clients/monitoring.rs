@@ -48,9 +48,15 @@ fn every_metric_that_the_dashboard_or_an_alert_names_exists() {
 
 #[test]
 fn info_counts_keys_memory_and_errors() {
-    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 512));
+    let cluster = Cluster::start("single-node", |options| {
+        options.set("memory_mb", 512).set("request_timeout_ms", 200_000)
+    });
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["INFO", "keyspace"]).text, "$# Keyspace\r\n");
+    // A count that outlasted that INFO would see some of the keys below.
+    let has_ended =
+        || Ok(wire.call(&["INFO", "onetrip"]).text.contains("keys_estimated").then_some(()));
+    wait_for(Duration::from_secs(120), has_ended).unwrap().unwrap();
     // More than a page for each of the four shards.
     let pairs: Vec<_> = (0..10_000).flat_map(|n| [format!("key{n}"), "v".into()]).collect();
     let mset: Vec<_> = ["MSET"].into_iter().chain(pairs.iter().map(String::as_str)).collect();

@@ -95,7 +95,7 @@ pub struct Host {
     pub disk: Disk,
     pub surroundings: Surroundings,
     pub out: Outbox,
-    executor: Executor,
+    pub executor: Executor,
 }
 
 impl Host {

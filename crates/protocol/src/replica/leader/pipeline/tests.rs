@@ -228,3 +228,38 @@ fn long_reads_that_nobody_waits_for_any_more_hold_up_no_others() {
     assert!(work_off(&mut shard).len() >= 9);
     assert_eq!(shard.read("GET silver").len(), 1);
 }
+
+/// The processor time that this thread has had, which the kernel tells in hundredths of a second.
+fn thread_time_us() -> u64 {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let times = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    times.map(|ticks| ticks.parse::<u64>().unwrap() * 10_000).sum()
+}
+
+/// Heartbeats leave between rounds.
+#[test]
+fn runaway_scripts_take_no_election_timeout_of_a_round() {
+    let mut shard = Leading::serving();
+    shard.host.executor = Executor::paced();
+    // The first two would run for many seconds within the limit on steps.
+    let colliding =
+        "local t, k = {}, 2^52 for i = 1, 9000 do t[k + i * 16383] = 1 end while not t[k] do end";
+    let copying = "local function f(...) while true do type(...) end end f(unpack({}, 1, 7000))";
+    let mut runaways = (1..).zip([colliding, copying].into_iter().chain(["while true do end"; 60]));
+    let mut stopped = 0;
+    while stopped < 62 {
+        let began_us = thread_time_us();
+        let mut answers = Vec::from_iter(runaways.by_ref().flat_map(|(seq, script)| {
+            let words = ["EVAL", script, "1", &format!("{{p}}{seq}")];
+            let command = onetrip_commands::Command::parse(&words, Default::default()).unwrap();
+            shard.write(Request { command, ..request(id(1, seq), "GET gold") })
+        }));
+        answers.extend(shard.step(|leader, core, cx| leader.work(core, cx)));
+        shard.host.executor.end_round();
+        let round_us = thread_time_us() - began_us;
+        assert!(round_us < shard.host.core.settings.election_timeout_us, "{round_us} us");
+        assert!(answers.iter().all(|(reply, _)| format!("{reply:?}").contains("over the limit")));
+        stopped += answers.len();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
