@@ -2,20 +2,20 @@
 
 ## How it showed
 
-In a unit test, a witness that held one record took 50 MB of others, which were all committed, and
-could delete none of them. It would have gone on so until its disk was full. On real nodes a
-read-only user kept a record for some seconds, but our flood did not keep it for longer.
+A read-only user gave the witnesses 300 reads a second, each behind a write that never came. While
+others wrote 676 MB, the followers' logs grew to 1,297 MB and went on growing. The leader's stayed
+at 281 MB.
 
 ## The cause
 
-Batches of records are deleted in order, and only the records' memory had a bound. A leader drops an
-orphan that only reads while readers fill its room, so a read-only user could keep a record for as
-long as it kept that room full.
+Batches of records are deleted in order, and only the records' memory had a bound. A witness offers
+the 256 orphans with the lowest ids, and the leader waits five seconds before it closes their
+session, so the others stayed ever longer.
 
 ## The fix
 
 A witness refuses records while its saved batches take over twice the bound on its memory, whatever
-keeps them.
+keeps them. The same attack then took the logs to 433 MB at most.
 
 ## The test
 
@@ -24,4 +24,5 @@ keeps them.
 ## The cost
 
 Writes that need that witness take the ordered path until the old record has gone. So they do behind
-an honest orphan, if that many bytes are written in the seconds that it stays.
+an honest orphan, if that many bytes are written in the seconds that it stays. A read-only
+user can still keep writes off the fast path that way, as it could by filling the memory.
