@@ -81,7 +81,7 @@ fn no_pipelined_read_starves_while_leaders_are_in_two_regions() {
     assert_all_are_answered_in_order("'gold'", 2);
 }
 
-/// The shard has the room of one of four in a node of 2 GiB, and its store stalls for a second.
+/// The shard has the room of one of four in a node of 2 GiB, and its log stalls for a second.
 #[test]
 fn sixty_pipelined_reads_of_the_longest_value_are_all_answered() {
     let (mut setup, mut executor) = (Setup::calm(1), Executor::default());
@@ -90,7 +90,7 @@ fn sixty_pipelined_reads_of_the_longest_value_are_all_answered() {
     let value = "x".repeat(limits::VALUE_BYTES);
     let mut pipeline = |words: &[&str], count, expected: Reply| {
         world.run_until(world.env.now_us + BEGIN_US);
-        world.machines[0].store_stalled_until_us = world.env.now_us + 1_000_000;
+        world.machines[0].log_stalled_until_us = world.env.now_us + 1_000_000;
         for ticket in 0..count {
             world.submit(0, 0, Command::parse(words, Moment::default()).unwrap(), ticket);
         }
