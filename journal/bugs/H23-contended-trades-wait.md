@@ -99,3 +99,9 @@ the timeouts under crashes, but with one shard silent the others' trades timed o
 13. Allowing them only to shared attempts whose shards had all answered made no clear difference,
 and nor did gathering from 12 old jobs. Gathering from 16 helped at two sizes beside the three
 tries, and so did suspecting a lock after 1.6 s, which would abort more live attempts.
+
+## The third review
+
+It measured what going back costs when no leader hears from another. Over four seeds of 40 s, 5 to
+100 clients got 7% to 24% fewer trades through, and 50 clients on 30 keys had 47 timeouts where they
+had had 2. With one link between two leaders cut, the rule made no clear difference.

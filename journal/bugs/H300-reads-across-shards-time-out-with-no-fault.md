@@ -114,3 +114,16 @@ rounds before the locks helped at the first rate and hurt at the second.
 
 The changed scenario catches the same four breaks as before: `StagedIsCommitted`,
 `StagedReleaseUnconfirmed`, `ResolverTrustsStaged` and `SnapshotTrustsStaged`.
+
+## The second review
+
+It looked for a step under a reader's id that changes a value, and found none. A decision checks
+every key, tokens and carried ones included, and a release refuses any update. `WATCH` and `ONCE`
+are writes, so a batch with one gets a writer's id. Expiry, a flush and a write beneath a reader's
+lock are noted as changes of their own. What `TIME` leaves is in no value, and a read that asks it
+locks. Earlier versions counted serials from zero, so no stored id has the bit. The model now has
+the break `LockIsNoChange`, for a writer's lock that is overlooked.
+
+A pinned write waits once, and the session's later requests on its keys follow it as they do one
+that waits for a lock. A round that is abandoned leaves its pins until they lapse. So readers can
+hold a writer that does not pipeline to one write a second, as they can with locks.

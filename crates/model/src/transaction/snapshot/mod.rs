@@ -4,6 +4,9 @@
 //! transaction that locks both and adds one to each. A leader can be deposed without knowing, and
 //! then goes on showing what it had, and takes writes that will be lost. The read is right if it
 //! answers values that were true at one instant while it was under way.
+//!
+//! An attempt that only reads is left out. Its locks fail no check, and only keep writes waiting,
+//! as pins do, so every schedule with them is one without them.
 
 pub mod pipelined;
 
@@ -27,6 +30,8 @@ enum Break {
     LastUnconfirmed,
     IgnoreLocks,
     RecordUnchecked,
+    /// A writer's lock, like a reader's, is taken for no change.
+    LockIsNoChange,
 }
 
 /// One shard's key. The record's value is one from the commit until it is forgotten.
@@ -99,8 +104,12 @@ impl Snapshot {
             || shard == RECORD && self.breaks(Break::RecordUnchecked);
         let is_trusted =
             self.breaks(Break::NoConfirmation) || shard == B && self.breaks(Break::LastUnconfirmed);
+        let is_unchanged = state.shown(shard) == seen
+            || self.breaks(Break::LockIsNoChange)
+                && shard != RECORD
+                && state.shown(shard).value == seen.value;
         (state.seen[B].is_some() || self.breaks(Break::CheckBeforeLastPeek))
-            && (is_unchecked || state.shown(shard) == seen)
+            && (is_unchecked || is_unchanged)
             && (is_trusted || state.deposed[shard].is_none())
     }
 }
@@ -195,6 +204,7 @@ pub fn checks() -> Vec<Check> {
         LastUnconfirmed,
         IgnoreLocks,
         RecordUnchecked,
+        LockIsNoChange,
     ];
     Check::family("transactions: reads without locks", Size::Quick, &breaks, |broken| Snapshot {
         broken,
