@@ -24,3 +24,9 @@ by a steady time, as with `TIME`.
 ## The cost
 
 None.
+
+## The review
+
+A script that asked the time unforeseen, and only in the run by a steady time, did not go back for
+what the other shards had told. It now does
+(`a_script_that_asks_the_time_only_when_it_is_run_by_a_steady_one_is_tried_again`).

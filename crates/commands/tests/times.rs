@@ -126,3 +126,17 @@ fn the_changes_in_an_older_backups_records_are_understood() {
         assert_eq!(postcard::to_stdvec(&change).unwrap(), old);
     }
 }
+
+/// It must go back for what the other shard has told, or its answer might be an earlier one.
+#[test]
+fn a_script_that_asks_the_time_only_when_it_is_run_by_a_steady_one_is_tried_again() {
+    let (mut shard, _) = large_key(NOTES[0]);
+    shard.run("SET near 1 PX 100000");
+    let script = "local left = redis.call('PTTL', KEYS[2]) \
+        if left > 99990 then return redis.call('TI' .. 'ME') end \
+        return redis.call('HSET', KEYS[1], left, 1)";
+    let request = Command::parse(&["EVAL", script, "2", "k", "near"], shard.moment()).unwrap();
+    shard.now_ms += 50;
+    let (reply, attempts, _) = shard.submit_across(&request, is_far);
+    assert!(matches!(reply, Reply::Array(_)) && attempts == 2, "{reply:?} after {attempts}");
+}

@@ -83,7 +83,10 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             let sent_ms = self.program.moment.now_ms;
             outcome = self.run_again_at(steady_ms(sent_ms, floor_ms, self.date.now_ms));
         }
-        if told_ms.is_some() && self.originals.iter().any(|it| it.told_elsewhere_ms.is_none()) {
+        // By the steady time it may have taken another way, and asked only then.
+        if told_ms.or(self.told_ms).is_some()
+            && self.originals.iter().any(|it| it.told_elsewhere_ms.is_none())
+        {
             missing.get_or_insert_default().add_times();
         }
         self.stand_ins.iter().for_each(|stand_in| stand_in.report(missing));
