@@ -14,6 +14,8 @@ use crate::ids::Now;
 
 /// What a job is charged for each key, beyond its bytes.
 const KEY_OVERHEAD: usize = 256;
+/// How often a job is decided in the shard of a [stubborn key](Job::stubborn_key).
+const TRIES_AWAY: u8 = 5;
 
 /// In order of arrival.
 pub type JobId = u64;
@@ -35,6 +37,8 @@ pub struct Job<T> {
     pub held_since_us: Option<u64>,
     pub wanted: Wanted,
     pub tries: Tries,
+    /// How many more of them may be decided in the shard of a [stubborn key](Job::stubborn_key).
+    pub tries_away_left: u8,
     /// If it only reads: what to peek at, and how often that has been too little. It may include
     /// what the reads behind it lack, so it is kept apart from what decides a refusal.
     pub to_peek: Wanted,
@@ -54,6 +58,15 @@ pub struct Job<T> {
     pub must_lock: bool,
     /// It will never run, and waits only for its ONCE token to say what its answer is.
     pub is_refused: bool,
+}
+
+impl<T> Job<T> {
+    /// A key that keeps lacking fields, so that its shard should decide. That is only a guess,
+    /// since the keys of the usual home must then travel.
+    pub fn stubborn_key(&self) -> Option<&Key> {
+        let key = self.wanted.stubborn_key()?;
+        (self.tries_away_left > 0 && self.command.keys.contains(key)).then_some(key)
+    }
 }
 
 /// Who is using one key.
@@ -130,6 +143,7 @@ impl<T> Queue<T> {
                 held_since_us: None,
                 wanted,
                 tries: Tries::default(),
+                tries_away_left: TRIES_AWAY,
                 to_peek,
                 short_peeks: Tries::default(),
                 is_misfit: false,

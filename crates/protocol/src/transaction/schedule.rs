@@ -58,7 +58,7 @@ impl<T> Coordinator<T> {
             && let attempt = &self.attempts[&serial]
             && let first = &self.queue[attempt.jobs[0]]
             && !attempt.is_deciding()
-            && first.wanted.stubborn_key().is_none()
+            && first.stubborn_key().is_none()
             && self.hot_keys.hottest(&first.command.keys) == key
         {
             self.withdraw(cx, serial);
@@ -92,7 +92,7 @@ impl<T> Coordinator<T> {
             return;
         }
         // A script may name another field in each try, after a busy key that is not locked.
-        let stubborn = job.wanted.stubborn_key().filter(|key| job.command.keys.contains(key));
+        let stubborn = job.stubborn_key();
         let is_home_certain = stubborn.is_some();
         let hottest = &stubborn.unwrap_or_else(|| self.home_key(&job.command.keys)).clone();
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };

@@ -6,6 +6,7 @@ mod leftovers;
 mod replay;
 mod sessions;
 mod times;
+mod tries;
 
 use onetrip_commands::{Command, Executor, Moment, Op, Reply};
 use onetrip_protocol::client::{Failure, Path};

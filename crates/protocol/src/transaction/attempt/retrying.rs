@@ -139,15 +139,23 @@ impl<T> Coordinator<T> {
     pub(super) fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
         let job = &mut self.queue[id];
         job.is_misfit = true;
+        // What it lacked away from its usual home is no reason to refuse it.
+        if job.stubborn_key().is_some() {
+            job.tries_away_left = if job.wanted.add(missing) { job.tries_away_left - 1 } else { 0 };
+            return true;
+        }
         job.tries.widen(&mut job.wanted, missing)
     }
 
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
         let jobs = self.release(cx, serial);
-        if let [job] = jobs[..]
-            && !self.queue[job].wanted.narrow()
-        {
-            return self.refuse(cx, job, &transaction::too_large());
+        if let [job] = jobs[..] {
+            if self.queue[job].stubborn_key().is_some() {
+                // It was only the size that kept the leaders from assisting.
+                (self.queue[job].tries_away_left, self.queue[job].unassisted) = (0, 0);
+            } else if !self.queue[job].wanted.narrow() {
+                return self.refuse(cx, job, &transaction::too_large());
+            }
         }
         jobs.iter().for_each(|&job| self.queue[job].is_misfit = true);
         self.requeue(cx, &jobs);
