@@ -26,5 +26,6 @@ class, since they run no script and their releases must not wait.
 
 ## The cost
 
-A reader's decision may be dropped, or wait longer, while its keys are locked. The lock resolver
-ends that after about 3 s, as before.
+A reader's decision may wait longer while its keys are locked. A review found that this kept writers
+from those keys, so it is now cut short
+([S666](S666-readers-decision-keeps-its-locks-in-the-queue.md)).

@@ -35,6 +35,8 @@ pub struct Parked {
     bytes: usize,
     /// The part of that in [`Class::Readers`].
     readers_bytes: usize,
+    /// When readers' decisions began to wait for the rate limiter, in that order. Some have ended.
+    readers_decisions: VecDeque<(u64, WorkId)>,
     /// When each session's client last sent a write for which there was no room here.
     refused_us: BTreeMap<SessionId, u64>,
 }
@@ -74,6 +76,9 @@ impl Parked {
             (work.id(), Queue { since_us: now.mono_us, ids: VecDeque::new(), readers_from: 0 });
         self.bytes += work.bytes();
         let is_rate_limit = Blocker::RATE_LIMITS.contains(&blocker);
+        if is_rate_limit && matches!(&work, Work::Write(write) if write.is_readers_decision()) {
+            self.readers_decisions.push_back((now.mono_us, id));
+        }
         let queue = self.waiting.entry(blocker).or_insert(empty);
         match work.class() {
             Class::Plain if is_rate_limit => queue.pass_readers(id),
@@ -251,6 +256,31 @@ impl Parked {
             && wait.is_overdue(settings, now)
         {
             self.take_oldest(blocker);
+        }
+    }
+
+    /// Wakes the readers' decisions that have waited long for the rate limiter, to be cut short.
+    pub fn give_up_readers_decisions(&mut self, settings: &ReplicaSettings, now: Now) {
+        let is_late = |(since_us, _): &mut (u64, _)| {
+            now.mono_us >= *since_us + 3 * settings.election_timeout_us
+        };
+        let mut late = BTreeSet::new();
+        while let Some((_, id)) = self.readers_decisions.pop_front_if(is_late) {
+            if let Some(Work::Write(write)) = self.work.get_mut(&id) {
+                write.is_given_up = true;
+                late.insert(id);
+            }
+        }
+        for blocker in Blocker::RATE_LIMITS.iter().filter(|_| !late.is_empty()) {
+            let Some(Queue { ids, readers_from, .. }) = self.waiting.get_mut(blocker) else {
+                continue;
+            };
+            *readers_from -= ids.iter().take(*readers_from).filter(|id| late.contains(id)).count();
+            self.woken.extend(ids.iter().filter(|id| late.contains(id)));
+            ids.retain(|id| !late.contains(id));
+            if ids.is_empty() {
+                self.waiting.remove(blocker);
+            }
         }
     }
 

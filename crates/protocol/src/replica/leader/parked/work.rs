@@ -1,6 +1,6 @@
 //! What the leader is asked to run, and what can be in its way.
 
-use onetrip_commands::transaction::AttemptId;
+use onetrip_commands::transaction::{AttemptId, Step};
 use onetrip_commands::{Command, Key};
 
 use crate::codec;
@@ -39,6 +39,8 @@ pub struct Write {
     pub completed: Option<Command>,
     pub class: Class,
     pub wait: Wait,
+    /// It is a [reader's decision](Write::is_readers_decision) that may wait no longer.
+    pub is_given_up: bool,
 }
 
 /// When a request was first parked, if it has been.
@@ -82,7 +84,15 @@ pub(super) enum WorkId {
 impl Write {
     /// A write as it arrives.
     pub fn new(request: Request, witnesses: Regions) -> Write {
-        Write { request, witnesses, completed: None, class: Class::Plain, wait: Wait::default() }
+        let (class, wait) = (Class::Plain, Wait::default());
+        Write { request, witnesses, completed: None, class, wait, is_given_up: false }
+    }
+
+    /// Whether it is the decision of a read that takes locks, by a user who may not write. Writers
+    /// wait for those locks, so it is cut short where other readers' work waits on or is dropped.
+    pub fn is_readers_decision(&self) -> bool {
+        self.class == Class::Readers
+            && Step::heading(&self.request.command).is_some_and(|it| !it.takes_locks)
     }
 
     /// The command to run.

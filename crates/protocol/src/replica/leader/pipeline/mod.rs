@@ -148,7 +148,7 @@ impl Pipeline<'_, '_> {
     }
 
     /// Parks the work if there is room for it, and has its cells warmed if it waits for the disk.
-    fn park(&mut self, work: Work, blocker: Blocker) {
+    fn park(&mut self, mut work: Work, blocker: Blocker) {
         let is_long =
             self.throttles.costly.warming_long().is_some_and(|id| blocker == Blocker::Disk(id));
         if !self.shard.parked.has_room_for(&self.core.settings, work.class(), &blocker) {
@@ -156,6 +156,12 @@ impl Pipeline<'_, '_> {
             // merely because its cells are cold. It waits for the disk on this thread instead.
             if let Blocker::Disk(_) = blocker {
                 return self.attempt(work, ExecutionMode { may_read_disk: true, is_long });
+            }
+            if let Work::Write(write) = &mut work
+                && write.is_readers_decision()
+                && !std::mem::replace(&mut write.is_given_up, true)
+            {
+                return self.attempt(work, ExecutionMode::PLAIN);
             }
             // Either this request or a later one of its session is dropped.
             if let Some(session) = work.session() {

@@ -49,7 +49,9 @@ impl Pipeline<'_, '_> {
     /// Runs a write and answers it, unless something is in its way.
     pub(super) fn write(&mut self, write: &Write, mode: ExecutionMode) -> Result<(), Blocker> {
         let request = &write.request;
-        if write.class == Class::Readers && logged_reads::crowd_writers(self.core, &self.shard.tail)
+        if write.class == Class::Readers
+            && logged_reads::crowd_writers(self.core, &self.shard.tail)
+            && !write.is_readers_decision()
         {
             self.refuse_in(write.class, request.id.session.client);
             return Ok(());
@@ -126,7 +128,11 @@ impl Pipeline<'_, '_> {
 
     /// Whether it is a logged read that is overdue, while long replies are at their limit. Its
     /// client cannot take it back, and the session's writes behind it might wait for minutes.
+    /// The same goes for a [reader's decision](Write::is_readers_decision) that cannot run soon.
     pub(super) fn is_cut_short(&self, write: &Write) -> bool {
+        if write.is_readers_decision() {
+            return write.is_given_up || logged_reads::crowd_writers(self.core, &self.shard.tail);
+        }
         write.request.command.read_only
             && write.wait.is_overdue(&self.core.settings, self.cx.now)
             && (self.throttles.costly.check_may_read(self.cx.now).is_err()

@@ -383,3 +383,50 @@ fn nothing_is_written_under_the_id_of_an_attempt_that_reads() {
     let release = Step::Release { id: reader, changes: commit.write_back };
     assert!(shard.write(write_as(3, release.on(far.keys, 0)))[0].0.is_error());
 }
+
+/// Sends a reader's early decision whose lock has been granted.
+fn decide_as_reader(shard: &mut Leading, client: u64) -> Vec<Answer> {
+    let attempt = AttemptId::new(name_in(0).as_bytes(), at(0).wall_ms, client, 1).for_reading();
+    hear(shard, ShardBody::Lock { id: attempt.clone(), news: LockNews::Granted(absent_key()) });
+    let keys = vec![attempt.key().clone()];
+    let step = Step::DecideEarly { id: attempt, after: Vec::new(), requests: vec![long_read()] };
+    let request = write_as(client, step.on(keys, 0));
+    let execute = Execute { view: shard.leader.view().version, witnesses: Default::default() };
+    shard.step(|leader, core, cx| leader.handle_write(core, cx, request, execute, Class::Readers))
+}
+
+/// The one answer is a refusal, and its commit releases the lock in shard 1.
+fn assert_is_cut_short(shard: &mut Leading, answers: Vec<Answer>) {
+    assert!(matches!(&answers[..], [(Reply::Error(it), ..)] if it.starts_with("TRYAGAIN")));
+    sent(shard);
+    shard.commit();
+    assert!(sent(shard).iter().any(|body| matches!(body, ShardBody::Release(_))));
+}
+
+#[test]
+fn a_readers_decision_does_not_keep_its_locks_while_it_waits_behind_other_readers() {
+    let mut shard = leading();
+    assert_eq!(decide_as_reader(&mut shard, 1), []);
+    shard.host.now = at(3 * shard.host.core.settings.election_timeout_us);
+    let answers = shard.step(|leader, core, cx| {
+        leader.throttles.tick(core, cx.now, None, &mut leader.shard.parked);
+        leader.pipeline(core, cx).resume();
+    });
+    assert_is_cut_short(&mut shard, answers);
+}
+
+#[test]
+fn a_readers_decision_does_not_keep_its_locks_while_it_finds_no_room() {
+    for is_log_crowded in [false, true] {
+        let mut shard = leading();
+        if is_log_crowded {
+            shard.write(request(id(2, 1), &format!("SET long {}", "x".repeat(80_000))));
+            shard.host.core.settings.tail_bytes =
+                shard.leader.shard.tail.bytes(&shard.host.core) / 4 * 5;
+        } else {
+            fill_as_readers(&mut shard, |_, _| long_read());
+        }
+        let answers = decide_as_reader(&mut shard, 1);
+        assert_is_cut_short(&mut shard, answers);
+    }
+}

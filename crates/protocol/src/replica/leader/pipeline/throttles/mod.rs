@@ -40,6 +40,7 @@ impl Throttles {
             parked.wake(&Blocker::Follower);
         }
         parked.wake(&Blocker::Room);
+        parked.give_up_readers_decisions(&core.settings, now);
     }
 
     /// Whether a bulk load is being held until a follower has gained ground.
