@@ -430,3 +430,20 @@ fn a_readers_decision_does_not_keep_its_locks_while_it_finds_no_room() {
         assert_is_cut_short(&mut shard, answers);
     }
 }
+
+#[test]
+fn a_write_beneath_a_readers_lock_is_a_change() {
+    let (mut shard, incr) = (leading(), format!("INCR {}", name_in(0)));
+    let lock = Step::Lock {
+        id: AttemptId::new(name_in(1).as_bytes(), at(0).wall_ms, 1, 1).for_reading(),
+        is_early: true,
+        may_offer: false,
+        wanted: Wanted::default(),
+        spare_busy: false,
+        stamp_ms: None,
+    };
+    shard.write(write_as(1, lock.on(command(&incr).keys, 0)));
+    let check = peek_at_key(&mut shard, false);
+    assert_eq!(shard.write(request(id(2, 1), &incr)).len(), 1, "the lock is still provisional");
+    assert!(!holds(&mut shard, check));
+}
