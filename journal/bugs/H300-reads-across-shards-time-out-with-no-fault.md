@@ -125,8 +125,9 @@ locks. Earlier versions counted serials from zero, so no stored id has the bit. 
 the break `LockIsNoChange`, for a writer's lock that is overlooked.
 
 In 48 simulated runs beside trades, plain writes and readers that lock, half of them with crashes of
-leaders, none of 34,000 reads was torn or stale. The test
-`a_write_beneath_a_readers_lock_is_a_change` is new.
+leaders, none of 34,000 reads was torn or stale. Twelve such runs are now the test
+`no_read_is_torn_or_stale_beside_readers_that_lock`, which fails under `SnapshotMissesLock`. The unit
+test `a_write_beneath_a_readers_lock_is_a_change` is new too.
 
 A pinned write waits once, and the session's later requests on its keys follow it as they do one
 that waits for a lock. A round that is abandoned leaves its pins until they lapse. So readers can
