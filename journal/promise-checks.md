@@ -225,3 +225,66 @@ That of D4 found no moment at which to cut the power. A port of D6's found the d
 three tries, and missed its moment in four. Of the 12 reproducers that speak to the peer port, ported
 to wire version 12, 6 finished, and said the same. Time ran out for the others, and we stopped those
 under way. The Rust reproducers, those of D22 and O5, and those of the other kinds of bug were not run.
+
+## The third batch of fixes, on ad849f5
+
+A fifth outsider made these runs on the same day, at load averages of 65 to 435, with a terminal
+session for each cluster. **None lost a write or gave a wrong answer.** One failed on time limits,
+and showed an old bug in stopping. No failed run was repeated.
+
+| Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|
+| 55302 | 5 x 3, leaders apart | 11 of the 35 asked for | 30 | 453,696 | 66,810 | **Failed:** P14 three times and P7 once, all of them waits. **It excused breaches of P14 and P17**, and five more waits. |
+| 55307 | 3 x 2, leaders apart, and 5 x 1 for the separate clusters | All 35 but `stop-in-turn` | 113 | 605,691 | 34,741 | Passed, but one wait was excused |
+| 55308 | 5 x 3, leaders apart | 18, with `--load 0.2` | 54 | 183,665 | 16,701 | Passed, but three waits were excused |
+| 55314 | 5 x 3, leaders apart | 7, with `--load 0.2` | 13 | 58,956 | 1,974 | Passed |
+| 55312 | 5 x 1 | `outlast-tokens` | 3 | 58,963 | 2,712 | Passed |
+| 55311 | 5 x 1 | `stop-in-turn` | 6 | 18,546 | 1,730 | **Failed:** P14 and nothing else |
+
+With seed 55302, fifteen nodes got between one and two cores together, and some 60 of their threads
+were waiting for one. The checker gave up on the shared cluster after 7 of its 31 episodes, and on
+`roll-back-a-moment` after one of its six rounds. Seeds 55308 and 55314 were added to play the other
+24 episodes on that layout, with fewer clients. They take no failure away, and **no run shows that
+five regions of three nodes keep the time limits under the full load.**
+
+| Program | Seed | What it saw, and all passed |
+|---|---|---|
+| `check` | 55313 | Five regions, 3,719 tracked writes, 1,545 mixed requests, 27,975 changes, 27 faults, 5 changes of members and 6 backups. It sends no `FLUSHDB`, and ended with 523 keys. |
+| `check` | 55320 | Three regions of three nodes, 5,971 tracked writes, 2,728 mixed requests, 51,254 changes, 31 faults, 13 changes of members, 7 flushes and 11 backups. It ended with an empty store. |
+| `check-extremes` | 55331 | A backup of 36 MiB at the size limits, restored through 3 kills |
+| `check-retention` | 55332 | 11,625 changes, 52 faults and 9 changes of members |
+| `check-changes` | 55333 | 1,345 comparisons over 11,939 requests |
+
+### A node that stops drops its slow commands
+
+This is [H725](bugs/H725-a-stopping-node-drops-its-slow-commands.md).
+
+In `rolling-restart` with seed 55302, five nodes that got SIGTERM closed the connections of at least
+24 commands that were under way. That breaks P17, and the checker put it down to load. Load only made
+the commands slow. After its handoff a gateway waits 2 s for its commands (`DRAIN_TIMEOUT`), though a
+request may take 10 s.
+
+It shows with a single client. We hung two disks of three for 5 s, and sent an `INCR` to the third
+node. It was answered after 5.1 s. When that node got SIGTERM meanwhile, the connection closed after
+3.2 s with no reply, and the write was applied. The programs of b542b10 do the same. No answer is
+wrong, since a lost connection leaves a write in doubt.
+
+### What the waits were
+
+- **[O5](bugs/O5-four-regions-wait-for-the-fifth.md), twice.** With seed 55311 four regions waited
+  21.8 s for the fifth. With seed 55302 they waited 11.6 s in `stall-then-kill-all`, which the
+  checker put down to load, wrongly. Both times the logs named the missing nodes.
+- **Seed 55302, P14:** shard 0 took no write through one node for 25.1 s after `pause-leader`, and
+  for 20.7 s after `term-then-kill`. It had five elections and three, since its leaders stalled for
+  lack of cores. The cluster was not whole 90 s after a restart in `rolling-restart`, with 28 stalls
+  and 28 elections in that time.
+- **Seed 55302, P7:** the cluster was not whole 90 s after `roll-back-a-moment`, with 23 stalls and
+  24 elections. The closing reads found every acknowledged write.
+- **Eight other excused waits of P14 and P15:** four with seed 55302, three with 55308 and one with
+  55307. In six, the leader of the shard that waited had stalled. In `wipe` with seed 55308, a replay
+  took 4 s, and gateways refused the shard's writes as overloaded. In `whole-then-minority` with seed
+  55302, 232 probes were slow or refused while nodes stalled ten times. Where a note covered many
+  requests, we traced the one that it quotes.
+- **One excused wait of P18, with seed 55302,** is not fully explained. A block that writes 1 MiB got
+  `TRYAGAIN` after 15.05 s. Its gateway was stalled for 3.5 s of that time, and other timeouts there
+  took up to 12.9 s. The record does not show when the node had read the whole request.

@@ -30,7 +30,7 @@ const TLS_STRANGER_BYTES: usize = 160 << 10;
 /// Fewer than a pass has time to shake hands with, so that a crowd of clients waits in the kernel,
 /// where none is evicted.
 const TLS_ACCEPTS_A_PASS: usize = 8;
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const LEAST_DRAIN: Duration = Duration::from_secs(2);
 
 /// Serves Redis clients on one port. Clones share everything.
 #[derive(Clone)]
@@ -80,14 +80,16 @@ impl Gateway {
         Ok(())
     }
 
-    /// Answers new commands with TRYAGAIN from now on, and gives those under way a moment to
-    /// finish, so that stopping the node leaves no caller in doubt. Each connection is closed once
-    /// it is owed nothing.
-    pub async fn drain(&self) {
+    /// Answers new commands with TRYAGAIN from now on, and lets those under way finish, so that
+    /// stopping the node leaves no caller in doubt. They get a moment, and more while they are
+    /// `worth_waiting` for. Each connection is closed once it is owed nothing.
+    pub async fn drain(&self, worth_waiting: impl Fn() -> bool) {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
         let began = Instant::now();
-        while self.0.client.stats().pending > 0 && began.elapsed() < DRAIN_TIMEOUT {
+        while self.0.client.stats().pending > 0
+            && (began.elapsed() < LEAST_DRAIN || worth_waiting())
+        {
             sleep(POLL).await;
         }
         // The last replies have yet to be written.

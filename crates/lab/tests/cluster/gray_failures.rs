@@ -3,10 +3,10 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use onetrip_lab::process::binary;
 use onetrip_lab::{Fault, UpOptions};
@@ -95,6 +95,29 @@ fn a_second_signal_ends_a_node_whose_disk_hangs() {
     signal();
     eventually("it has only its store left to close", || (!has_workers()).then_some(()));
     signal();
+    eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_answers_its_slow_commands() {
+    let mut cluster = TestCluster::with(|options| {
+        UpOptions { topology: Some("single-node".into()), ..options }
+            .set("request_timeout_ms", 4_000)
+    });
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.expect_to_end(&[&node.name]);
+    assert!(cluster.insist(&node.name, &["SET", "gold", "1"]).is_ok());
+    cluster.apply(Fault::hang_disk([&node.name]));
+    let mut connection = TcpStream::connect(node.resp).unwrap();
+    connection.write_all(b"PING\r\nINCR gold\r\n").unwrap();
+    connection.read_exact(&mut [0; 7]).unwrap();
+    let told_at = Instant::now();
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(node.pid.unwrap() as i32, libc::SIGTERM) };
+    let is_answered = connection.read_exact(&mut [0]).is_ok();
+    // A node that is short of cores may use up its time before it notices the timeout.
+    assert!(is_answered || told_at.elapsed() >= Duration::from_secs(8), "it hung up");
+    cluster.apply(Fault::Heal);
     eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
 }
 

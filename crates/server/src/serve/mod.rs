@@ -77,8 +77,9 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     };
     told_to_stop().await;
     tracing::info!("handing off before stopping; a second signal stops at once");
+    let told_at = Instant::now();
     shutdown::hand_off(&server).await;
-    gateway.drain().await;
+    gateway.drain(|| shutdown::may_yet_answer(&server, told_at)).await;
     shutdown::stop_replicas(&server).await;
     Ok(())
 }

@@ -13,6 +13,8 @@ use crate::node::{Event, Server};
 
 /// Beyond this, stopping at the cost of an election is better than not stopping.
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(8);
+/// Slow commands are waited for until this long after the signal.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
@@ -69,6 +71,16 @@ pub async fn hand_off(server: &Server) {
         }
     }
     tracing::warn!("could not hand off every shard; they will hold elections");
+}
+
+/// Whether there is time left, and a majority that could answer the commands under way.
+pub fn may_yet_answer(server: &Server, told_at: Instant) -> bool {
+    let state = server.node_state();
+    let nodes = state.map.iter().flat_map(|map| map.present());
+    let up = nodes.filter(|node| node.id == server.id || state.up.contains(&node.id));
+    told_at.elapsed() < DRAIN_TIMEOUT
+        && up.map(|node| node.region).collect::<Regions>().len()
+            >= majority(server.config.regions.len())
 }
 
 /// Stops the replicas, and leaves the note by which they can resume without an election.

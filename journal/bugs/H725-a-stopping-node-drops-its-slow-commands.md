@@ -1,0 +1,26 @@
+# H725: a node that was told to stop dropped its slow commands
+
+## How it showed
+
+The outside checker saw at least 24 commands lose their connections in a rolling restart on a
+crowded machine, which breaks P17. With one client, a write that waited 5 s for two hung disks was
+applied, but its connection closed after 3.2 s with no reply. b542b10 does the same.
+
+## The cause
+
+After its handoff a node waited only 2 s for the commands under way.
+
+## The fix
+
+It now waits until 8 s after the signal, as long as a majority of the regions is up. Waiting for the
+whole of `request_timeout_ms` would break the other half of P17, which is an exit within a few
+seconds. A command that takes longer still loses its connection, which means the same as the
+`UNKNOWN` that it would have got 2 s later.
+
+## The test
+
+`a_node_that_is_told_to_stop_answers_its_slow_commands`.
+
+## The cost
+
+A node with a slow command takes up to 6 s longer to stop.
