@@ -59,7 +59,17 @@ fn the_failure_of_an_earlier_snapshot_does_not_begin_another_beside_the_present_
             break stream;
         }
     };
+    // Members do not change while a majority says that it is leaving.
+    let stay = |shards: &Arc<Shards>| {
+        shards.set_surroundings(
+            Geography::default(),
+            vec![vec![0, 1, 2]],
+            Vec::new(),
+            Arc::default(),
+        )
+    };
     hand_off(&nodes, 0);
+    nodes.iter().for_each(stay);
     nodes[2].join(0).unwrap();
     let earlier = next_from(0);
     hand_off(&nodes, 1);
@@ -77,6 +87,7 @@ fn the_failure_of_an_earlier_snapshot_does_not_begin_another_beside_the_present_
     }
 
     let receive = |from, stream| nodes[2].host.endpoint.pool().spawn(nodes[2].stream(from, stream));
+    nodes.iter().for_each(stay);
     receive(0, present);
     eventually(|| {
         streams.try_iter().for_each(|(from, stream)| _ = receive(from, stream));
