@@ -10,6 +10,8 @@ use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::encode;
 use onetrip_lab::{Fault, UpOptions};
 use onetrip_transport::PasswordHash;
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
 
 use crate::Cluster;
 use crate::budgets::process_counter;
@@ -317,6 +319,8 @@ async fn a_read_only_rust_client_has_no_writer_refused() {
     let is_full = || {
         // A few at a time, since a burst would be dropped before it reached the leader.
         waiting.extend((waiting.len()..waiting.len() + 50).map(script));
+        let behind_them = reader.pipeline().call(&["GET", "other"]);
+        _ = block_in_place(|| Handle::current().block_on(behind_them));
         let page = get(&cluster, "/metrics");
         let mut refused = page.lines().filter(|it| it.starts_with("onetrip_refused_requests"));
         Ok(refused.any(|line| !line.ends_with(" 0")).then_some(()))
