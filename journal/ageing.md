@@ -57,10 +57,32 @@ the last. The C library held 55 MB in the end, of which 33 were in use.
 All 2,137,790 answers were right, and no node stopped. Descriptors, threads, files, the log and the
 store were level. **The script failed, because eu's memory rose.** It went from 105 to 139 MB within
 one minute of the ninth cycle, when the machine was at its most crowded, and was level before and
-after. It made a step to the same height at f25aecf. We have not found the cause. us-east's memory
+after. It made a step to the same height at f25aecf. The cause is below. us-east's memory
 was within the script's limit, but also rose a little at the end.
 
 | Cycle | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|---|---|---|---|---|---|---|---|---|---|
 | us-east | 134 | 144 | 150 | 151 | 148 | 150 | 149 | 152 | 154 | 158 |
 | eu | 80 | 96 | 101 | 104 | 104 | 104 | 104 | 105 | 135 | 134 |
+
+## A follower that has led once has a leader's memory
+
+The step is the first time that eu leads. We made us-east slow for 30 s in each cycle, so that eu
+took its shards and gave them back, and sampled eu's count of executed writes beside its memory. It
+went from 102 to 135 MB in the 16 s in which it first ran writes, and stayed near that. A leader
+fills caches that a follower never uses. In the failed run, we infer that the crowded machine had
+made us-east hand off, since that run did not record who led.
+
+Leading again and again adds little more. This run of 8c82cee took 51 minutes, with such a change of
+leaders every 140 s. All 2,488,907 answers were right, and the script's limits held. These are the
+medians of each five minutes:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| us-east | 120 | 148 | 154 | 155 | 160 | 162 | 166 | 163 | 164 | 165 |
+| eu | 107 | 129 | 137 | 139 | 150 | 147 | 144 | 149 | 151 | 152 |
+
+The C library's heap was level from the 15th minute, at about 50 MB, and our own from the 25th, at
+about 88 MB on us-east and 77 on eu. The script is unchanged, so it still fails if a steady node
+first leads late in a run. It passed for 50 minutes at 04b04c3, with 1,794,790 answers, in a run in
+which eu hardly led.
