@@ -13,3 +13,6 @@ counted on from its earlier date, but did so only if most nodes were silent.
 `crates/sim/tests/expiry/dates.rs`.
 
 **Cost.** None.
+
+**The review.** The earlier date is wrong after a suspension, which is
+[D710](D710-suspended-machine-goes-by-its-old-date.md).

@@ -223,8 +223,10 @@ impl Dates {
             // No majority agrees. One has at least reached this.
             Some(Span::exact(bounds.low_ms))
         } else {
-            // It stepped while its peers were down or restarting, so none has kept the date.
-            earlier_ms.filter(|&it| bounds.admits(it)).map(Span::exact)
+            // It stepped while its peers were down or restarting, so none has kept the date. One
+            // of these clocks is right, and if none shows the earlier date, it was suspended.
+            let is_shown = |date_ms| of_one_moment.iter().any(|wall| wall.admits(date_ms));
+            earlier_ms.filter(|&it| bounds.admits(it) && is_shown(it)).map(Span::exact)
         }
     }
 

@@ -451,3 +451,24 @@ fn a_clock_that_steps_while_its_only_peer_restarts_keeps_the_date() {
         });
     }
 }
+
+/// Its wall clock is right when it wakes, so the date that it had is a minute old.
+#[test]
+fn a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock() {
+    in_cluster(Setup::calm(3), |world| {
+        world.crash(2);
+        wait(world, 5_000);
+        world.ask_to_stop(1);
+        wait(world, 20_000);
+        world.pause(0);
+        wait(world, 60_000);
+        world.machines[0].clock.started_us += 60_000_000;
+        world.resume(0);
+        world.set_wall_error(Host::Node(1), -40 * DAY_MS);
+        world.start(1);
+        wait_with_right_dates(world, 10_000);
+        world.start(2);
+        wait_with_right_dates(world, 10_000);
+        assert_keys_keep_their_times(world, 0);
+    });
+}

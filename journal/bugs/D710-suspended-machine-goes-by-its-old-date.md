@@ -1,0 +1,21 @@
+# D710: a machine that had been suspended went by its old date beside a wrong clock
+
+**How it showed.** In the simulator, one node of three was down, and a second restarted with a clock
+that was far behind. The third woke from a minute's suspension, with a right wall clock. It went by a
+date that was a minute old, so the times to live that it gave would have ended that much early.
+
+**Cause.** The fix of [H637](H637-clock-that-steps-while-its-peer-restarts-stops-both.md) took the
+date from before a step if that lay anywhere between the clocks that were heard. After a suspension
+that date is old, since the monotonic clock has stood still.
+
+**Fix.** One of those clocks must also show that date (`node/dates.rs`). They are half of all clocks,
+so one of them is right.
+
+**Test.** `a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock` in
+`crates/sim/tests/expiry/dates.rs`.
+
+**Cost.** The two nodes now wait for the third, as they did before H637's fix.
+
+**What still rests on the monotonic clock.** A node that hears fewer than half of the clocks cannot
+tell a suspension from a wrong step, and counts on from its earlier date. And until its first tick
+after it wakes, which is within 20 ms, it may tell that date to a peer that has none.
