@@ -22,8 +22,17 @@ a client changes, since each already waited for its own save.
 ## The test
 
 `an_entry_that_was_replaced_and_came_back_is_applied_only_once_it_is_saved_again`. There is no
-scenario or deliberate break, since a scenario cannot crash a node between two saves that wait together.
+scenario or deliberate break, for the reasons under "The review".
 
 ## The cost
 
 A follower whose entries are being replaced may apply the ones before them one fsync later.
+
+## The review
+
+By reading, today's leaders cannot send the third append in time. The third leader already has the
+entry, so it begins to probe behind it, and goes back only when the follower has answered in its term.
+That answer waits for the first two saves. So no scenario reaches the rule, which guards against a
+leader that guesses where to begin. Nor could a break of it give a wrong answer, since D453's check
+would set the disk aside. The rule holds nothing up for good, because the save that it waits for is
+always synced and reported.

@@ -18,3 +18,9 @@ node has read it cannot be told from one that stayed wrong, and PROMISES.md coun
 
 **Cost.** Heartbeats are up to 6 bytes longer, within `WIRE_VERSION` 13. A steady clock that is heard
 again after a silence now counts at once.
+
+**The review.** It looked for healthy nodes that are left without a date. A reading is dropped after
+1.25 s and is at most 1.1 s old when it arrives, so a clock that has been steady for about 3 s always
+counts. Real nodes, three and five, were stopped for most of the time, or had their clocks
+slewed by up to 8%. They served after a full restart within 1.4 s if they were not stopped, and
+within 7 s if they were. Three nodes took up to 1.1 s and 5.1 s at 04b04c3.
