@@ -472,3 +472,17 @@ fn a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock() {
         assert_keys_keep_their_times(world, 0);
     });
 }
+
+/// Known issue D745. Both of its clocks stood still, so it cannot know that any time has passed.
+#[test]
+#[should_panic(expected = "D745")]
+fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
+    in_cluster(Setup::calm(3), |world| {
+        call(world, 0, "SET pass 1");
+        // This is what its gateway goes by, until it has heard the others.
+        world.gateways[2].clock.date_error_ms = -60_000;
+        send(world, 2, 0, "EXPIRE pass 30");
+        outcome(world, 0, 20_000);
+        assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "D745: the key is gone");
+    });
+}
