@@ -50,3 +50,6 @@ What is left is [H681](H681-restart-during-a-move-waits-for-the-operator.md).
 The test of [H270](H270-snapshots-are-sent-twice-at-once.md) moved the lead by saying that two nodes
 of three were leaving, and left them so while a third joined. It now takes that back before each
 change of members. Its assertions are the same.
+
+A review checked that test. With H270's fix undone it failed in three runs of three, with "two copies
+are being sent at once".

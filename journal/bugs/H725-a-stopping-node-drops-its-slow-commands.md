@@ -24,3 +24,9 @@ seconds. A command that takes longer still loses its connection, which means the
 ## The cost
 
 A node with a slow command takes up to 6 s longer to stop.
+
+## The review
+
+All nodes of three regions, and of five, were stopped under load and with feed followers, at once
+and 0.7 s apart, with stalled logs and without. The last had always ended within 11 s of the first
+signal, and they served again within 5 s of their start, with every acknowledged write.

@@ -28,3 +28,9 @@ nothing, and its locks are released.
 
 In such an overload, a read-only user's read that takes locks fails at once or after 1.5 s, where it
 waited for up to 10. The error is the one for too many long reads.
+
+## The review
+
+Trades ran beside a flood of readers while each of three nodes was killed in turn, and some
+connections logged in as a reader and a writer by turns. No read was torn, and no write was cut
+short, though 14 reads were.

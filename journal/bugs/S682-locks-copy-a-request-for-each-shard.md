@@ -26,3 +26,8 @@ another client now took 2 s, and the node peaked at 212 MB in place of 402.
 
 A block that changes a large set between two unions with it may need one more try. No format
 changes.
+
+## The review
+
+Some 27,000 steps of random commands, and 400 scripts of dependent calls on large boards, had the
+same results as in Redis.

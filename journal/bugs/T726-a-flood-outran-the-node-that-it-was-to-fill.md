@@ -17,3 +17,8 @@ been worked off. With the node paused for 0.3 s behind such a burst, the test to
 
 After each fifty the test waits for a cheap read that was sent behind them. Its limits and its
 assertions are the same.
+
+## The review
+
+With S342's fix undone, so that a node takes a read-only Rust client's requests for a writer's, the
+test failed in two runs of two. The writer's script got `UNKNOWN`.

@@ -26,3 +26,8 @@ gets `FEEDGAP`.
 ## The cost
 
 A read whose cursor is past its `UNTIL` now needs a replica of each such shard.
+
+## The review
+
+Some 7,000 reads between good cursors, in either order, got no `FEEDGAP` while nodes were killed or
+paused, or had a disk that hung.
