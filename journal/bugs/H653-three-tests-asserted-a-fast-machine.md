@@ -16,11 +16,11 @@ With 30 copies at once and a load of 170 on 32 cores, they failed 27, 10 and 1 t
 
 ## The fix
 
-Each answer was the documented one for a slow machine, so the tests were wrong. The first now
-excuses elections, and timeouts beside them, if a node's thread has waited 250 ms in all for a core.
-The second lets a read be cut short after 2.5 s, and no sooner. It and the third have a longer
-request timeout, and the third waits for the first count to end. The first two each have a new twin,
-with the same workload and the old limits, which a crowded machine cannot disturb.
+The first test excuses elections, and timeouts beside them, only if a thread that carries heartbeats
+was starved: it waited 250 ms for a core within one election timeout, and hardly ran. Nothing is
+excused if a thread had four scripts' processor time without sleeping. The third waits for the first
+count to end. The first two each have a new twin, with the same workload and limits, which a crowded
+machine cannot disturb.
 
 ## The test
 
@@ -30,3 +30,12 @@ with the same workload and the old limits, which a crowded machine cannot distur
 ## The cost
 
 The first takes some ten seconds.
+
+## The review
+
+The first fix was too lenient. It excused elections after waits of 250 ms in all, and so passed four
+times in four with pacing broken, beside four busy loops a core. The present test fails with that
+break on a calm machine, and did six times in eight beside eight loops a core. The first fix also let
+long reads be cut short after 2.5 s, which passed with a store that took 3 s for each batch. So the
+second test is as it first was, and the third has its old request timeout. Both pass beside 16 loops
+a core, in the same time as at 04b04c3, but both still need a disk that does not stall for seconds.

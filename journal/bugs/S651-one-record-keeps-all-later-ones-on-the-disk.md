@@ -26,3 +26,8 @@ keeps them. The same attack then took the logs to 433 MB at most.
 Writes that need that witness take the ordered path until the old record has gone. So they do behind
 an honest orphan, if that many bytes are written in the seconds that it stays. A read-only
 user can still keep writes off the fast path that way, as it could by filling the memory.
+
+## The review
+
+The simulator's witnesses are too small to reach the bound's floor of 1 MiB. Without that floor,
+4,500 schedules broke no promise, and ended with empty witnesses.

@@ -1,16 +1,11 @@
 //! What the gateway adds to Redis, and how it holds up against clients that behave badly.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
-
 use onetrip_commands::{limits, sha1_hex};
 use onetrip_lab::Fault;
 use onetrip_lab::resp::encode;
 
-use crate::Cluster;
 use crate::wire::Wire;
+use crate::{Cluster, starvation};
 
 #[test]
 fn tokens_and_scripts_are_known_in_every_region() {
@@ -93,24 +88,11 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     assert_eq!(good.read(), None);
 }
 
-/// How long each of the nodes' threads has been ready to run, and had no core.
-fn waits_for_a_core(cluster: &Cluster) -> BTreeMap<PathBuf, Duration> {
-    let pids = cluster.cluster().unwrap().nodes.into_iter().filter_map(|node| node.pid);
-    let threads = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten());
-    let wait_of = |thread: PathBuf| {
-        let counters = fs::read_to_string(thread.join("schedstat")).ok()?;
-        Some((thread, Duration::from_nanos(counters.split(' ').nth(1)?.parse().ok()?)))
-    };
-    threads.filter_map(|thread| wait_of(thread.path())).collect()
-}
-
 /// No heartbeat leaves a thread that gets no core. So elections, and timeouts beside them, are
-/// excused if the kernel has kept one waiting for half of an election timeout.
-/// `runaway_scripts_take_no_election_timeout_of_a_round` goes by processor time, and excuses none.
+/// excused if a thread was [starved](starvation), which a machine that is merely busy does not do.
 #[test]
 fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     let cluster = Cluster::start("three-regions", |options| options);
-    let waited = waits_for_a_core(&cluster);
     let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
     let elections =
         || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
@@ -123,20 +105,20 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     for (number, script) in runaways.enumerate() {
         encode(&mut requests, &["EVAL", script, "1", &format!("{{p}}{number}")]);
     }
-    hog.write(&requests).unwrap();
-    let failure = (1..=20).find_map(|number| {
-        let reply = good.call(&["EVAL", "return redis.call('INCR', KEYS[1])", "1", "{p}n"]).text;
-        (reply != format!(":{number}")).then_some(reply)
+    let ((failures, after), was_starved) = starvation::watch(&cluster, || {
+        hog.write(&requests).unwrap();
+        let failure = (1..=20).find_map(|number| {
+            let reply = good.call(&["EVAL", "return redis.call('INCR', KEYS[1])", "1", "{p}n"]);
+            (reply.text != format!(":{number}")).then_some(reply.text)
+        });
+        let is_stopped = |it: &String| it.contains("over the limit") || it.starts_with("-UNKNOWN");
+        let replies = (0..62).map(|_| hog.read().unwrap().text);
+        (Vec::from_iter(replies.filter(|it| !is_stopped(it)).chain(failure)), elections())
     });
-    let is_stopped = |it: &String| it.contains("over the limit") || it.starts_with("-UNKNOWN");
-    let replies = (0..62).map(|_| hog.read().unwrap().text);
-    let failures = Vec::from_iter(replies.filter(|it| !is_stopped(it)).chain(failure));
-    if elections() == before {
+    if after == before {
         return assert!(failures.is_empty(), "{failures:?}");
     }
-    let waits = waits_for_a_core(&cluster);
-    let longest = waited.iter().filter_map(|(it, &wait)| waits.get(it)?.checked_sub(wait)).max();
-    assert!(longest > Some(Duration::from_millis(250)), "an election, after waits of {longest:?}");
+    assert!(was_starved, "an election that no starved thread explains");
     let is_timeout = |it: &String| it.starts_with("-UNKNOWN") || it.starts_with("-TRYAGAIN");
     assert!(failures.iter().all(is_timeout), "{failures:?}");
 }
@@ -155,23 +137,12 @@ fn a_long_script_waits_for_the_log() {
     assert!(wire.call(&["EVAL", script, "1", "n", "100000"]).text.starts_with("-UNKNOWN"));
 }
 
-/// They are cut short once they have waited 2.5 s for a slow disk, and only then. The simulator's
-/// `sixty_pipelined_reads_of_the_longest_value_are_all_answered` never has one that is so slow.
 #[test]
 fn a_pipeline_of_long_reads_is_answered_in_full() {
-    let cluster = Cluster::start("single-node", |options| {
-        options.set("memory_mb", 2048).set("request_timeout_ms", 200_000)
-    });
+    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 2048));
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["SET", "big", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
-    let sent = Instant::now();
-    wire.write("GET big\r\n".repeat(60).as_bytes()).unwrap();
-    for _ in 0..60 {
-        let reply = wire.read().unwrap().text;
-        let is_cut_short = reply.starts_with("-TRYAGAIN too many long reads")
-            && sent.elapsed() >= Duration::from_millis(2500);
-        assert!(reply.len() == 1 + limits::VALUE_BYTES || is_cut_short, "{reply:.100}");
-    }
+    wire.expect(&[("GET big", "$x"); 60]);
 }
 
 /// A write across shards is answered while its locked keys are still to be written, a round trip

@@ -11,6 +11,7 @@ mod monitoring;
 mod native;
 mod security;
 mod slots;
+mod starvation;
 mod wire;
 
 use std::ops::Deref;

@@ -48,9 +48,7 @@ fn every_metric_that_the_dashboard_or_an_alert_names_exists() {
 
 #[test]
 fn info_counts_keys_memory_and_errors() {
-    let cluster = Cluster::start("single-node", |options| {
-        options.set("memory_mb", 512).set("request_timeout_ms", 200_000)
-    });
+    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 512));
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["INFO", "keyspace"]).text, "$# Keyspace\r\n");
     // A count that outlasted that INFO would see some of the keys below.
