@@ -486,3 +486,22 @@ fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
         assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "D745: the key is gone");
     });
 }
+
+/// Known issue H746. Wall clocks that gain on the monotonic ones stand for monotonic ones that are
+/// slow.
+#[test]
+#[should_panic(expected = "H746")]
+fn two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow() {
+    in_cluster(Setup::calm(3), |world| {
+        world.set_wall_error(Host::Node(2), 42_000);
+        wait(world, 5_000);
+        world.crash(1);
+        for gain_ms in (0..4_000).step_by(20) {
+            world.set_wall_error(Host::Node(0), gain_ms);
+            world.set_wall_error(Host::Node(2), 42_000 + gain_ms);
+            wait(world, 100);
+        }
+        send(world, 0, 0, "SET gold 1");
+        assert!(matches!(outcome(world, 0, 20_000), Some(Ok(_))), "H746: the write failed");
+    });
+}
