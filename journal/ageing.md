@@ -86,3 +86,8 @@ The C library's heap was level from the 15th minute, at about 50 MB, and our own
 about 88 MB on us-east and 77 on eu. The script is unchanged, so it still fails if a steady node
 first leads late in a run. It passed for 50 minutes at 04b04c3, with 1,794,790 answers, in a run in
 which eu hardly led.
+
+## Fifty minutes at ad849f5
+
+The unchanged script passed, with 2,122,576 right answers. In the three thirds, us-east's memory had
+medians of 144, 150 and 153 MB, eu's 104, 108 and 109, and us-west's 88, 90 and 91.

@@ -7,6 +7,10 @@ At 0a6bb29, `onetrip-sim run --forgetful` failed `Progress` with seeds 25209871,
 hearing each other, and a wrong wall clock on one of those two. Their monotonic clocks were off by up
 to a fifth. Both lost the date, and refused requests until the third node was back.
 
+Seeds 25419757 and 25427944 failed in the same way. The second has five regions, of which two were
+down, so any bare majority with one wrong clock can meet this. The other 199,995 of those 200,000
+schedules passed, and 50,000 of them were harsh and restless.
+
 ## The cause
 
 Two wall clocks that disagree only bound the date, so each node counts on by its monotonic clock. A
@@ -19,7 +23,8 @@ simulator does not. We did not find out whether the fixes of D490 and D635 broug
 
 A wall clock that creeps is no sign of a suspension, so a node could keep its count then. And a count
 that has just left the bounds could be moved back to them, which always brings it nearer to the right
-clock. Neither has been tried.
+clock. With both, all five seeds and the test below pass. But no scenario then catches the break
+`PeersDateBearsOutClock`, and nobody has reviewed the change, so it is not in yet.
 
 ## The test
 
