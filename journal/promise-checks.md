@@ -288,3 +288,68 @@ wrong, since a lost connection leaves a write in doubt.
 - **One excused wait of P18, with seed 55302,** is not fully explained. A block that writes 1 MiB got
   `TRYAGAIN` after 15.05 s. Its gateway was stalled for 3.5 s of that time, and other timeouts there
   took up to 12.9 s. The record does not show when the node had read the whole request.
+
+## The final commit of the third batch, 4fa6789
+
+A sixth outsider made these runs on the same day, at load averages of 12 to 112, with a terminal
+session for each cluster. **None lost a write or gave a wrong answer, none showed a new bug, and the
+checker excused no wait.** No failed run was repeated.
+
+| Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|
+| 77406 | 5 x 1, leaders apart but in the separate clusters | All 35 but `stop-in-turn` | 112 | 682,898 | 20,897 | Passed |
+| 77407 | 7 x 1 | The same | 115 | 777,281 | 19,709 | Passed |
+| 77411 | 3 x 2, leaders apart, and 5 x 1 for the separate clusters | The same | 112 | 855,476 | 21,537 | Passed |
+| 77415 | 5 x 1 | `stop-in-turn` | 6 | 30,390 | 1,562 | **Failed:** P14 and nothing else |
+
+The breach is [O5](bugs/O5-four-regions-wait-for-the-fifth.md): four regions waited 21.1 s for the
+fifth, and their logs named it. Two of the runs that passed met O5 too. With seed 77406 no probe was
+acknowledged for 7.6 s in `kill-all` and 6.7 s in `stall-then-kill-all`, nor with seed 77407 for
+7.8 s in `kill-all`. Each time the logs named the missing node, and writes resumed within 2 s of its
+start. That came before the 10 s that the checker allows, so **those passes do not show that a
+majority restarts alone.** No run had five regions of several nodes.
+
+| Program | Seed | What it saw, and all passed |
+|---|---|---|
+| `check` | 77403 | Five regions, 4,157 tracked writes, 1,701 mixed requests, 35,434 changes, 27 faults, 6 changes of members, 6 flushes and 10 backups. It ended with an empty store. |
+| `check` | 77408 | Five regions, 4,869 tracked writes, 1,944 mixed requests, 27,657 changes, 35 faults, 10 changes of members and 13 backups. It sends no `FLUSHDB`, and ended with 735 keys. |
+| `check` | 77410 | Three regions of three nodes, 5,921 tracked writes, 2,622 mixed requests, 49,995 changes, 28 faults, 5 changes of members and 7 backups. It sends no `FLUSHDB`, and ended with 921 keys. |
+| `check-extremes` | 77431 | A backup of 35 MiB at the size limits, restored through 2 kills |
+| `check-retention` | 77432 | 11,308 changes, 50 faults and 5 changes of members |
+| `check-changes` | 77433 | 1,408 comparisons over 12,353 requests |
+
+### The reproducers for lost data and old disks
+
+| Bugs | Cases | Verdict |
+|---|---|---|
+| D1, D2, D3, D5, D8, D9, D10, D15 to D21, D23, O1 to O4 | 27 | Gone. The restore of D17 took 98 s. |
+| D4 | 1 | Gone by its own account, but it found no moment at which to cut the power |
+| D6 | 1 | **No verdict.** The damage was noticed in one try, and five missed their moment. |
+| D6, ported | 1 | The damage was noticed in two tries, and ten missed their moment. |
+| O5 | 1 | **Still there,** as is known |
+
+Those of D18 and D19 do not try what the README lists as still open under those ids. The Rust
+reproducers, that of D22, and those of the other kinds of bug were not run.
+
+### The test of runaway scripts
+
+We compared `runaway_scripts_fail_nobody_else_and_unseat_no_leader` at 58a865a with the test at
+04b04c3, by reading only ([H653](bugs/H653-three-tests-asserted-a-fast-machine.md)). **It is as
+strict, apart from real starvation.** The workload, the layout and the timeouts are the same. With
+no election it demands all that the old test did. An election fails it unless a thread that carries
+heartbeats waited 250 ms for a core and hardly ran, and no such thread was held. Even then only
+`UNKNOWN` and `TRYAGAIN` are excused, and never a wrong count.
+
+The excuse is not tied to the election: one starved thread of any node, at any moment, excuses all
+of them. So a starved machine can hide a break, as H653 records. The twin that goes by processor
+time has no excuse.
+
+It can still fail falsely, but only where the old test would have failed too:
+
+- Several threads on a heartbeat's way each wait for less than 250 ms, and together for the timeout.
+- A disk stalls, or the whole machine is paused. Neither counts as a wait for a core.
+- Starvation makes a request time out, but causes no election.
+- The kernel has no `schedstat`, so that nothing is excused.
+
+Threads that start during the test are not watched. Its workload should start no shard thread, since
+that takes two busy workers.
