@@ -71,3 +71,23 @@ each beside a node that stays just short. That alone would have proved little: i
 two rules on quantiles could never fire, because real histograms lacked their `+Inf` bucket. So a
 test also compares its inputs with a real node's `/metrics`. After the fix, against a lab cluster
 with its log stalled, Prometheus gave both quantiles and `OnetripLogLagging` fired.
+
+## After the fixes
+
+Somebody who had written none of the fixes since b542b10 followed the documents again at b551501.
+This time all nodes were plain processes on one machine, so **the steps with `sudo` and the unit were
+not run.** The cluster had three regions, TLS and no delays. From the move on, one client counted under
+`ONCE`, and none of its 5,396 writes was lost or doubled.
+
+| Step | Outcome |
+|---|---|
+| [The move from b542b10](../CHANGELOG.md#how-to-move-from-b542b10), with the same configs and an added node | Every kind of key, a deadline, a script and a token were kept. The new program refused an old folder, and could not back up the old cluster. An old cursor got `FEEDGAP`, and so did `feed --backup` with the old backup |
+| Rolling restart; add, remove and replace a node; a stop of all nodes | As written, with the notes `.grown` and `.drained` where the guide says |
+| An emptied folder, an old copy of it, and another node's | Caught up; set aside and caught up; refused |
+| With one region down, a clean stop and then a crash of a second | It served again after the stop. After the crash it named the missing node, and served after `onetrip trust-disks` |
+| A new authority, in three rolling restarts | As written |
+| The feed from now, from a backup's cursor, and with `--backup` and `--part` | As written |
+| A restore on the old machines | `onetrip bootstrap` was refused until the notes were deleted, and then all went as written |
+
+`onetrip status --wait` can succeed while its text still says that a node's replicas have restarted.
+The verdict comes from the replicas themselves, and that line from the node's last look at them.
