@@ -1,32 +1,31 @@
-# H746: two nodes of three lose the date if their monotonic clocks drift (open)
+# H746: two nodes of three lost the date if their monotonic clocks drifted
 
-## How it showed
+**How it showed.** At 0a6bb29, `onetrip-sim run --forgetful` failed `Progress` with seeds 25209871,
+25211327, 25236899, 25419757 and 25427944, of 200,000. None gave a wrong answer. Each had a lasting
+fault that left a bare majority hearing each other, and a wrong wall clock among them. Their
+monotonic clocks were off by up to a fifth. All lost the date, and refused requests until another
+node was back.
 
-At 0a6bb29, `onetrip-sim run --forgetful` failed `Progress` with seeds 25209871, 25211327 and
-25236899. None gave a wrong answer. Each had three regions, a lasting fault that left two nodes
-hearing each other, and a wrong wall clock on one of those two. Their monotonic clocks were off by up
-to a fifth. Both lost the date, and refused requests until the third node was back.
+**Cause.** Two wall clocks that disagree only bound the date, so each node counts on by its monotonic
+clock. A node dropped its count once that had drifted half a second from its wall clock or out of
+the bounds, and took its peer's. If the peer had dropped its own too, nothing brought either back.
 
-Seeds 25419757 and 25427944 failed in the same way. The second has five regions, of which two were
-down, so any bare majority with one wrong clock can meet this. The other 199,995 of those 200,000
-schedules passed, and 50,000 of them were harsh and restless.
+**Fix.** A node that finds no peer's date within the bounds goes on with its own count. If that has
+left the bounds by up to a second, it is moved to the nearer one (`node/dates.rs`). The right date
+lies within the bounds, so a wrong clock cannot pull the count away from it, however slowly it
+creeps. The rule does not hold once the wall clock has stepped, which may mean a suspension
+([D710](D710-suspended-machine-goes-by-its-old-date.md)).
 
-## The cause
+A first version kept the count whenever the wall clock had only crept. But then a node that was cut
+off went by a drifting count without limit, and never preferred a peer's date. The rule that is in
+applies only where a node would otherwise have no date, and only while it hears a majority's clocks.
 
-Two wall clocks that disagree only bound the date, so each node counts on by its monotonic clock. A
-node drops its count once its wall clock has drifted half a second from it, and takes its peer's.
-In all three traces both had dropped theirs at the same time. A count that has drifted out of the
-bounds is of no use either. PROMISES.md assumes that monotonic clocks run at the right speed, but the
-simulator does not. We did not find out whether the fixes of D490 and D635 brought this about.
+**Test.** `two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow` and
+`counts_that_drift_out_of_the_bounds_are_moved_back` in `crates/sim/tests/expiry/dates.rs` fail
+without the fix, and the five seeds pass with it. Its limits are guarded by
+`a_wrong_clock_that_creeps_does_not_take_its_own_count_along`, and by the scenario
+`suspended_machine_does_not_count_on` with the break `CountOutlivesSuspension`.
 
-## What is left to try
-
-A wall clock that creeps is no sign of a suspension, so a node could keep its count then. And a count
-that has just left the bounds could be moved back to them, which always brings it nearer to the right
-clock. With both, all five seeds and the test below pass. But no scenario then catches the break
-`PeersDateBearsOutClock`, and nobody has reviewed the change, so it is not in yet.
-
-## The test
-
-`two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow` is expected to
-fail.
+**Cost.** None. Heartbeats keep their form. Counts that both drift over a second out of the bounds
+while the nodes do not hear each other are still dropped. PROMISES.md assumes that monotonic clocks
+run at the right speed.

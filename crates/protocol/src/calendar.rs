@@ -55,6 +55,12 @@ impl Span {
     pub fn admits(self, offset_ms: OffsetMs) -> bool {
         (self.low_ms - TOLERANCE_MS..=self.high_ms + TOLERANCE_MS).contains(&offset_ms)
     }
+
+    /// The offset within it that is nearest to that one, unless drift cannot explain the gap.
+    pub fn nearest_to(self, offset_ms: OffsetMs) -> Option<OffsetMs> {
+        let nearest_ms = offset_ms.max(self.low_ms).min(self.high_ms);
+        (nearest_ms.abs_diff(offset_ms) <= 2 * TOLERANCE_MS as u64).then_some(nearest_ms)
+    }
 }
 
 /// How a host's clocks related to the cluster's date when that was last confirmed.

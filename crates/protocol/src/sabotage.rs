@@ -190,6 +190,8 @@ breaks! {
     PeersDateBearsOutClock,
     /// A clock that has just stepped counts beside what the others said before that.
     ClocksOfTwoMomentsAgree,
+    /// A node whose peers have no date counts on from its own, though it may have been suspended.
+    CountOutlivesSuspension,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

@@ -64,6 +64,9 @@ pub(super) struct Dates {
     stepped_at_us: u64,
     /// Since when the own wall clock's offset has stayed near which.
     steady: (u64, OffsetMs),
+    /// The wall clock has not stepped since the date was last known, so the machine has not been
+    /// suspended, and its monotonic clock has gone on counting.
+    has_counted_on: bool,
     heard: BTreeMap<NodeId, Heard>,
     unknown_since_us: Option<u64>,
 }
@@ -78,6 +81,7 @@ impl Dates {
             read_at_us: 0,
             stepped_at_us: 0,
             steady: (0, Calendar::UNSET.own_ms),
+            has_counted_on: false,
             heard: BTreeMap::new(),
             unknown_since_us: None,
         }
@@ -130,6 +134,7 @@ impl Dates {
         self.read_at_us = clocks.mono_us;
         if has_stepped {
             self.stepped_at_us = clocks.mono_us;
+            self.has_counted_on &= broken(Break::CountOutlivesSuspension);
         }
         if has_stepped || !is_near(self.steady.1, own_ms) {
             self.steady = (clocks.mono_us, own_ms);
@@ -137,8 +142,10 @@ impl Dates {
         self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
         if let Some(map) = map {
             self.judge(clocks, own, map);
+            let knows_date = self.calendar.date_ms(clocks).is_some();
+            self.has_counted_on |= knows_date;
             // Until it runs it needs no date, and the right clocks may merely be starting later.
-            let waits = is_running && self.calendar.date_ms(clocks).is_none();
+            let waits = is_running && !knows_date;
             self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
         }
         has_stepped
@@ -176,8 +183,9 @@ impl Dates {
             return self.calendar.confirm(own_ms, bounds);
         }
         let is_possible = |date_ms| bounds.is_none_or(|bounds| bounds.admits(date_ms));
+        let count_ms = self.calendar.date_ms;
         if self.calendar.date_ms(clocks).is_some() {
-            if is_possible(self.calendar.date_ms) {
+            if is_possible(count_ms) {
                 return;
             }
             self.calendar = Calendar::UNSET;
@@ -185,6 +193,12 @@ impl Dates {
         let mut of_peers = self.heard.values().filter_map(|heard| heard.date);
         if let Some(span) = of_peers.find(|it| is_possible(it.low_ms) || is_possible(it.high_ms)) {
             self.calendar.take_from_peer(own_ms, span);
+        } else if self.has_counted_on
+            && let Some(date_ms) = bounds.and_then(|bounds| bounds.nearest_to(count_ms))
+        {
+            // Its clocks have only drifted apart, and so may every peer's have. The right date is
+            // within the bounds, so no wrong clock can move the count away from it.
+            self.calendar = Calendar { date_ms, own_ms };
         } else if self.is_lost(clocks.mono_us)
             && regions.len() >= majority(map.regions.len())
             && let Some(span) = self.last_resort(walls, &of_one_moment, missed)

@@ -183,6 +183,14 @@ impl<'a> Stage<'a> {
                     if error.starts_with('-') { -error_ms } else { error_ms },
                 );
             }
+            "suspend" => {
+                let (node, time) = (words.word(), words.word());
+                let (node, time_us) = (words.node(node), words.duration_us(time));
+                self.world.pause(node);
+                self.run(time_us, |_| false)?;
+                self.world.machines[usize::from(node)].clock.started_us += time_us;
+                self.world.resume(node);
+            }
             "forge" => {
                 let (key, _at, node) = (words.word(), words.word(), words.word());
                 intruder::record_two_bodies(&mut self.world, key, words.node(node));

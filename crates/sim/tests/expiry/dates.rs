@@ -487,10 +487,8 @@ fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
     });
 }
 
-/// Known issue H746. Wall clocks that gain on the monotonic ones stand for monotonic ones that are
-/// slow.
+/// Wall clocks that gain on the monotonic ones stand for monotonic ones that are slow.
 #[test]
-#[should_panic(expected = "H746")]
 fn two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow() {
     in_cluster(Setup::calm(3), |world| {
         world.set_wall_error(Host::Node(2), 42_000);
@@ -502,6 +500,52 @@ fn two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_a
             wait(world, 100);
         }
         send(world, 0, 0, "SET gold 1");
-        assert!(matches!(outcome(world, 0, 20_000), Some(Ok(_))), "H746: the write failed");
+        assert!(matches!(outcome(world, 0, 20_000), Some(Ok(_))), "the write failed");
     });
+}
+
+/// One node of three is down and one clock is wrong. Both of the others' monotonic clocks drift,
+/// and they do not hear each other for a while now and then.
+#[test]
+fn counts_that_drift_out_of_the_bounds_are_moved_back() {
+    for (speed, error_ms) in [(800, 42_000), (950, DAY_MS), (1_050, -DAY_MS), (1_200, -42_000)] {
+        for cut_ms in [0, 1_500] {
+            in_cluster(Setup::calm(3), |world| {
+                world.set_wall_error(Host::Node(2), error_ms);
+                for node in [0, 2] {
+                    world.crash(node);
+                    world.machines[usize::from(node)].clock.speed = speed;
+                    world.start(node);
+                    wait(world, 10_000);
+                }
+                world.crash(1);
+                for _ in 0..6 {
+                    wait_with_right_dates(world, 10_000);
+                    assert_eq!(call(world, 0, "SET gold 1"), Reply::OK, "{speed} {cut_ms}");
+                    [0, 2].into_iter().for_each(|node| silence(world, node));
+                    wait_with_right_dates(world, cut_ms);
+                    world.heal();
+                }
+            });
+        }
+    }
+}
+
+/// Its only peer keeps restarting, so it often has nothing but its own count to go by.
+#[test]
+fn a_wrong_clock_that_creeps_does_not_take_its_own_count_along() {
+    for step_ms in [-400, -40, -5, 5, 40, 400] {
+        in_cluster(Setup::calm(3), |world| {
+            world.crash(2);
+            for step in 1..=900 {
+                world.set_wall_error(Host::Node(0), step * step_ms);
+                match step % 150 {
+                    50 => world.crash(1),
+                    70 => world.start(1),
+                    _ => {}
+                }
+                wait_with_right_dates(world, 100);
+            }
+        });
+    }
 }
