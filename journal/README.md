@@ -99,14 +99,14 @@ repository.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
-- [following-the-guide](following-the-guide.md): the operator's guide, tried on clean machines.
+- [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
 - [readers](readers.md): what two newcomers could and could not learn from the documents.
 - [load-generator](load-generator.md): a load generator that checks every answer.
 - [delay-proxy](delay-proxy.md): wide-area delays on one machine, without root.
 
 ## Measurements
 
-[docs/results.md](../docs/results.md) has the current ones. These are of earlier commits.
+[docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
 - [data-path-baseline](data-path-baseline.md): the same workload before those three changes.

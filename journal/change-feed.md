@@ -1,6 +1,6 @@
 # The change feed
 
-Issue 12 asks for committed changes, each key's in order, from the consumer's own region, with none
+Consumers need committed changes, each key's in order, from the consumer's own region, with none
 skipped across failovers and moves, and at no cost while nobody reads them.
 [docs/feed.md](../docs/feed.md) says what was built. This says why.
 

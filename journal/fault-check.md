@@ -408,7 +408,7 @@ record, and servers with the breaks `SkipRecovery` and `SnapshotOvertakes`. It n
 own. About 25 committed a second, many of the others timed out after 10 s and were repeated, and
 some 1,700 retries were still going 25 s after the load had stopped. It is the same with no fault
 and no flush, and at 2f33785, so it is not new. No time is promised for contended transactions, but
-the queue is long, and **this is open**. The judge also reported 65 writes that it could not account
+the queue is long. (This became [H23](bugs/H23-contended-trades-wait.md).) The judge also reported 65 writes that it could not account
 for. That was the recorder's mistake: it left out sends that were still in flight when it ended. All
 65 were being repeated then, and the feed shows each of them whole and once.
 

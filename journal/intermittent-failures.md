@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-Two submissions were refused by tests that had passed several times before. Issue 21 listed five
+CI failed twice on tests that had passed several times before. We had five
 suspects, a to e. Repeating the tests found two more, f and g. **All the failures were faults of the system
 but one**, which was a fault of a test's helper.
 

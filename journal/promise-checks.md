@@ -65,7 +65,7 @@ made to watch finding 4, and not to get a pass.
 4. After large writes, a follower catches up so slowly that its witness is not empty 20 s later
    ([H131](bugs/H131-follower-catches-up-slowly-after-large-writes.md)). This breaks P14.
 
-## The final commit
+## The first batch of fixes, on 8757dde
 
 Another outsider made these runs on the same day, at load averages of about 10 to 110. The exception
 is the first, which a developer made on the code of d7e3e7c, before the fix of D191.
@@ -114,16 +114,17 @@ a new slowdown.
 That of D3 failed to connect twice more. The kept log had seven starts where nine were asked for,
 and no error. `onetrip-lab fault start` does nothing while the lab has yet to notice that a node has
 just died, and its code for that is as at b542b10. With a pause of a second before that start, three
-runs of three lost none of 500 keys. **The lab's race is not fixed.**
+runs of three lost none of 500 keys. The lab's race was fixed later
+([T250](bugs/T250-lab-does-not-start-a-node-that-is-dying.md)).
 
 ## The second batch of fixes
 
 A third outsider made these runs on a8cc957 on the same day, at load averages of 110 to 270. **None
 lost a write or gave a wrong answer.** Three failed on time limits.
 
-The runs marked as starved shared one terminal session by our mistake. The kernel divides cores
-among sessions, so for eight minutes four clusters had about five cores, where each needs five. The
-two long runs shared theirs to the end. The other runs had a session for each cluster.
+The runs marked as starved shared one scheduling group by our mistake. The kernel divides cores
+among such groups, so for eight minutes four clusters had about five cores, where each needs five. The
+two long runs shared theirs to the end. The other runs had a group for each cluster.
 
 | Seed | Regions x nodes | Episodes | Starved | Faults | Requests | In doubt | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -139,7 +140,7 @@ two long runs shared theirs to the end. The other runs had a session for each cl
 
 The last was added to judge time limits without starvation, and takes no failure away. The separate
 clusters of the first two runs were 5 x 1. A first start of seed 91212 was stopped before it had a
-cluster, to give it its own session. `stop-in-turn` was not run.
+cluster, to give it its own group. `stop-in-turn` was not run.
 
 | Program | Seed | What it saw, and all passed |
 |---|---|---|
@@ -186,10 +187,10 @@ does not judge ([H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md))
 One pair of runs cannot tell whether a8cc957 recovers more slowly than f25aecf when it is short of
 cores.
 
-## The last check, on de59a19
+## The second batch again, on de59a19
 
 A fourth outsider made these runs on the same day, at load averages of about 25 to 330, with a
-terminal session for each cluster. **None lost a write or gave a wrong answer, and none showed a new
+scheduling group for each cluster. **None lost a write or gave a wrong answer, and none showed a new
 bug.** No failed run was repeated.
 
 | Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
@@ -228,8 +229,8 @@ under way. The Rust reproducers, those of D22 and O5, and those of the other kin
 
 ## The third batch of fixes, on ad849f5
 
-A fifth outsider made these runs on the same day, at load averages of 65 to 435, with a terminal
-session for each cluster. **None lost a write or gave a wrong answer.** One failed on time limits,
+A fifth outsider made these runs on the same day, at load averages of 65 to 435, with a scheduling
+group for each cluster. **None lost a write or gave a wrong answer.** One failed on time limits,
 and showed an old bug in stopping. No failed run was repeated.
 
 | Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
@@ -289,10 +290,10 @@ wrong, since a lost connection leaves a write in doubt.
   `TRYAGAIN` after 15.05 s. Its gateway was stalled for 3.5 s of that time, and other timeouts there
   took up to 12.9 s. The record does not show when the node had read the whole request.
 
-## The final commit of the third batch, 4fa6789
+## The third batch again, on 4fa6789
 
-A sixth outsider made these runs on the same day, at load averages of 12 to 112, with a terminal
-session for each cluster. **None lost a write or gave a wrong answer, none showed a new bug, and the
+A sixth outsider made these runs on the same day, at load averages of 12 to 112, with a scheduling
+group for each cluster. **None lost a write or gave a wrong answer, none showed a new bug, and the
 checker excused no wait.** No failed run was repeated.
 
 | Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
