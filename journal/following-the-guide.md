@@ -87,7 +87,13 @@ not run.** The cluster had three regions, TLS and no delays. From the move on, o
 | With one region down, a clean stop and then a crash of a second | It served again after the stop. After the crash it named the missing node, and served after `onetrip trust-disks` |
 | A new authority, in three rolling restarts | As written |
 | The feed from now, from a backup's cursor, and with `--backup` and `--part` | As written |
+| [Moving from Redis](../docs/moving-from-redis.md) with RedisShake 4.2.0 and 9,002 keys, and going back, on five regions | As written. The first comparison found the rounded scores, and the way back found five changes |
 | A restore on the old machines | `onetrip bootstrap` was refused until the notes were deleted, and then all went as written |
+
+On a clean clone, `./run` built in five minutes on 32 shared cores, and its purchases took 1 to 4 ms
+more than the floor. Against it, the README's and the feed's examples gave what they say, and so did
+those in Python, Go, JavaScript, Java and Rust. The size limits that we tried were as listed, but three
+small ones were missing from the list.
 
 `onetrip status --wait` can succeed while its text still says that a node's replicas have restarted.
 The verdict comes from the replicas themselves, and that line from the node's last look at them.
