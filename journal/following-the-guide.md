@@ -93,7 +93,8 @@ not run.** The cluster had three regions, TLS and no delays. From the move on, o
 On a clean clone, `./run` built in five minutes on 32 shared cores, and its purchases took 1 to 4 ms
 more than the floor. Against it, the README's and the feed's examples gave what they say, and so did
 those in Python, Go, JavaScript, Java and Rust. The size limits that we tried were as listed, but three
-small ones were missing from the list.
+small ones were missing from the list. Twenty of the lab's experiments ran at 1,000 writes a second,
+with every answer right. The machine was too crowded for their times to mean anything.
 
 `onetrip status --wait` can succeed while its text still says that a node's replicas have restarted.
 The verdict comes from the replicas themselves, and that line from the node's last look at them.
