@@ -39,4 +39,5 @@ made a collection, scanned it, and replaced it meanwhile. Its members are now nu
 and `a_script_that_scans_a_set_of_its_own_making_meets_every_member_though_it_is_replaced` tests it.
 
 The largest collection that one request can put in the place of another is up to 2% smaller than it
-was.
+was. A script that copies a set over another by `DEL` and `SADD`, 1,000 members at a time, now meets
+its limit at about 9,000 members, where it met it at about 12,000.
