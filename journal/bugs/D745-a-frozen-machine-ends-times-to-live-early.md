@@ -1,23 +1,50 @@
-# D745: a machine that was frozen ends times to live early (open)
+# D745: a machine that was frozen ends times to live early (fixed for one fault, open for two)
 
-## How it shows
+## How it showed
 
-By reading. A machine is paused for a minute with both of its clocks stopped. For about a second
-after it wakes, its gateway dates commands a minute too early, so `EXPIRE pass 30` answers 1 and the
-key goes at once. [D710](D710-suspended-machine-goes-by-its-old-date.md) has two narrower
-cases in which only the monotonic clock stops.
+A node was stopped for 20 s, and a preloaded library held both of its clocks back by as much. Sixty
+clients wrote through it with `EX 100` as it woke. All were acknowledged, and the keys of the first
+four were to end 19 to 20 s early. After a minute's freeze, `EXPIRE pass 30` answered 1 in the
+simulator, and the key went at once. [D710](D710-suspended-machine-goes-by-its-old-date.md) has two
+narrower cases in which only the monotonic clock stops.
 
 ## The cause
 
-A time to live counts from the gateway's date, and the machine cannot notice that time has passed
-until it hears another. The leader takes the command for one that was a minute on its way.
+A time to live counted from the gateway's date, and the machine cannot notice that time has passed
+until it hears another. The leader took the command for one that was a minute on its way.
 
-## What is left to try
+## The fix
 
-The leader could refuse, through the log, a request that gives a time to live and is older by its
-date than any caller waits. That would bound the error by the request timeout. It has not been tried.
+A time to live counts from no more than 2 s before the leader's date (`crates/commands/src/date.rs`).
+The leader need not know whether the command was slow or its sender frozen. It takes effect only when
+the leader runs it, so Redis would count from later still. Such a write completes by the ordered path,
+like any that the leader's date has shaped. A refusal was weighed too, but it would have failed
+commands that were merely slow, and a ONCE token would have had to forget it.
+
+With the fix, no key of 720 was more than 2.0 s early, after twelve freezes in three and five regions.
+
+## What is still open
+
+Both cases need a second fault.
+
+- The leader fails before it has replicated the write. Its successor must replay by the date in the
+  request, since the write may have completed at that date. Witnesses could refuse old requests. But
+  the frozen machine is a witness itself, and may be the only one of a home's that the successor
+  hears, so that was not built.
+- The frozen machine wakes into a bare majority. Its count then lies between the clocks that it
+  hears, so it keeps it, and may lead by it until another node is back or its wall clock is set. It
+  could take a peer's date whenever that is later. But then one date that is wrongly ahead would
+  spread and delete keys, which is worse.
 
 ## The test
 
-`a_machine_that_was_frozen_ends_no_time_to_live_early` is expected to fail. It gives the leader such
-a command, and does not freeze a node.
+`a_machine_that_was_frozen_ends_no_time_to_live_early` and
+`times_to_live_with_an_old_date_count_from_the_leaders` in `crates/sim/tests/expiry/dates.rs` fail
+without the fix. They give the leader such commands, and do not freeze a node.
+`a_replay_ends_no_time_to_live_from_a_frozen_machine_early` and
+`a_frozen_machine_learns_the_date_from_its_only_peer` are expected to fail.
+
+## The cost
+
+A write that gives a time to live does one more comparison. If it is over 2 s old, it takes the
+ordered path. No message or stored form changes.

@@ -19,6 +19,8 @@ use crate::{Cells, Effects, Key, transaction};
 
 /// A time that was told and is further ahead than this came from a wrong date, and must not stick.
 const MAX_AHEAD_MS: u64 = 600_000;
+/// A time to live counts from no earlier than this before the leader's date.
+const MAX_BEHIND_MS: u64 = 2_000;
 
 /// The date of one run of a command.
 pub struct Date<'a> {
@@ -59,6 +61,16 @@ impl<'a> Date<'a> {
         let has_come_since = sent_ms < at_ms && at_ms <= self.now_ms;
         self.has_mattered.update(|before| before || has_come_since);
         at_ms <= sent_ms || has_come_since
+    }
+
+    /// From when a time to live counts, in a command that was sent at `sent_ms`.
+    ///
+    /// One that seems to have been long on its way may come from a machine that was frozen, and has
+    /// yet to learn the date. It takes effect only now, so to count from later is never wrong.
+    /// Counting from the limit, and not from now, keeps a pipeline's deadlines in their order.
+    pub fn start_of_span_ms(&self, sent_ms: u64) -> u64 {
+        let is_old = sent_ms.saturating_add(MAX_BEHIND_MS) < self.now_ms;
+        if is_old { self.go_by() - MAX_BEHIND_MS } else { sent_ms }
     }
 
     /// Notes that the outcome has gone by the date.

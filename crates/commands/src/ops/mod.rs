@@ -54,8 +54,9 @@ struct Call<'s, 'a> {
     args: &'s [&'s [u8]],
     meter: &'s Meter,
     now_ms: u64,
-    /// The leader's date, if the request may go on to look at the key.
-    date: Option<&'s Date<'s>>,
+    date: &'s Date<'s>,
+    /// The request cannot go on to look at the key.
+    is_alone: bool,
     spans: &'s mut BTreeMap<u64, u64>,
     /// For a command that [draws](Spec::draws). Each of a request's has another.
     seed: u64,
@@ -214,9 +215,9 @@ impl<'s, 'a> Scope<'s, 'a> {
         if spec.draws() {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
-        let (date, slot) = ((!self.is_one_command).then_some(self.date), &mut self.slots[index]);
+        let (date, is_alone, slot) = (self.date, self.is_one_command, &mut self.slots[index]);
         let spans = &mut self.spans;
-        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, spans, seed })
+        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, is_alone, spans, seed })
     }
 }
 
@@ -253,7 +254,10 @@ impl Clock {
 }
 
 impl Call<'_, '_> {
-    fn resolve(&self, time: i64, clock: Clock) -> Result<i64, Reply> {
+    fn resolve(&mut self, time: i64, clock: Clock) -> Result<i64, Reply> {
+        if !clock.since_epoch && time > 0 {
+            self.now_ms = self.date.start_of_span_ms(self.now_ms);
+        }
         let at_ms = time
             .checked_mul(clock.unit_ms)
             .and_then(|ms| ms.checked_add(clock.origin_ms(self.now_ms)));
@@ -268,13 +272,14 @@ impl Call<'_, '_> {
     /// expired the request's other keys. A span that has run out on the way leaves the key for the
     /// rest of the request, which expects to find what it has just written.
     fn expire_at(&mut self, (at_ms, clock): (i64, Clock)) -> Result<(), Reply> {
-        let date = self.date.filter(|_| clock.since_epoch);
         if at_ms <= self.now_ms as i64
-            || date.is_some_and(|date| date.has_reached(at_ms as u64, self.now_ms))
+            || clock.since_epoch
+                && !self.is_alone
+                && self.date.has_reached(at_ms as u64, self.now_ms)
         {
             self.slot.delete(self.meter).map(drop)
         } else {
-            if self.date.is_some() && !clock.since_epoch {
+            if !self.is_alone && !clock.since_epoch {
                 self.spans.insert(at_ms as u64, self.now_ms);
             }
             self.slot.set_expiry(Some(at_ms as u64), self.meter)

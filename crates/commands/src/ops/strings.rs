@@ -44,7 +44,7 @@ impl<'a> Options<'a> {
         Ok(options)
     }
 
-    fn deadline(&self, call: &Call) -> Result<Option<(i64, Clock)>, Reply> {
+    fn deadline(&self, call: &mut Call) -> Result<Option<(i64, Clock)>, Reply> {
         let Some((clock, time)) = self.expiry else { return Ok(None) };
         match text::integer(time)? {
             ..=0 => Err(call.invalid_time()),
@@ -54,7 +54,7 @@ impl<'a> Options<'a> {
 }
 
 fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
-    let deadline = options.deadline(&call)?;
+    let deadline = options.deadline(&mut call)?;
     let previous = if options.get { Some(call.slot.string(call.meter)?.into()) } else { None };
     if options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
@@ -103,7 +103,7 @@ pub fn getdel(call: Call) -> Answer {
 pub fn getex(mut call: Call) -> Answer {
     let options = Options::parse(call.args, false)?;
     let Some(value) = call.slot.string(call.meter)? else { return Ok(Reply::Nil) };
-    if let Some(deadline) = options.deadline(&call)? {
+    if let Some(deadline) = options.deadline(&mut call)? {
         call.expire_at(deadline)?;
     } else if options.contrary && call.slot.expire_at_ms().is_some() {
         call.slot.set_expiry(None, call.meter)?;

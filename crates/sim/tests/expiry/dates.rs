@@ -1,12 +1,12 @@
 //! Keys expire by the majority's clocks, whatever a minority's say.
 
 use onetrip_commands::{Command, Moment, Reply, Scan, ScanPage};
-use onetrip_protocol::client::Failure;
+use onetrip_protocol::client::{Failure, Path};
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::node::MapChange;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Filter, Host, Hosts, World};
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
 
 use crate::{answer, call, in_cluster, outcome, send, wait};
 
@@ -473,9 +473,8 @@ fn a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock() {
     });
 }
 
-/// Known issue D745. Both of its clocks stood still, so it cannot know that any time has passed.
+/// Both of its clocks stood still, so it cannot know that any time has passed.
 #[test]
-#[should_panic(expected = "D745")]
 fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
     in_cluster(Setup::calm(3), |world| {
         call(world, 0, "SET pass 1");
@@ -483,7 +482,69 @@ fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
         world.gateways[2].clock.date_error_ms = -60_000;
         send(world, 2, 0, "EXPIRE pass 30");
         outcome(world, 0, 20_000);
+        assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "the key is gone");
+    });
+}
+
+/// A replay would count from another time, so none of these may be fast.
+#[test]
+fn times_to_live_with_an_old_date_count_from_the_leaders() {
+    let ways = [
+        "SET x 1 EX 100",
+        "PSETEX x 100000 1",
+        "GETEX x PX 100000",
+        "EXPIRE x 100 NX",
+        "SET x 1 EX 100; TTL x",
+        "SET x 1 EX 100; SET y 1",
+        "EVAL redis.call('EXPIRE',KEYS[1],100) 1 x",
+        "EVAL redis.call('EXPIRE',KEYS[1],100)redis.call('SET',KEYS[2],1) 2 x y",
+    ];
+    for (line, frozen_ms) in ways.into_iter().flat_map(|it| [(it, 5_000), (it, DAY_MS)]) {
+        in_cluster(Setup { shards: 2, ..Setup::calm(3) }, |world| {
+            call(world, 0, "SET x 1");
+            wait(world, 1_000);
+            world.gateways[2].clock.date_error_ms = -frozen_ms;
+            let end_ms = (world.gateway_date_ms(0) + 100_000) as i64;
+            send(world, 2, 0, line);
+            assert_eq!(answer(world, 0).1, Path::Ordered, "{line}");
+            let ends_ms = end_ms - 2_000..=end_ms;
+            let end = call(world, 0, "PEXPIRETIME x");
+            assert!(matches!(end, Reply::Int(ms) if ends_ms.contains(&ms)), "{line}: {end:?}");
+        });
+    }
+}
+
+/// Known issue D745. To the next leader, this is a write that completed a minute ago.
+#[test]
+#[should_panic(expected = "D745")]
+fn a_replay_ends_no_time_to_live_from_a_frozen_machine_early() {
+    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 0, "SET pass 1");
+        wait(world, 1_000);
+        world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+        world.gateways[2].clock.date_error_ms = -60_000;
+        send(world, 2, 0, "EXPIRE pass 30");
+        wait(world, 300);
+        world.cut_power(world.leader(0).unwrap().0);
+        world.heal();
+        assert_eq!(answer(world, 0).0, Reply::Int(1));
         assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "D745: the key is gone");
+    });
+}
+
+/// Known issue D745. Its date lies between the two clocks, so nothing tells it that it is old.
+#[test]
+#[should_panic(expected = "a date is wrong")]
+fn a_frozen_machine_learns_the_date_from_its_only_peer() {
+    in_cluster(Setup::calm(3), |world| {
+        world.crash(2);
+        world.pause(0);
+        wait(world, 60_000);
+        world.machines[0].clock.started_us += 60_000_000;
+        world.set_wall_error(Host::Node(0), -60_000);
+        world.resume(0);
+        wait(world, 10_000);
+        wait_with_right_dates(world, 1_000);
     });
 }
 
