@@ -29,3 +29,9 @@ without the fix, and the five seeds pass with it. Its limits are guarded by
 **Cost.** None. Heartbeats keep their form. Counts that both drift over a second out of the bounds
 while the nodes do not hear each other are still dropped. PROMISES.md assumes that monotonic clocks
 run at the right speed.
+
+**A fresh sweep.** Of 37,500 `--forgetful` schedules from seed 26000000, and 12,500 harsh and restless
+ones from 26200000, one failed. Seed 26202478 fails `Progress` at b551501 too, and gives no wrong
+answer. Dates play no part in it. Its leader's log holds only 1,500 bytes, so the farthest of eight
+gateways that write at once finds it full in each try. That client sends again after 700 ms and gives
+up after 800 ms, which is before the answer can come.
