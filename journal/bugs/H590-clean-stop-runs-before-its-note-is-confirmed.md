@@ -29,5 +29,5 @@ answers, restarts or is replaced, or the operator ends the wait. No format chang
 
 ## The review
 
-A slow custodian that is being removed is still not waited for:
-[H681](H681-restart-during-a-move-waits-for-the-operator.md).
+A slow custodian that is being removed was still not waited for. The fix for that,
+[H821](H821-a-note-confirmed-late-was-of-no-use.md), has replaced this one, and its cost is gone.

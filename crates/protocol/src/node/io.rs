@@ -177,6 +177,9 @@ pub enum Action {
     DropStopNote,
     /// Call [`Replica::trust`](crate::replica::Replica::trust) on every replica.
     TrustReplicas,
+    /// Call [`Replica::resume`](crate::replica::Replica::resume) on every replica. The note of the
+    /// last clean stop was confirmed only after they had opened.
+    ResumeReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do.
     Bootstrap(Vec<(ShardId, Vec<ReplicaId>)>),

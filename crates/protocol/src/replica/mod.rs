@@ -206,7 +206,7 @@ impl Replica {
             election: Election::new(seed, now),
             tally: Tally::default(),
             roll_call: RollCall::default(),
-            resuming: None,
+            resuming: Some(Resuming::open(&core)),
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             saves: Saves::new(core.term()),

@@ -25,7 +25,17 @@ pub struct Resuming {
     /// That of its last entry at the stop.
     term: Term,
     voters: Vec<ReplicaId>,
+    /// Until its node has found that, it asks nobody.
+    is_disk_as_left: bool,
     confirmed_by: BTreeSet<ReplicaId>,
+}
+
+impl Resuming {
+    /// Call this at the opening, since even a mute replica may be caught up with later entries.
+    pub(super) fn open(core: &Core) -> Resuming {
+        let term = core.raft.log().tail().last().map_or(core.committed.term, |entry| entry.term);
+        Resuming { term, voters: Vec::new(), is_disk_as_left: false, confirmed_by: BTreeSet::new() }
+    }
 }
 
 /// The voters, unless the log may hold a change of them that is not complete.
@@ -37,12 +47,12 @@ pub(super) fn settled_voters(core: &Core) -> Option<&[ReplicaId]> {
 }
 
 impl Replica {
-    /// The disk [is as a clean stop left it](crate::node::Node::is_disk_as_left). Call this before
-    /// any other step.
+    /// The disk [is as a clean stop left it](crate::node::Node::is_disk_as_left). To hear that late
+    /// is the same as if the earlier questions had been lost.
     pub fn resume(&mut self) {
-        let core = &self.core;
-        let term = core.raft.log().tail().last().map_or(core.committed.term, |entry| entry.term);
-        self.resuming = Some(Resuming { term, voters: Vec::new(), confirmed_by: BTreeSet::new() });
+        if let Some(resuming) = &mut self.resuming {
+            resuming.is_disk_as_left = true;
+        }
     }
 
     pub(super) fn ask_if_unchanged(&mut self, cx: &mut Context) {
@@ -52,6 +62,9 @@ impl Replica {
         if resuming.voters.is_empty() {
             let voters = settled_voters(core).filter(|voters| voters.contains(&core.id));
             resuming.voters = voters.unwrap_or_default().to_vec();
+        }
+        if !resuming.is_disk_as_left {
+            return;
         }
         for &voter in resuming.voters.iter().filter(|&&voter| voter != core.id) {
             let (term, voters) = (resuming.term, resuming.voters.clone());
@@ -76,9 +89,8 @@ impl Replica {
     }
 
     pub(super) fn handle_unchanged(&mut self, from: ReplicaId) {
-        let Some(resuming) = self.resuming.as_mut().filter(|it| it.voters.contains(&from)) else {
-            return;
-        };
+        let has_asked = |it: &&mut Resuming| it.is_disk_as_left && it.voters.contains(&from);
+        let Some(resuming) = self.resuming.as_mut().filter(has_asked) else { return };
         resuming.confirmed_by.insert(from);
         if resuming.confirmed_by.len() + 1 >= majority(resuming.voters.len()) {
             self.resuming = None;

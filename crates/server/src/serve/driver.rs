@@ -213,6 +213,7 @@ impl Driver {
                 }
             }
             Action::TrustReplicas => self.server.shards.trust_replicas(),
+            Action::ResumeReplicas => self.server.shards.resume_replicas(),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
                 self.server.shards.bootstrap(replicas, self.node.is_disk_current())?;

@@ -196,6 +196,11 @@ impl Shards {
         self.tell_all(|| Event::Trust);
     }
 
+    /// The disk has turned out to be as a clean stop left it.
+    pub fn resume_replicas(&self) {
+        self.tell_all(|| Event::Resume);
+    }
+
     /// `owners` is by shard, then by region.
     pub fn set_surroundings(
         &self,

@@ -176,6 +176,11 @@ impl Worker {
                     hosted.step(&mut step, |replica, _| replica.trust());
                 }
             }
+            Event::Resume => {
+                for hosted in self.replicas.iter_mut().flatten() {
+                    hosted.step(&mut step, |replica, _| replica.resume());
+                }
+            }
             Event::RequestDigest { shard, id } => {
                 if let Some(hosted) = of_shard(&mut self.replicas, shard) {
                     hosted.request_digest(&mut step, id);

@@ -408,6 +408,9 @@ impl Machine {
                 Action::TrustReplicas => {
                     process.replicas.values_mut().for_each(|hosted| hosted.replica.trust())
                 }
+                Action::ResumeReplicas => {
+                    process.replicas.values_mut().for_each(|hosted| hosted.replica.resume())
+                }
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];

@@ -48,6 +48,8 @@ pub struct Node {
     is_trust_put_off: bool,
     /// The note of the last clean stop is still on the disk.
     has_note: bool,
+    /// The replicas have been told that the note is confirmed.
+    has_resumed: bool,
     /// When it began to leave.
     left_us: Option<u64>,
     /// A cluster with this configuration has said that its first nodes have left their addresses.
@@ -106,6 +108,7 @@ impl Node {
             doubted: settings.shards_on_disk.clone(),
             monitor: Monitor::new(settings.heartbeat_us),
             has_note: settings.stop_note.is_some(),
+            has_resumed: false,
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
             fresh,

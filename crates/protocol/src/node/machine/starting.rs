@@ -211,6 +211,7 @@ impl Node {
             }
         }
         self.drop_note_if_spent(out);
+        self.resume_if_confirmed(out);
         if self.phase == Phase::Checking {
             let answered = |&id: &NodeId| self.has_answered(id);
             let waited = now_us >= self.started_us + self.settings.grace_us
@@ -241,6 +242,7 @@ impl Node {
     fn run(&mut self, out: &mut Vec<Action>) {
         assert_eq!(self.phase, Phase::Checking, "a disk is checked before it is used");
         self.phase = Phase::Running;
+        self.has_resumed = self.is_disk_as_left();
         out.push(Action::Run);
         self.note_listed_addresses();
         let bootstrap_record =

@@ -126,17 +126,6 @@ impl Node {
 
     /// Whether the disk is as a clean stop left it, and its custodians have heard no run since.
     pub fn is_disk_as_left(&self) -> bool {
-        self.is_note_confirmed_but_for(&[])
-    }
-
-    /// Whether it lacks only the answers of custodians that are not being removed.
-    pub(super) fn may_yet_be_as_left(&self) -> bool {
-        let mut silent = self.active_peers();
-        silent.retain(|&node| !self.has_answered(node));
-        !self.is_disk_as_left() && self.is_note_confirmed_but_for(&silent)
-    }
-
-    fn is_note_confirmed_but_for(&self, excused: &[NodeId]) -> bool {
         let confirms = |custodian: &Custodian| {
             let Some(peer) = self.peers.get(&custodian.node) else {
                 return broken(Break::SilentCustodianConfirms);
@@ -149,8 +138,16 @@ impl Node {
         self.settings.stop_note.as_ref().is_some_and(|note| {
             note.disk == self.boot.disk
                 && (note.lsn == self.boot.lsn || broken(Break::NoteFitsAnyLog))
-                && note.custodians.iter().all(|it| excused.contains(&it.node) || confirms(it))
+                && note.custodians.iter().all(confirms)
         })
+    }
+
+    /// A node may run before a slow custodian has answered, and its replicas may still need that.
+    pub(super) fn resume_if_confirmed(&mut self, out: &mut Vec<Action>) {
+        if self.phase == Phase::Running && !self.has_resumed && self.is_disk_as_left() {
+            self.has_resumed = true;
+            out.push(Action::ResumeReplicas);
+        }
     }
 
     /// Drops the note once no copy of it can do harm: a custodian has heard this run or has itself

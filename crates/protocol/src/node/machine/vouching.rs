@@ -141,9 +141,6 @@ impl Node {
             shards.insert(0);
         }
         let needed = self.regions() / 2 + usize::from(!self.is_disk_as_left());
-        // An owner may be no voter yet. Our replicas then have to resume, which they can only if
-        // the note is confirmed before they open.
-        let counts_owners = !self.may_yet_be_as_left();
         let mut awaited = Regions::NONE;
         for shard in shards {
             let vouching = |counts: &dyn Fn(&Peer) -> bool| -> Regions {
@@ -157,7 +154,7 @@ impl Node {
                 // has answered, or the owner, which may have become that voter unawares.
                 let owners = map.owners(shard).iter();
                 let answered = owners
-                    .filter(|&&node| counts_owners && self.has_answered(node))
+                    .filter(|&&node| self.has_answered(node))
                     .filter_map(|&node| Some(map.node(node)?.region))
                     .fold(vouching(&|_| true).with(self.settings.region), Regions::with);
                 let silent = map.present().filter(|node| self.is_missed(node.id));

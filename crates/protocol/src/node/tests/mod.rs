@@ -166,7 +166,7 @@ impl World {
                     (host.disk.record, host.saves) = (Some(record), host.saves + 1)
                 }
                 Action::Run => host.has_run = true,
-                Action::TrustReplicas | Action::DropStopNote => {}
+                Action::TrustReplicas | Action::ResumeReplicas | Action::DropStopNote => {}
                 Action::Bootstrap(replicas) => {
                     host.disk.lsn += 1;
                     for (shard, voters) in replicas {
