@@ -1,12 +1,14 @@
 //! Disks that forget, lie or fail.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use onetrip_lab::check::health::{self, Status, Verdict};
 use onetrip_lab::check::nemesis::disks;
+use onetrip_lab::process::{binary, spawn_tied};
 use onetrip_lab::{Fault, NodeState, UpOptions};
 use tempfile::TempDir;
 
@@ -80,11 +82,36 @@ fn a_node_that_can_start_no_thread_leaves_its_data_alone() {
     let cluster = TestCluster::on("three-regions");
     let node = cluster.node(&cluster.names()[0]);
     cluster.apply(Fault::kill([&node.name]));
-    let mut serve = Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    let mut serve = Command::new(binary("onetrip").unwrap());
     serve.args(["serve", "--config"]).arg(cluster.dir().join(format!("{}.toml", node.name)));
     let ended = serve.env("RUST_MIN_STACK", (1u64 << 50).to_string()).output().unwrap();
     let said = String::from_utf8_lossy(&ended.stderr);
     assert!(said.contains("raft-engine") && !node.data.join("set-aside").exists(), "{said}");
+}
+
+/// A pipe in place of the node file holds the start up, and then reads as a damaged file.
+#[test]
+fn a_node_that_is_told_to_stop_does_not_start_again_to_set_its_data_aside() {
+    let cluster = TestCluster::on("three-regions");
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.apply(Fault::kill([&node.name]));
+    let node_file = node.data.join("node");
+    fs::remove_file(&node_file).unwrap();
+    assert!(Command::new("mkfifo").arg(&node_file).status().unwrap().success());
+    let mut serve = Command::new(binary("onetrip").unwrap());
+    serve.args(["serve", "--config"]).arg(&node.config).stderr(Stdio::null());
+    let mut process = spawn_tied(serve).unwrap();
+    let pipe = eventually("it reads its node file", || {
+        File::options().write(true).custom_flags(libc::O_NONBLOCK).open(&node_file).ok()
+    });
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(process.id() as i32, libc::SIGTERM) };
+    drop(pipe);
+    assert!(eventually("it has ended", || process.try_wait().unwrap()).success());
+
+    cluster.apply(Fault::start([&node.name]));
+    cluster.assert_settles();
+    assert!(disks::take_set_aside(&node.data));
 }
 
 fn places(bytes: &[u8], of: &[u8]) -> Vec<usize> {

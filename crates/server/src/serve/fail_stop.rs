@@ -10,11 +10,24 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use onetrip_storage::StorageError;
 use parking_lot::Mutex;
 
 use super::folder::DataFolder;
+
+static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
+
+/// A process that started again would have forgotten the signal, and would run on.
+pub fn note_signals_to_stop() -> std::io::Result<()> {
+    let note = || IS_TOLD_TO_STOP.store(true, Ordering::SeqCst);
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // SAFETY: a signal handler may store to an atomic.
+        unsafe { signal_hook_registry::register(signal, note) }?;
+    }
+    Ok(())
+}
 
 pub struct FailStop {
     folder: Arc<DataFolder>,
@@ -48,7 +61,7 @@ impl FailStop {
         exit_with(why)
     }
 
-    /// Starts again, under the same process id, as an empty node.
+    /// Starts again, under the same process id, as an empty node, unless it was told to stop.
     pub fn set_aside(&self, why: impl Display) -> ! {
         let _only_one = self.ending.lock();
         let folder = &self.folder;
@@ -64,6 +77,10 @@ impl FailStop {
         );
         if let Err(error) = folder.schedule_set_aside(&why.to_string()) {
             exit_with(format_args!("cannot set the data aside: {error:#}"));
+        }
+        if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
+            tracing::info!("stopped; the next start sets the data aside");
+            exit_now(0);
         }
         let mut arguments = std::env::args_os();
         let error = Command::new(&self.program)

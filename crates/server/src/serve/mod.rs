@@ -70,6 +70,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut told_to_stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    fail_stop::note_signals_to_stop()?;
     shutdown::end_at_second_signal()?;
     let (server, gateway) = tokio::select! {
         started = start(config) => started?,
