@@ -70,6 +70,8 @@ pub struct Connection {
     /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
     deadline: Option<Pin<Box<Sleep>>>,
     made_progress: bool,
+    /// Held while a reply has yet to be made or written. See [`Shared::debts`].
+    debt: Option<Arc<()>>,
 }
 
 impl Connection {
@@ -108,6 +110,7 @@ impl Connection {
             written: 0,
             deadline: None,
             made_progress: false,
+            debt: None,
         }
     }
 
@@ -162,11 +165,15 @@ impl Connection {
         }
         self.session.write_replies(cx, &mut self.output);
         let flushed = self.write(cx)?;
+        let is_owed = !flushed || self.session.is_waiting();
+        if self.debt.is_some() != is_owed {
+            self.debt = (is_owed && self.session.is_logged_in()).then(|| self.shared.debts.clone());
+        }
         // Many clients try another node only once this one hangs up.
         let is_leaving = self.shared.draining.load(Relaxed);
         let no_more_commands =
             self.session.is_closing() || starved && (self.input_ended || is_leaving);
-        if no_more_commands && flushed && !self.session.is_waiting() {
+        if no_more_commands && !is_owed {
             return Poll::Ready(Ok(()));
         }
         self.account()?;

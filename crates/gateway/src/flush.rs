@@ -1,6 +1,7 @@
 //! FLUSHDB and FLUSHALL, which are the same here. Each shard is flushed at an instant of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,9 +60,10 @@ async fn check_all_serve(shared: &Shared, shards: u16) -> Result<(), Reply> {
 }
 
 /// A shard that fails to answer is not waited for. Its flush has taken effect, and its next leader
-/// will finish it.
+/// will finish it. Nor is any waited for once this node is stopping, which would leave the caller
+/// in doubt.
 async fn wait_for_deletions(shared: &Shared, mut shards: Vec<u16>) {
-    while !shards.is_empty() {
+    while !shards.is_empty() && !shared.draining.load(Relaxed) {
         let ask = |shard| (shard, shared.client.submit_to_shard(shard, Flush::progress_command()));
         for (shard, answer) in shards.drain(..).map(ask).collect::<Vec<_>>() {
             if reply_of(answer.await) == Reply::Int(1) {

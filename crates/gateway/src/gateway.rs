@@ -67,6 +67,7 @@ impl Gateway {
             errors: ErrorCounts::default(),
             started: Instant::now(),
             draining: AtomicBool::new(false),
+            debts: Arc::default(),
             connections: AtomicUsize::new(0),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
@@ -87,7 +88,8 @@ impl Gateway {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
         let began = Instant::now();
-        while self.0.client.stats().pending > 0
+        // A FLUSHDB is between its requests at times, and a long reply outlasts its request.
+        while (self.0.client.stats().pending > 0 || Arc::strong_count(&self.0.debts) > 1)
             && (began.elapsed() < LEAST_DRAIN || worth_waiting())
         {
             sleep(POLL).await;

@@ -91,6 +91,8 @@ pub(crate) struct Shared {
     pub errors: ErrorCounts,
     pub started: Instant,
     pub draining: AtomicBool,
+    /// Each connection that is owed a reply holds a clone, so that a drain can count them.
+    pub debts: Arc<()>,
     pub buffers: BufferBudgets,
     pub buffer_warnings: LogLimiter,
     pub connections: AtomicUsize,

@@ -15,15 +15,18 @@ mod state;
 mod transaction;
 mod verbs;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Once, Op, Reply, words_memory_bytes};
 use onetrip_transport::Access;
+use tokio::time::timeout;
 
 use self::block::Block;
 pub use self::state::Session;
-use self::state::{Handled, login_required, too_large};
+use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
 use self::verbs::{InBlock, Verb, wrong_arity};
 use crate::replies::Purpose;
 use crate::resp::{self, Parsed, ProtocolError};
@@ -31,6 +34,7 @@ use crate::{flush, scan};
 
 /// Replies grow as they are written out, so the budget must be asked again after this much.
 const OUTPUT_BYTES_A_TURN: usize = 256 << 10;
+const LOOK_FOR_A_DRAIN_EVERY: Duration = Duration::from_millis(200);
 
 impl Session {
     /// Carries on with a suspended command, as far as it can.
@@ -211,7 +215,21 @@ impl Session {
     }
 
     fn feed(&mut self, args: Vec<Bytes>) -> Handled {
-        self.after_earlier(self.shared.admin.feed(args), |session, parts| {
+        let shared = self.shared.clone();
+        // It may block for a minute, and a node that is stopping would wait for it.
+        let read = async move {
+            let mut read = shared.admin.feed(args);
+            loop {
+                match timeout(LOOK_FOR_A_DRAIN_EVERY, &mut read).await {
+                    Ok(parts) => return parts,
+                    Err(_) if shared.draining.load(Relaxed) => {
+                        return Err(Reply::error(format!("TRYAGAIN {SHUTTING_DOWN}")));
+                    }
+                    Err(_) => {}
+                }
+            }
+        };
+        self.after_earlier(read, |session, parts| {
             parts?.into_iter().for_each(|part| session.replies.push_encoded(part, session.version));
             Ok(())
         })

@@ -20,6 +20,8 @@ const COMMAND_OVERHEAD_BYTES: usize = 448;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
 
+pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
+
 /// The bytes bound the words too.
 const USERS_LIMIT: RequestLimit = RequestLimit { bytes: limits::REQUEST_BYTES, words: usize::MAX };
 
@@ -155,7 +157,7 @@ impl Session {
             command.program.len() + COMMAND_OVERHEAD_BYTES,
         );
         if self.shared.draining.load(Relaxed) {
-            let why = onetrip_client::Error::TryAgain("this node is shutting down; use another");
+            let why = onetrip_client::Error::TryAgain(SHUTTING_DOWN);
             return recipient.complete(ticket, Err(why));
         }
         if self.arrived_after.is_none() && command.stamp_ms().is_some() {

@@ -63,7 +63,7 @@ fn parts(reply: Value) -> Vec<Value> {
     parts
 }
 
-fn text(reply: &Value) -> String {
+pub fn text(reply: &Value) -> String {
     String::from_utf8(reply.bytes().unwrap_or_else(|| panic!("{reply}")).into()).unwrap()
 }
 

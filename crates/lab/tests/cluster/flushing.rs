@@ -1,6 +1,9 @@
 //! FLUSHDB on a large store, and on a busy cluster that loses its leaders.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
@@ -62,6 +65,30 @@ fn a_flush_is_whole_at_once_through_a_backup_and_a_crash_and_spares_tokens_and_s
         assert!(call(&["FLUSHALL"]).is_ok());
         assert_eq!(call(&["DBSIZE"]).int(), Some(0));
     }
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_answers_a_flush_that_is_still_deleting() {
+    let mut cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 1)
+    });
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.expect_to_end(&[&node.name]);
+    let call = |line: &str| cluster.insist(&node.name, &line.split(' ').collect::<Vec<_>>());
+    for first in (0..KEYS).step_by(KEYS_A_REQUEST) {
+        let pairs = (first..first + KEYS_A_REQUEST).map(|n| format!(" key{n} old"));
+        assert!(call(&format!("MSET{}", String::from_iter(pairs))).is_ok());
+    }
+    let mut connection = TcpStream::connect(&node.resp).unwrap();
+    connection.write_all(b"PING\r\nFLUSHDB\r\n").unwrap();
+    connection.read_exact(&mut [0; 7]).unwrap();
+    let told_at = Instant::now();
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(node.pid.unwrap() as i32, libc::SIGTERM) };
+    let is_answered = connection.read_exact(&mut [0]).is_ok();
+    assert!(is_answered || told_at.elapsed() >= Duration::from_secs(8), "it hung up");
+    eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
 }
 
 /// Each writer sets pairs of new keys, mostly in two shards, so some key is always locked.

@@ -121,6 +121,35 @@ fn a_node_that_is_told_to_stop_answers_its_slow_commands() {
     eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
 }
 
+/// Neither connection has a request under way in a shard.
+#[test]
+fn a_node_that_is_told_to_stop_answers_a_slow_reader_and_a_blocked_feed() {
+    let mut cluster = TestCluster::on("single-node");
+    let node = cluster.node(&cluster.names()[0]);
+    cluster.expect_to_end(&[&node.name]);
+    assert!(cluster.insist(&node.name, &["SET", "map", &"x".repeat(1 << 20)]).is_ok());
+    let cursor = crate::feed::text(&cluster.insist(&node.name, &["FEED", "NOW"]));
+    let pipelines = ["GET map\r\n".repeat(40), format!("FEED READ {cursor} BLOCK 0\r\n")];
+    let connections = pipelines.map(|pipeline| {
+        let mut connection = TcpStream::connect(&node.resp).unwrap();
+        connection.write_all(format!("PING\r\n{pipeline}ECHO last\r\n").as_bytes()).unwrap();
+        connection.read_exact(&mut [0; 7]).unwrap();
+        connection
+    });
+    let told_at = Instant::now();
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(node.pid.unwrap() as i32, libc::SIGTERM) };
+    // The reader is this slow.
+    std::thread::sleep(Duration::from_secs(2));
+    for (number, mut connection) in connections.into_iter().enumerate() {
+        let mut replies = Vec::new();
+        _ = connection.read_to_end(&mut replies);
+        let is_late = told_at.elapsed() >= Duration::from_secs(8);
+        assert!(replies.ends_with(b"last\r\n") || is_late, "it hung up on connection {number}");
+    }
+    eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
+}
+
 #[test]
 fn the_tool_gets_past_a_first_address_that_never_answers() {
     let cluster = TestCluster::on("single-node");
