@@ -356,6 +356,8 @@ fn a_cursor_from_beyond_the_logs_end_is_refused() {
     let now = text(&cluster.insist(node, &["FEED", "NOW"]));
     let reply = cluster.insist(node, &["FEED", "READ", &cursor, "UNTIL", &now]);
     assert!(reply.is_error("FEEDGAP"), "it has not arrived, but {reply}");
+    let reply = cluster.insist(node, &["FEED", "READ", &now, "UNTIL", &cursor]);
+    assert!(reply.is_error("FEEDGAP"), "it could never arrive there, but {reply}");
 }
 
 #[test]

@@ -129,6 +129,12 @@ async fn read(
                 "TRYAGAIN no working replica of shard {shard} can be reached"
             )));
         }
+        // The replicas may only lag. But an end that is beyond the log might never be reached.
+        if let Some(until) = options.until.filter(|_| count == 0 && !has_more && !has_arrived) {
+            let short = cursor.shards().filter(|&(shard, index)| Some(index) < until.index(shard));
+            let short = Vec::from_iter(short.map(|(shard, _)| shard));
+            now::check_is_within_log(feed, &until, &short).await?;
+        }
         let mut head = Vec::new();
         encode::array(2, &mut head);
         encode::bulk(cursor.to_string().as_bytes(), &mut head);
