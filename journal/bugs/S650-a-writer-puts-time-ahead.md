@@ -25,8 +25,21 @@ bound, and now guards against it.
 Nor can the bound be the latest date that the shard has seen, since it may have logged nothing in
 that moment, or had no leader. Its log and its clocks are then the same in both cases, so no rule of
 its own can tell them apart. Only the deciding shard knows, and leaders would have to prove their
-decisions to each other. That would change the protocol of every transaction, and was not tried.
+decisions to each other.
+
+We then tried that with the links that nodes already trust. A client's release with a time over eight
+seconds ahead was made to wait, so that the deciding leader or a lock resolver would release the key
+from the decision's record. The forged release then changed nothing, and the guard above passed. But
+a client also carries the locked keys' times *to* a decision, and can forge those just as well. The
+record then holds the forged time. Making such a decision give way too stopped both forgeries, but it
+also stopped an honest trade of 80 keys after the date was set back, since leaders do not assist with
+so many keys. It timed out, and would until the date had caught up.
+`a_trade_of_many_keys_goes_on_after_a_date_five_minutes_ahead` now guards against that.
+
+What is left is to have a lock's leader sign the time that it hands to a client, with a secret that
+all nodes share. That changes the wire, and was not tried.
 
 ## The test
 
-`a_release_cannot_put_the_time_minutes_ahead` is expected to fail.
+`a_release_cannot_put_the_time_minutes_ahead` and `a_decision_cannot_put_the_time_minutes_ahead` are
+expected to fail.

@@ -166,3 +166,21 @@ fn a_release_cannot_put_the_time_minutes_ahead() {
     let Reply::Int(told_s) = shard.eval("return tonumber(redis.call('TIME')[1])") else { panic!() };
     assert!(told_s as u64 <= shard.now_ms / 1000 + 60, "S650: TIME answered {told_s}");
 }
+
+/// Known issue S650 again. Here the deciding shard itself is deceived, and records the time.
+#[test]
+#[should_panic(expected = "S650")]
+fn a_decision_cannot_put_the_time_minutes_ahead() {
+    let (mut shard, id) = (Shard::default(), AttemptId::new(b"a", 1, 1, 1));
+    let script = "return tonumber(redis.call('TIME')[1])";
+    let requests =
+        vec![Command::parse(&["EVAL", script, "2", "k", "far"], shard.moment()).unwrap()];
+    let (far, told_ms) = (Key::user(b"far"), shard.now_ms + 300_000);
+    let told = postcard::to_stdvec(&(&far, None::<()>, 0u8, 2u8, told_ms, true)).unwrap();
+    let (carried, keys) =
+        (vec![postcard::from_bytes(&told).unwrap()], vec![Key::user(b"k"), id.key().clone()]);
+    let decide = Step::Decide { id, after: vec![], requests, carried }.on(keys, 0);
+    assert!(decide.screen().is_ok() && !shard.submit(&decide).is_error());
+    let Reply::Int(told_s) = shard.eval(script) else { panic!() };
+    assert!(told_s as u64 <= shard.now_ms / 1000 + 60, "S650: TIME answered {told_s}");
+}

@@ -126,6 +126,26 @@ fn time_does_not_go_back_in_a_shard_that_slept_through_a_date_five_minutes_ahead
     }
 }
 
+/// With so many keys the leaders do not assist, so the client itself carries the time both ways.
+#[test]
+fn a_trade_of_many_keys_goes_on_after_a_date_five_minutes_ahead() {
+    let names = Vec::from_iter((0..40).flat_map(|n| ["a", "b"].map(|tag| format!("{{{tag}}}{n}"))));
+    let keys = Vec::from_iter(names.iter().map(String::as_str));
+    for first in 0..2 {
+        in_cluster(two_shards(), |world| {
+            let leader = Host::Node(world.leader(0).unwrap().0);
+            world.set_date_error(leader, 300_000);
+            ask(world, 2, WRITES, &[keys[first]]);
+            let first_ms = told_ms(world, 2);
+            world.set_date_error(leader, 0);
+            for later in [&keys[..], &[keys[1 - first]]] {
+                ask(world, 3, WRITES, later);
+                assert!(told_ms(world, 3) >= first_ms);
+            }
+        });
+    }
+}
+
 #[test]
 fn time_does_not_go_back_after_a_read_that_ran_beneath_a_lock() {
     for key in ["{a}k", "{b}k"] {
