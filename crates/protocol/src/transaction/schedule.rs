@@ -18,6 +18,7 @@ use onetrip_commands::{Key, Placement};
 use super::attempt::Attempt;
 use super::queue::JobId;
 use super::{Context, Coordinator, Serial, stamp};
+use crate::client::{Failure, is_readers};
 use crate::ids::ShardId;
 use crate::sabotage::{Break, broken};
 
@@ -28,6 +29,8 @@ const CROWD_KEYS: usize = REQUEST_KEYS / 4;
 /// wait as long again. So a new job on such a key is left for the next tick unless it is this old,
 /// by which time whatever was pipelined with it can join the same attempt.
 const GATHER_US: u64 = 2_000;
+/// About how long [readers](Coordinator::is_reader_in_the_way) can keep a trade from its turn.
+const READERS_COMPETE_US: u64 = 3_000_000;
 
 /// An attempt as it is being put together.
 #[derive(Clone, Copy)]
@@ -84,6 +87,10 @@ impl<T> Coordinator<T> {
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);
         }
+        if self.is_reader_in_the_way(cx, id) {
+            let failure = Failure::TryAgain("too many reads that ask the time want these keys");
+            return self.finish(cx, id, Err(failure));
+        }
         if job.command.keys.iter().any(|key| self.is_taken(key, id)) {
             return;
         }
@@ -113,6 +120,18 @@ impl<T> Coordinator<T> {
         );
         self.gather(cx, batch, &mut attempt, crowd);
         self.begin(cx, batch.serial, attempt);
+    }
+
+    /// Whether it is a read-only user's read that asks the time, and has long been competing for
+    /// its keys. Locks go to the oldest, so a backlog of costly ones would outlast every trade.
+    fn is_reader_in_the_way(&self, cx: &Context<T>, id: JobId) -> bool {
+        let job = &self.queue[id];
+        let has_others = |key| self.queue.usage(key).waiting.len() > 1;
+        is_readers(job.stream)
+            && job.command.read_only
+            && job.wanted.has_times()
+            && cx.now.mono_us >= job.born.mono_us + READERS_COMPETE_US
+            && (job.given_way > 0 || job.command.keys.iter().any(has_others))
     }
 
     /// Whether the job must wait here for this client's other attempts on the key.

@@ -554,3 +554,31 @@ fn locks_do_not_grow_with_the_repeats_of_a_set_in_unions() {
     let union = Vec::from_iter(["SUNION".into()].into_iter().chain(inputs));
     assert!(growth_of_locks(vec![union; 50]) < 1.1);
 }
+
+/// It is so costly that a decision runs no other request after it.
+const COSTLY_READ: [&str; 5] =
+    ["EVAL_RO", "redis.call('TIME') for i = 1, 300000 do end return 1", "2", "a", "b"];
+
+#[test]
+fn readers_costly_scripts_that_ask_the_time_do_not_keep_a_trade_from_its_keys() {
+    let (mut world, readers) = (World::default(), crate::client::FIRST_READERS_STREAM);
+    for number in 0..100 {
+        world.send(0, readers + number, &COSTLY_READ);
+    }
+    let (reply, rounds) = world.call(&["MSET", "a", "1", "b", "1"]);
+    assert!(reply == Reply::OK && rounds < 50, "{reply:?} after {rounds}");
+    world.assert_tidy();
+}
+
+#[test]
+fn a_readers_script_that_asks_the_time_may_take_long_if_it_is_in_nobodys_way() {
+    let (mut wire, mut now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9 });
+    let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
+    let command = Command::parse(&COSTLY_READ, Default::default()).unwrap();
+    coordinator.submit(now, crate::client::FIRST_READERS_STREAM, command, 0, &mut wire);
+    let Some((_, _, super::Token::Step(decision))) = wire.sent.pop() else { panic!("no step") };
+    now.mono_us = 5_000_000;
+    let answer = Completion { reply: StepReply::Unassisted.encode(), path: Path::Ordered };
+    coordinator.handle(now, decision, Ok(answer), &mut wire);
+    assert!(wire.finished.is_empty() && Step::heading(&wire.sent.pop().unwrap().1).is_some());
+}
