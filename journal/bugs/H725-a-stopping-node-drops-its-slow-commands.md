@@ -30,3 +30,7 @@ A node with a slow command takes up to 6 s longer to stop.
 All nodes of three regions, and of five, were stopped under load and with feed followers, at once
 and 0.7 s apart, with stalled logs and without. The last had always ended within 11 s of the first
 signal, and they served again within 5 s of their start, with every acknowledged write.
+
+A second review stopped six nodes one at a time under mixed load. Each ended within 4 s, and no
+command that had waited lost its connection. It also found
+[H790](H790-a-stopping-node-drops-a-flush-and-long-replies.md).

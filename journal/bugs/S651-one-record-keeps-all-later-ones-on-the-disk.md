@@ -31,3 +31,7 @@ user can still keep writes off the fast path that way, as it could by filling th
 
 The simulator's witnesses are too small to reach the bound's floor of 1 MiB. Without that floor,
 4,500 schedules broke no promise, and ended with empty witnesses.
+
+On real nodes, 1 GB of honest writes ran through stalls of the log and crashes of one node or all.
+The last acknowledged write of each key stayed, and the witness that we watched took records again
+afterwards.

@@ -22,3 +22,8 @@ the one before.
 ## The cost
 
 During a flood, the warning about an honest dialer may be left out. The dialer is still told why.
+
+## The review
+
+We sent garbage on 1,500 connections to each of a node's three ports. The peer port logged 20 lines,
+and the others none.

@@ -34,3 +34,6 @@ waited for up to 10. The error is the one for too many long reads.
 Trades ran beside a flood of readers while each of three nodes was killed in turn, and some
 connections logged in as a reader and a writer by turns. No read was torn, and no write was cut
 short, though 14 reads were.
+
+A second review had many readers lock the same wallets, and found
+[S792](S792-readers-that-ask-the-time-starve-trades.md).

@@ -28,3 +28,10 @@ sorted set in `times.rs` has longer members now, since it must be too large to t
 
 A later try may carry a whole collection of up to about 5,000 members. If a request has two larger
 ones in different shards, each member of one that depends on the last still takes a try.
+
+## The review
+
+On three real nodes that were killed, stopped and paused, some 1,100 trades and checks ran on sets
+and boards of 1,500 members in several shards, beside 450 unions and the like with repeated inputs
+(S682). No member was lost or seen twice. Some 2,200 scripts that follow chains through large keys
+(W665) had the same results as in Redis, and none was refused as too large.

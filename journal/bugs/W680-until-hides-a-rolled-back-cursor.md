@@ -31,3 +31,6 @@ A read whose cursor is past its `UNTIL` now needs a replica of each such shard.
 
 Some 7,000 reads between good cursors, in either order, got no `FEEDGAP` while nodes were killed or
 paused, or had a disk that hung.
+
+A second review read between cursors from before, within and after a history that was rolled back,
+on one node and on three. It found [W791](W791-an-until-beyond-the-log-is-never-reached.md).
