@@ -93,6 +93,7 @@ repository.
 - [model-check](model-check.md): checking the rules exhaustively.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
 - [promises-list](promises-list.md): all that was promised at b542b10, as a frozen list.
+- [reproducers](reproducers.md): the cases that first showed those bugs, all run again.
 - [promise-checks](promise-checks.md): every run of an outside checker against that list.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.

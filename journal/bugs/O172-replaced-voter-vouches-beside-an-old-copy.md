@@ -24,7 +24,8 @@ another disk, since the true voter may have been on that.
 
 ## The test
 
-`a_voter_that_was_replaced_does_not_vouch_beside_a_successor_that_has_lost_its_data`.
+The scenarios `replaced_voter_beside_an_old_successor_is_harmless` and
+`replaced_voter_beside_an_emptied_successor_is_harmless` have replaced the unit test.
 
 ## The cost
 

@@ -29,7 +29,7 @@ but the election waits for the true voter (scenario `shard_given_back_to_a_repla
 
 ## The test
 
-`a_voter_that_was_replaced_does_not_vouch_beside_an_owner_that_has_yet_to_join`.
+The scenario `old_copy_that_a_replaced_voter_vouches_for_is_harmless` has replaced the unit test.
 
 The simulator's operator also took a replaced voter for a true one, and so did not end a wait for a
 dead voter. Seed 396 had settled only because the replaced one vouched. `waits_for_the_dead` now

@@ -1,0 +1,50 @@
+# The reproducers, run again
+
+The review of b542b10 left 78 programs in Python and ten in Rust, each of which showed a bug.
+Somebody who wrote none of the fixes ran them all, with their variants, on b551501 and again on
+ac465e2. The machine was crowded. Both runs gave the same verdicts, and neither was repeated.
+
+| Bugs | Verdict |
+|---|---|
+| D1 to D6, D8 to D23 | Gone. Those of D18 and D19 do not try what the README lists as open. |
+| O1 to O4 | Gone |
+| O5 | **Still there,** as the README says |
+| S1 to S17 | Gone |
+| W1 to W11 | Gone |
+| W12 | **Five of its sixteen differences remain.** They are now [listed](../docs/redis-differences.md). |
+| H1 to H20 | Gone |
+| D7, D24, O6, H21 to H26, T1 to T6 | These had no program. H21 and a part of H26 were tried as below. |
+
+## Those that had to be ported
+
+- **The twelve that speak to the peer port** now speak wire version 13, and print why a node hung
+  up. For ten, the door named what was wrong with the command, so it had decoded it. Those of S13
+  and S15 were at first refused for their keys, which proves little. They now send what the door
+  lets in, and the node took 129 MB of its 512 and grew by 8 MB.
+- **D4's** waited for two copies that share a sync, which no longer happens. It now cuts the power
+  at any sync of a copy of a copy. That condemns the disk at b542b10, and now did no harm in 11 cuts.
+- **D6's** on real processes now tries until it has met its moment three times. The damage was
+  noticed each time.
+- **D12's** restarts four regions of five, and so waits for ever ([O5](bugs/O5-four-regions-wait-for-the-fifth.md)).
+  It now trusts their disks.
+
+## Other cases, on b551501
+
+- A first send that was held beyond the default life of a token, for 698 s, did not run (D8).
+- Three thousand connections that sent `COMMAND`, as strangers and as a read-only user, caused no
+  election and failed no other client's write (S5). Nor did 20 s of the messages of S13 or of S15,
+  under which no node took more than 107 MB of its 512.
+- `status`, `backup` and `feed` got past a paused first address in 9 s, with and without a password
+  (H21).
+- A `preload` finished on disks that took 100 ms for each fsync, though the leader was killed and
+  then all five nodes twice. The slowest answer to another client took 11.4 s. So the one that
+  [gave up](fault-check.md) is still not explained (H26).
+- The storage's fault test passed 12,930 cases, with `FAULT_SEEDS=77500..77700` (T5).
+- With the disks of a majority set aside, in three regions and in five, the lost shards gave no
+  answer but `TRYAGAIN`, also after `trust-disks` and `node replace`. That command failed, as did
+  `backup` and the removal of a node. With two nodes in each region, the other shards answered rightly.
+- A backup of b542b10 with 192 keys and over a hundred tokens was restored, backed up and restored
+  again. Only the three kinds of token that the changelog names were then called different.
+
+We also checked the files in [bugs/](bugs) by script. Each id of that review has one, and each test
+that they name is run by `./test`, unless the file says that it was replaced.
