@@ -93,3 +93,22 @@ the change 27 times its size is read. Three regions with 32 shards were killed 1
 
 Processor time is what the machines of two cores lacked, but their trial has not been repeated
 since.
+
+## A review on real processes
+
+Somebody who wrote none of the fixes ran these against b551501, and against the fixes of the two bugs
+that came of it, [H820](bugs/H820-a-node-that-set-its-data-aside-forgot-its-signal.md) and
+[H821](bugs/H821-a-note-confirmed-late-was-of-no-use.md). No acknowledged write was lost or doubled.
+
+| What was done | What came of it |
+|---|---|
+| 21 runs of two to five minutes under load, in three and five regions. Nodes got SIGKILL and SIGTERM in any order, disks filled up, and nodes were added, removed and replaced. A minority's files were cut, flipped or deleted, and its folders put back. | The cluster became whole after every round, and `verify` passed. No untouched node set its data aside. Each backup that succeeded restored with all that it had to hold. |
+| 111 clean restarts beside a lost minority, about half of them with a paused peer. | Every shard served again without the operator. |
+| 275 stops and kills of a single node, under purges and during its starts. | It never called its disk damaged. |
+| The streams between nodes, through proxies that reset, flip, repeat, delay and misroute, with 21 wipes. A replacement under faults. | No wrong read, and `verify` passed. |
+| A restore, with all nodes killed at its beginning, middle and end, and with one emptied. | It finished, or did so when it was repeated. |
+| `node replace` and `trust-disks` after a majority of disks was set aside, in three and five regions. | No read was answered, and no backup was made. |
+| 31 folders, made by hand as a power cut could leave them if it reordered the renames of the node file or of setting data aside. | Each mended itself. |
+
+No real power was cut. The reordering of names within `log` and `store` is the work of
+[the fault test](bugs/T5-no-test-cut-the-power.md).

@@ -36,3 +36,7 @@ That answer waits for the first two saves. So no scenario reaches the rule, whic
 leader that guesses where to begin. Nor could a break of it give a wrong answer, since D453's check
 would set the disk aside. The rule holds nothing up for good, because the save that it waits for is
 always synced and reported.
+
+A later review switched the rule off, and counted in over 6,000 schedules of four kinds. A save ended
+before a replacing one 4,736 times, and raft-rs never counted a replaced entry as saved. So a break
+would never be caught, and the unit test stays the only one.
