@@ -354,3 +354,64 @@ It can still fail falsely, but only where the old test would have failed too:
 
 Threads that start during the test are not watched. Its workload should start no shard thread, since
 that takes two busy workers.
+
+## Five regions of three nodes, on b551501
+
+A seventh outsider made these runs on the same day, at load averages of up to 330. **None lost a
+write or gave a wrong answer, and none failed, but the checker excused nine waits.** `stop-in-turn`
+was not run. The kernel gave one share of the cores to each cluster, or where the table says so, to
+each node.
+
+| Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|
+| 88602 | 5 x 3, leaders apart but in the separate clusters | All 35 but `stop-in-turn` | 110 | 745,659 | 57,213 | Passed, but four waits were excused |
+| 88656 | The same, with a share for each node | The same | 114 | 872,471 | 27,639 | Passed, and nothing was excused |
+| 88607 | 7 x 1 | The same | 113 | 656,843 | 45,005 | Passed, but **it excused two breaches of P14**, and two more waits |
+| 88622 | 3 x 3, and 5 x 1 for the separate clusters | The same | 118 | 708,386 | 33,132 | Passed, but one wait was excused |
+| 88611 | 5 x 1 | The three with old disks | 35 | 114,278 | 6,597 | Passed |
+| 88612 | 5 x 1 | The same | 35 | 116,977 | 6,705 | Passed |
+| 88613 | 5 x 1 | The same | 35 | 109,811 | 8,421 | Passed |
+| 88614 | 5 x 1 | The same | 35 | 113,007 | 8,248 | Passed |
+| 88615 | 5 x 1 | The same | 35 | 113,329 | 6,715 | Passed |
+| 88616 | 5 x 1 | `outlast-tokens` | 3 | 89,048 | 1,982 | Passed |
+
+With seed 88602 the nodes and the checker got 2.6 cores on average, while 42 of their threads waited
+for one. Seed 88656 was added to judge the time limits without that. Its nodes mostly got 4 to 6
+cores, at load averages of 40 to 110. **So five regions of three nodes kept the checker's time limits
+under the full load,** which points to starvation as the cause of the failure with seed 55302. That
+run kept a region down for only 4 s and 9 s after the others' restart, too short to judge O5.
+
+### What the waits were
+
+- **[O5](bugs/O5-four-regions-wait-for-the-fifth.md), twice, with seed 88607.** Six regions took no
+  write for all the 11.6 s and 11.3 s that the seventh was down. The checker put that down to load,
+  but it is the known pattern.
+- **Seed 88602, P14:** shard 2 took no write through one node for 15.5 s. It had three elections,
+  since two new leaders stalled and stepped down. The cluster had 1.3 cores just then.
+- **Seed 88602, P17, three times:** a region's nodes took 10.2 s to end. They logged their stop after
+  8.2 to 9.1 s.
+- **Two waits of P14 with seed 88607, and one with 88622,** of 6 to 11 s, were not traced, since the
+  logs were not kept. Each cluster had about one core just then.
+
+### What the checker does not judge
+
+- **A node that stops still drops its slowest commands**
+  ([H725](bugs/H725-a-stopping-node-drops-its-slow-commands.md)). With seed 88602, six reads across
+  shards that were sent before a SIGTERM lost their connections when its 8 s ran out. P17 says that
+  they finish. With seed 88656 a node that was stopped during a stall of the log dropped commands
+  that it had taken after the signal.
+- **A stop under load often takes the whole 8 s.** All 12 did with seed 88602, and 4 of 12 with seed
+  88656. Some nodes owed no reply for the last 5 s. We infer that they waited for contended trades
+  whose clients had hung up.
+- **Reads across shards time out on keys that are never traded**
+  ([H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md)), if nodes are starved or fail.
+  With seed 88602, 5,650 of 15,687 such reads took over 9 s, and with seed 88656, 1,071 of 13,243.
+
+Four short runs with few workloads were made to study these, and all passed.
+
+| Seed | What ran | What it saw |
+|---|---|---|
+| 88632 | 5 x 1, `rolling-restart`, with `player`, `fast` and `hot` | Stops took 1.0 to 2.4 s. |
+| 88638 | The same, with `wallets` and `strings` | Stops took 3.0 to 3.4 s. |
+| 88644 | 5 x 3, 40 s with no episode, with `player`, on about two cores | 199 of 1,280 reads across shards took over 9 s. |
+| 88650 | The same, with a share for each node | None of 1,422 did, and the median was 0.6 s. |

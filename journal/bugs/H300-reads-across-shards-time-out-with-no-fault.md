@@ -110,6 +110,10 @@ second. `reads_keep_up_beside_steady_trades` is expected to fail.
 Never locking is better at up to 4 trades a second, but starves four reads in five at 11. More
 rounds before the locks helped at the first rate and hurt at the second.
 
+Keys that are never traded are not safe from it while nodes fail or starve. With 15 gateways under
+faults, [1,071 of 13,243 reads took over 9 s](../promise-checks.md#five-regions-of-three-nodes-on-b551501).
+With no fault and enough cores, none of 1,422 did.
+
 ## The review
 
 The changed scenario catches the same four breaks as before: `StagedIsCommitted`,
