@@ -328,7 +328,15 @@ struct Events(Weak<Shards>);
 impl LinkEvents for Events {
     fn connected(&self, node: NodeId) {
         if let Some(shards) = self.0.upgrade() {
-            shards.step_all(|machine, now, out| machine.handle_reconnect(now, node, out));
+            let is_native = shards.links.network.host().is_none();
+            shards.step_all(|machine, now, out| {
+                // It may have outlived all the nodes. If their disks have gone back to earlier
+                // copies, the term that it knows can come again with a shorter log.
+                if is_native {
+                    machine.forget_progress();
+                }
+                machine.handle_reconnect(now, node, out)
+            });
             shards.choose_owners(None);
         }
     }

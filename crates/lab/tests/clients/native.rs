@@ -1,8 +1,10 @@
 //! The Rust client. The tests of `cluster/hostile` have programs that abuse its protocol.
 
+use std::fs;
+
 use onetrip_client::{Client, Error, Options, Reply, moment};
 use onetrip_commands::{Command, Key, Moment};
-use onetrip_lab::{Fault, UpOptions};
+use onetrip_lab::{Fault, Node, UpOptions};
 
 use crate::Cluster;
 use crate::wire::Wire;
@@ -60,4 +62,48 @@ async fn a_new_client_learns_the_date_although_some_shards_are_down() {
         let client = connect().await.unwrap();
         assert_eq!(client.pipeline().call(&["GET", &key]).await, Ok(Reply::bulk("1")));
     }
+}
+
+/// The restart from the copies usually has the same term as the one before it, with a shorter log.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_outlives_a_rollback_takes_no_new_entry_for_committed() {
+    const LONG_WRITE: [&str; 4] =
+        ["EVAL", "for _ = 1, 100000 do end return redis.call('INCR', KEYS[1])", "1", "n"];
+    let cluster = Cluster::start("three-regions", |options| options.set("shards", 1));
+    let nodes = [0, 1, 2].map(|position| cluster.node(position));
+    let names = || nodes.iter().map(|node| &node.name);
+    let start = || {
+        cluster.fault(Fault::start(names())).unwrap();
+        let is_whole = || cluster.onetrip(&nodes[0].name, &["status", "--wait", "60"]).unwrap();
+        assert!((0..5).any(|_| is_whole().status.success()));
+    };
+    cluster.fault(Fault::kill(names())).unwrap();
+    for Node { data, .. } in &nodes {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-a").arg(data).arg(data.with_extension("old")).status().unwrap().success()
+        );
+    }
+    start();
+    let mut options = Options::new([&nodes[0].peer]);
+    options.settings.give_up_after_us = 3_000_000;
+    let store = Client::connect(options).await.unwrap().pipeline();
+    for write in Vec::from_iter((0..200).map(|_| store.call(&["INCR", "n"]))) {
+        _ = write.await;
+    }
+    for _ in 0..20 {
+        _ = store.call(&LONG_WRITE).await;
+    }
+
+    cluster.fault(Fault::kill(names())).unwrap();
+    for Node { data, .. } in &nodes {
+        fs::remove_dir_all(data)
+            .and_then(|()| fs::rename(data.with_extension("old"), data))
+            .unwrap();
+    }
+    start();
+    let read = store.call(&["GET", "n"]).await;
+    cluster.fault(Fault::StallLog).unwrap();
+    let answer = store.call(&LONG_WRITE).await;
+    assert!(answer.is_err(), "a write that only its leader has got {answer:?}, after {read:?}");
 }

@@ -99,6 +99,11 @@ impl<T> ShardClient<T> {
         }
     }
 
+    /// Forgets how far the log has got. That can only delay requests, until it is heard again.
+    pub fn forget_progress(&mut self) {
+        self.progress = Progress::default();
+    }
+
     fn term(&self) -> Term {
         self.view.as_ref().map_or(0, |view| view.version.term)
     }
