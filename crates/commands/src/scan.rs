@@ -49,6 +49,11 @@ impl Scan {
         Command { keys: Vec::new(), read_only: true, program: program.into() }
     }
 
+    /// About the most that its page can hold.
+    pub fn page_bytes(&self) -> usize {
+        (self.limit as usize).saturating_mul(limits::KEY_BYTES).min(MAX_STEP_BYTES)
+    }
+
     /// The error is the reply to send.
     pub fn check_pattern(&self) -> Result<(), Reply> {
         let bytes = self.pattern.as_ref().map_or(0, Bytes::len);

@@ -20,9 +20,12 @@ use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::limiters::Limiters;
+use crate::room::Room;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 
+/// How many `ONETRIP STATUS` commands of read-only users are under way at most.
+const READERS_POLLS: usize = 16;
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a stranger can make TLS hold: 64 KiB of an unfinished message, as much of unread replies,
 /// and a record.
@@ -46,6 +49,7 @@ impl Gateway {
         admin: Arc<dyn Admin>,
         directory: Arc<Directory>,
     ) -> Gateway {
+        let longest_wait = Duration::from_micros(client.settings().give_up_after_us);
         Gateway(Arc::new(Shared {
             client,
             buffers: BufferBudgets::new(
@@ -57,6 +61,8 @@ impl Gateway {
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
                 limits.places(),
             ))),
+            room_for_pages: Room::new(limits.readers_buffer_bytes, longest_wait),
+            room_for_polls: Room::new(READERS_POLLS, longest_wait),
             limits,
             security,
             admin,

@@ -12,6 +12,7 @@
 //! - `limiters` and `shedding`: how connections share a busy thread, and when input is refused.
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
+//! - `room`: bounds what read-only users' scans and polls gather.
 //! - `flush`: FLUSHDB.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
@@ -30,6 +31,7 @@ mod key_count;
 mod limiters;
 mod replies;
 mod resp;
+mod room;
 mod scan;
 mod scripts;
 mod session;

@@ -37,6 +37,8 @@ pub async fn scan(
         ));
     };
     let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
+    let pages = at_once.min(shards.saturating_sub(first).into());
+    let _room = shared.room_for_pages.take(may_write, pages * step.page_bytes()).await?;
     step.from = from;
     let ask = |shard| (shard, client.submit_to_shard(shard, step.command()));
     let (mut keys, mut cursor) = (Vec::new(), 0);
@@ -104,9 +106,14 @@ pub async fn keys(client: Client, pattern: Bytes) -> Result<Reply, Reply> {
 }
 
 /// One of the first keys of a random shard, or of the next one that has any.
-pub async fn random_key(client: Client) -> Result<Reply, Reply> {
-    let (began, shards) = (Instant::now(), client.map().shards());
+pub async fn random_key(
+    shared: Arc<Shared>,
+    client: Client,
+    may_write: bool,
+) -> Result<Reply, Reply> {
     let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
+    let _room = shared.room_for_pages.take(may_write, step.page_bytes()).await?;
+    let (began, shards) = (Instant::now(), client.map().shards());
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };

@@ -14,6 +14,7 @@ use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
+use crate::room::Room;
 use crate::scripts::Scripts;
 
 /// The gateway's settings.
@@ -98,6 +99,10 @@ pub(crate) struct Shared {
     pub connections: AtomicUsize,
     /// A connection takes one of these when a user who may not write logs in.
     pub readers_places: Arc<Semaphore>,
+    /// In bytes, for the pages of keys that read-only users have asked the shards for.
+    pub room_for_pages: Room,
+    /// For their `ONETRIP STATUS` commands, each of which holds a report from every node.
+    pub room_for_polls: Room,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,
 }

@@ -155,7 +155,10 @@ impl Session {
                 return self.answer_in_turn(scan::scan(shared, client, self.may_write(), args));
             }
             Verb::DbSize => return self.answer_in_turn(scan::dbsize(self.client_of_user())),
-            Verb::RandomKey => return self.answer_in_turn(scan::random_key(self.client_of_user())),
+            Verb::RandomKey => {
+                let (shared, client) = (self.shared.clone(), self.client_of_user());
+                return self.answer_in_turn(scan::random_key(shared, client, self.may_write()));
+            }
             Verb::Keys => {
                 return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
             }
@@ -210,8 +213,11 @@ impl Session {
         if !args[0].eq_ignore_ascii_case(b"status") {
             self.require(Access::Admin, "onetrip")?;
         }
-        let admin = self.shared.admin.clone();
-        self.answer_in_turn(async move { Ok(admin.call(args).await) })
+        let (shared, may_write) = (self.shared.clone(), self.may_write());
+        self.answer_in_turn(async move {
+            let _room = shared.room_for_polls.take(may_write, 1).await?;
+            Ok(shared.admin.call(args).await)
+        })
     }
 
     fn feed(&mut self, args: Vec<Bytes>) -> Handled {

@@ -386,3 +386,69 @@ fn readers_who_fill_their_buffers_have_no_other_user_disconnected() {
     other.call(&["ECHO", &value]);
     assert!(is_open(&mut other), "another reader was disconnected");
 }
+
+/// Has each of `count` read-only connections send the command at once, and counts the refusals.
+fn ask_in_a_crowd(cluster: &Cluster, count: usize, words: &[&str]) -> usize {
+    let log_in = |_| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        wire.expect(&[("AUTH reader reads", "+OK")]);
+        wire
+    };
+    let (readers, mut request) = (Vec::from_iter((0..count).map(log_in)), Vec::new());
+    encode(&mut request, words);
+    std::thread::scope(|scope| {
+        let ask = |mut reader: Wire| {
+            reader.write(&request).unwrap();
+            scope.spawn(move || reader.read().is_some_and(|it| it.text.starts_with("-TRYAGAIN")))
+        };
+        let asked = Vec::from_iter(readers.into_iter().map(ask));
+        asked.into_iter().map(|it| usize::from(it.join().unwrap())).sum()
+    })
+}
+
+#[test]
+fn a_crowd_of_readers_who_scan_stays_within_the_memory() {
+    let cluster = Cluster::start("single-node", |options| {
+        let options = options.set("memory_mb", 256).set("shards", 32).set("workers", 2);
+        with_readers(options.set("io_threads", 2).set("request_timeout_ms", 50_000))
+    });
+    let mut writer = Wire::open(&cluster.node(0).resp);
+    writer.expect(&[("AUTH secret", "+OK")]);
+    for batch in 0..40 {
+        let set = |key| format!("SET {batch}:{key:04000} x");
+        let sets = Vec::from_iter((0..100).map(set));
+        writer.expect(&Vec::from_iter(sets.iter().map(|set| (&set[..], "+OK"))));
+    }
+    ask_in_a_crowd(&cluster, 200, &["SCAN", "0", "COUNT", "1000"]);
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+/// The cursor is beyond the log of one shard, and the stall keeps that from being found out.
+#[test]
+fn a_crowd_of_feed_readers_holds_no_pages_while_its_cursors_are_checked() {
+    let cluster = Cluster::start("three-regions", |options| {
+        let options = options.set("memory_mb", 256).set("shards", 8).set("workers", 2);
+        with_readers(options.set("io_threads", 2).set("request_timeout_ms", 50_000))
+    });
+    let (mut writer, value) = (Wire::open(&cluster.node(0).resp), "x".repeat(100_000));
+    writer.expect(&[("AUTH secret", "+OK")]);
+    let now = || Ok(writer.call(&["FEED", "NOW"]).text.strip_prefix('$').map(String::from));
+    let now = wait_for(Duration::from_secs(120), now).unwrap().unwrap();
+    let ahead = now[..now.len() - 8].replacen("-0-", "-0-99999", 1);
+    let cursor = format!("{ahead}{:08x}", crc32fast::hash(ahead.as_bytes()));
+    (0..80).for_each(|key| assert_eq!(writer.call(&["SET", &key.to_string(), &value]).text, "+OK"));
+    cluster.fault(Fault::StallLog).unwrap();
+    ask_in_a_crowd(&cluster, 200, &["FEED", "READ", &cursor]);
+    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+/// Each takes a round trip between regions, so the last cannot have its turn within the timeout.
+#[test]
+fn a_crowd_of_readers_who_ask_for_the_status_takes_turns() {
+    let cluster = Cluster::start("three-regions", |options| {
+        with_readers(options.set("shards", 1).set("request_timeout_ms", 1000))
+    });
+    let has_refused =
+        || Ok((ask_in_a_crowd(&cluster, 400, &["ONETRIP", "STATUS"]) > 0).then_some(()));
+    assert!(wait_for(Duration::from_secs(120), has_refused).unwrap().is_some());
+}

@@ -105,15 +105,23 @@ async fn read(
 ) -> Result<Vec<Bytes>, Reply> {
     // What this region has committed can be read without a majority, so a failure is no obstacle.
     feed.retention.note_use(&feed.server).await;
-    let (began, mut wait) = (Instant::now(), LEAST_WAIT);
+    let (began, mut wait, mut has_checked) = (Instant::now(), LEAST_WAIT, false);
     loop {
-        let asked = Instant::now();
-        let Gathered { changes, count, has_more, unreachable, ahead_in } = {
+        let (asked, start) = (Instant::now(), cursor.clone());
+        let Gathered { mut changes, count, has_more, unreachable, ahead_in } = {
             let _permit = feed.readers.acquire().await.expect("it is never closed");
             gather::gather(feed, &mut cursor, options.until.as_ref(), options.count).await?
         };
-        if !ahead_in.is_empty() {
+        if !ahead_in.is_empty() && (count == 0 || !has_checked) {
+            // The check can take seconds, and any number of readers may be waiting for one. So they
+            // hold no page meanwhile, and read it again.
+            changes.clear();
             now::check_is_within_log(feed, &cursor, &ahead_in).await?;
+            has_checked = true;
+            if count > 0 {
+                cursor = start;
+                continue;
+            }
         }
         if !has_more {
             sleep_until(asked + if count > 0 { LEAST_WAIT } else { wait }).await;
