@@ -2,9 +2,14 @@
 //!
 //! A request always carries its script's source, so EVALSHA is turned into EVAL here.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use bytes::Bytes;
+use onetrip_client::{Client, Outcome, Recipient, StreamId};
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_transport::Access;
+use tokio::sync::mpsc;
 
 use super::state::{Handled, Session};
 use super::verbs::unknown_subcommand;
@@ -25,18 +30,9 @@ impl Session {
                 Ok(())
             }
             (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
-                let client = self.client_of_user();
-                let fetches: Vec<Command> =
-                    shas.iter().map(|sha| Command::fetch_script(sha)).collect();
-                self.answer_in_turn(async move {
-                    let mut found = Vec::new();
-                    for fetch in
-                        fetches.into_iter().map(|fetch| client.submit(fetch)).collect::<Vec<_>>()
-                    {
-                        found.push(Reply::Int(source_of(reply_of(fetch.await))?.is_some().into()));
-                    }
-                    Ok(Reply::Array(found))
-                })
+                let fetches = shas.iter().map(|sha| Command::fetch_script(sha)).collect();
+                let client = self.shared.client.clone();
+                self.answer_in_turn(exist(client, self.fresh_stream(), fetches))
             }
             _ => Err(unknown_subcommand("SCRIPT", &args[0], "LOAD and EXISTS")),
         }
@@ -91,6 +87,32 @@ impl Session {
             None => {}
         }
         self.run(op, once)
+    }
+}
+
+async fn exist(
+    client: Client,
+    fresh_stream: fn() -> StreamId,
+    fetches: Vec<Command>,
+) -> Result<Reply, Reply> {
+    let (sender, mut findings) = mpsc::unbounded_channel();
+    let (finder, mut found) = (Arc::new(Finder(sender)), vec![Reply::Nil; fetches.len()]);
+    for (position, fetch) in (0..).zip(fetches) {
+        client.submit_to(fresh_stream(), fetch, Instant::now(), finder.clone(), position);
+    }
+    for _ in 0..found.len() {
+        let (position, exists) = findings.recv().await.expect("the finder is still here");
+        found[position] = Reply::Int(exists?.into());
+    }
+    Ok(Reply::Array(found))
+}
+
+/// Drops each source as it comes. Nobody would be charged for those that waited for a slower shard.
+struct Finder(mpsc::UnboundedSender<(usize, Result<bool, Reply>)>);
+
+impl Recipient for Finder {
+    fn complete(&self, position: u64, outcome: Outcome) {
+        _ = self.0.send((position as usize, source_of(reply_of(outcome)).map(|it| it.is_some())));
     }
 }
 

@@ -166,13 +166,17 @@ impl Session {
             return recipient.complete(ticket, Err(onetrip_client::Error::TryAgain(late::REFUSAL)));
         }
         let sent = self.arrived_after.unwrap_or_else(Instant::now);
-        let fresh = if self.may_write() { StreamId::fresh } else { StreamId::fresh_for_reader };
+        let fresh = self.fresh_stream();
         let stream = *self.stream.get_or_insert_with(fresh);
         self.shared.client.submit_to(stream, command, sent, recipient, ticket);
     }
 
     pub(super) fn may_write(&self) -> bool {
         self.access >= Some(Access::ReadWrite)
+    }
+
+    pub(super) fn fresh_stream(&self) -> fn() -> StreamId {
+        if self.may_write() { StreamId::fresh } else { StreamId::fresh_for_reader }
     }
 
     /// For commands that are sent outside the connection's stream.

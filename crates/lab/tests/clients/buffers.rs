@@ -452,3 +452,19 @@ fn a_crowd_of_readers_who_ask_for_the_status_takes_turns() {
         || Ok((ask_in_a_crowd(&cluster, 400, &["ONETRIP", "STATUS"]) > 0).then_some(()));
     assert!(wait_for(Duration::from_secs(120), has_refused).unwrap().is_some());
 }
+
+#[test]
+fn a_crowd_of_readers_who_ask_for_long_scripts_holds_none_of_them() {
+    let cluster = Cluster::start("single-node", |options| {
+        let options = options.set("memory_mb", 320).set("shards", 32).set("workers", 2);
+        with_readers(options.set("io_threads", 2).set("request_timeout_ms", 50_000))
+    });
+    let (mut writer, padding) = (Wire::open(&cluster.node(0).resp), "x".repeat(250_000));
+    writer.expect(&[("AUTH secret", "+OK")]);
+    let load = |number| writer.call(&["SCRIPT", "LOAD", &format!("return {number} --{padding}")]);
+    let loaded = Vec::from_iter((0..32).map(load));
+    let shas = loaded.iter().map(|reply| reply.text.strip_prefix('$').unwrap());
+    let words = Vec::from_iter(["SCRIPT", "EXISTS"].into_iter().chain(shas.cycle().take(128)));
+    ask_in_a_crowd(&cluster, 60, &words);
+    assert!(peak_mb(&cluster) < 320, "the node took {} MB", peak_mb(&cluster));
+}

@@ -16,6 +16,8 @@ use super::warm::WarmJob;
 
 /// A batch this large is sent at once, and not reused.
 const FULL_BATCH_BYTES: usize = 128 << 10;
+/// A client's answers wait for the end of the round only up to this.
+const MOST_ANSWER_BYTES: usize = 1 << 20;
 const KEPT_BATCHES: usize = 128;
 
 pub struct Outgoing {
@@ -57,11 +59,25 @@ impl Outgoing {
     }
 
     pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
-        self.to_clients.of(client).push_for(Addressee::Client, shard, message);
+        let batch = self.to_clients.of(client);
+        batch.push_for(Addressee::Client, shard, message);
+        // Each of the worker's shards may make megabytes of long replies in one round.
+        if batch.as_bytes().len() >= MOST_ANSWER_BYTES {
+            let batch = mem::take(batch);
+            self.send_announcements();
+            self.endpoint.send_to_client(client, &batch);
+        }
     }
 
     pub fn announce(&mut self, shard: ShardId, message: &ToClient) {
         self.to_all_clients.push_for(Addressee::Client, shard, message);
+    }
+
+    /// Views go before the answers that name them.
+    fn send_announcements(&mut self) {
+        if !self.to_all_clients.is_empty() {
+            self.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
+        }
     }
 
     pub fn save(&mut self, save: ShardSave, synced: SyncedSave) {
@@ -83,10 +99,7 @@ impl Outgoing {
 
     /// Messages go first, since saving may have to wait for a slow disk.
     pub fn dispatch(&mut self, host: &Arc<Host>, worker: usize) {
-        // Views before the answers that name them.
-        if !self.to_all_clients.is_empty() {
-            self.endpoint.broadcast(&mem::take(&mut self.to_all_clients));
-        }
+        self.send_announcements();
         self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
