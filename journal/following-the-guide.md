@@ -75,9 +75,9 @@ with its log stalled, Prometheus gave both quantiles and `OnetripLogLagging` fir
 ## After the fixes
 
 Somebody who had written none of the fixes since b542b10 followed the documents again at b551501.
-This time all nodes were plain processes on one machine, so **the steps with `sudo` and the unit were
-not run.** The cluster had three regions, TLS and no delays. From the move on, one client counted under
-`ONCE`, and none of its 5,396 writes was lost or doubled.
+This time all nodes were plain processes on one machine, so **the steps with `sudo` and the unit
+were not run.** The cluster had three regions, TLS and no delays. From the move on, one client
+counted under `ONCE`, and none of its 5,396 writes was lost or doubled.
 
 | Step | Outcome |
 |---|---|
@@ -92,9 +92,14 @@ not run.** The cluster had three regions, TLS and no delays. From the move on, o
 
 On a clean clone, `./run` built in five minutes on 32 shared cores, and its purchases took 1 to 4 ms
 more than the floor. Against it, the README's and the feed's examples gave what they say, and so did
-those in Python, Go, JavaScript, Java and Rust. The size limits that we tried were as listed, but three
-small ones were missing from the list. Twenty of the lab's experiments ran at 1,000 writes a second,
-with every answer right. The machine was too crowded for their times to mean anything.
+those in Python, Go, JavaScript, Java and Rust. The size limits that we tried were as listed, but
+three small ones were missing from the list. Twenty of the lab's experiments ran at 1,000 writes a
+second, with every answer right. The machine was too crowded for their times to mean anything.
+
+At 4c08433 we repeated `./run` in that clone, the README's examples, and all of the table but the
+move from Redis, with the same outcomes. On both commits we also restored a backup of b542b10 with
+some 190 keys and 112 tokens into 3 shards, and a backup of that into 64. Every key was the same. So
+was every repeat's reply, but for the three kinds of block that the changelog names.
 
 `onetrip status --wait` can succeed while its text still says that a node's replicas have restarted.
 The verdict comes from the replicas themselves, and that line from the node's last look at them.
