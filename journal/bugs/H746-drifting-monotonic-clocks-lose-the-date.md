@@ -32,6 +32,7 @@ run at the right speed.
 
 **A fresh sweep.** Of 37,500 `--forgetful` schedules from seed 26000000, and 12,500 harsh and restless
 ones from 26200000, one failed. Seed 26202478 fails `Progress` at b551501 too, and gives no wrong
-answer. Dates play no part in it. Its leader's log holds only 1,500 bytes, so the farthest of eight
-gateways that write at once finds it full in each try. That client sends again after 700 ms and gives
-up after 800 ms, which is before the answer can come.
+answer. Dates play no part in it. It is [T751](T751-the-judges-probes-overload-a-tiny-log.md).
+
+**The review** read the rule against clocks that creep or are wrong in turn, and against suspensions
+that are short or are slewed away, and found nothing.
