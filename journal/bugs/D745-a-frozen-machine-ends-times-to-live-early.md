@@ -47,4 +47,17 @@ without the fix. They give the leader such commands, and do not freeze a node.
 ## The cost
 
 A write that gives a time to live does one more comparison. If it is over 2 s old, it takes the
-ordered path. No message or stored form changes.
+ordered path, and so waits during a stall of the log. So does every such write while the date is over
+2 s behind that of the shard's last expiry, as after the majority's clocks were set back. No message
+or stored form changes.
+
+## The review
+
+The fix gave wrong deadlines to some scripts across shards, which is
+[W750](W750-old-scripts-across-shards-mix-two-times.md).
+
+One remedy for the replay was built. The leader logged its date every second, so that a successor
+saw that the write was too old to have completed, and dropped it. That passed the first of the two
+expected failures. But no shard was idle any more, and ten scenarios went otherwise. In one the
+cluster did not settle. Nor would it help if the log had stalled since before the freeze. It was taken
+out again.

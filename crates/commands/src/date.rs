@@ -73,6 +73,12 @@ impl<'a> Date<'a> {
         if is_old { self.go_by() - MAX_BEHIND_MS } else { sent_ms }
     }
 
+    /// A time that can stand for `sent_ms` in several tries, and from which spans count as it is.
+    pub fn steady_start_ms(&self, sent_ms: u64) -> u64 {
+        let start_ms = self.start_of_span_ms(sent_ms);
+        if start_ms > sent_ms { start_ms.next_multiple_of(MAX_BEHIND_MS) } else { sent_ms }
+    }
+
     /// Notes that the outcome has gone by the date.
     pub fn go_by(&self) -> u64 {
         self.has_mattered.set(true);

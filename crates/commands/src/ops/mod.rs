@@ -84,6 +84,11 @@ impl<'s, 'a> Scope<'s, 'a> {
         }
     }
 
+    /// Whether the request was too old for a span that it gave to count from its own time.
+    pub fn has_put_off_a_span(&self) -> bool {
+        self.spans.values().any(|&start_ms| start_ms > self.moment.now_ms)
+    }
+
     /// Keys expire by the date, so the time that one has left counts from that too, unless the
     /// request has given it that time itself. So do later spans, which may be made of the answer.
     fn catch_up_for_ttl(&mut self, index: usize, clock: Clock) {

@@ -40,7 +40,7 @@ pub struct Trial<'t, 'a, 'p> {
     fixed_time_ms: Option<u64>,
     /// What TIME answered in the last run.
     told_ms: Option<u64>,
-    /// Whether TTL or PTTL went by the date in it.
+    /// Whether TTL, PTTL or a time to live went by the date in it.
     has_caught_up: bool,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
@@ -80,7 +80,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         {
             // The date is another in each try, so it would never have what it needs.
             let floor_ms = self.date.floor_ms(self.originals.iter().map(|it| it.told_elsewhere()));
-            let sent_ms = self.program.moment.now_ms;
+            let sent_ms = self.date.steady_start_ms(self.program.moment.now_ms);
             outcome = self.run_again_at(steady_ms(sent_ms, floor_ms, self.date.now_ms));
         }
         // By the steady time it may have taken another way, and asked only then.
@@ -138,10 +138,14 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
         let mut scope = Scope::new(&mut copies, &meter, self.program.moment, self.date);
         scope.fixed_time_ms = self.fixed_time_ms;
+        if self.fixed_time_ms.is_some() {
+            scope.moment.now_ms = self.date.steady_start_ms(scope.moment.now_ms);
+        }
         self.stand_ins.iter().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
-        (self.told_ms, self.has_caught_up) = (scope.told_ms, scope.has_caught_up);
+        self.told_ms = scope.told_ms;
+        self.has_caught_up = scope.has_caught_up || scope.has_put_off_a_span();
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
         self.bytes += meter.written_bytes() + reply.len();
         (reply, copies)

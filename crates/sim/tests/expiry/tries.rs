@@ -4,7 +4,7 @@ use onetrip_commands::Reply;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::World;
 
-use crate::{call, in_cluster};
+use crate::{answer, call, in_cluster, send};
 
 /// Follows eight links in the hash that is its last key. If that travels, each link needs a try.
 const WALK: &str = "local\tat=1\tfor\t_=1,8\tdo\tat=redis.call('HGET',KEYS[#KEYS],at)or(0)\tend";
@@ -36,4 +36,46 @@ fn a_script_goes_back_to_its_first_shard_if_the_strings_there_cannot_travel() {
 #[test]
 fn a_script_goes_back_to_its_first_shard_if_it_lists_a_large_hash_there() {
     assert_gets_through("HSET {a}hash pad", &["{a}hash".into()], "redis.call('HVALS',KEYS[1])");
+}
+
+/// Runs a script that is 5 s old on a string and two hashes that cannot travel. It `begins` by
+/// working out `at`, after which it names a field in each hash. Gives `at` and the string's end.
+fn run_old_script(begins: &str) -> (Reply, Reply) {
+    in_cluster(Setup { shards: 2, ..Setup::calm(5) }, |world| {
+        fill(world, "HSET {a}hash pad");
+        fill(world, "HSET {b}hash pad");
+        call(world, 0, "SET {a}pass 1 EX 1000");
+        world.gateways[3].clock.date_error_ms = -5_000;
+        let ends = "redis.call('HSET',KEYS[2],at,1) redis.call('HSET',KEYS[3],at,1) return at";
+        let script = format!("{begins} {ends}").replace(' ', "\t");
+        send(world, 3, 0, &format!("EVAL {script} 3 {{a}}pass {{a}}hash {{b}}hash"));
+        (answer(world, 0).0, call(world, 0, "PEXPIRETIME {a}pass"))
+    })
+}
+
+#[test]
+fn an_old_script_that_names_a_field_after_the_deadline_that_it_gives_gets_through() {
+    let (named, deadline) = run_old_script(
+        "redis.call('EXPIRE',KEYS[1],100) local at = redis.call('PEXPIRETIME',KEYS[1])",
+    );
+    assert_eq!(named, deadline);
+}
+
+#[test]
+fn an_old_script_that_names_a_field_after_the_time_counts_spans_from_that() {
+    let (named, deadline) = run_old_script(
+        "local now = redis.call('TIME') local at = now[1] * 1000 + now[2] / 1000 + 100000 \
+         redis.call('EXPIRE',KEYS[1],100)",
+    );
+    assert_eq!(named, deadline);
+}
+
+#[test]
+fn an_old_script_that_gives_a_key_the_time_that_it_has_left_keeps_its_deadline() {
+    let (before, after) = run_old_script(
+        "local at, left = redis.call('PEXPIRETIME',KEYS[1]), redis.call('PTTL',KEYS[1]) \
+         redis.call('HSET',KEYS[2],left,1) redis.call('HSET',KEYS[3],left,1) \
+         redis.call('PEXPIRE',KEYS[1],left)",
+    );
+    assert_eq!(before, after);
 }
