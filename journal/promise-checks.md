@@ -399,7 +399,8 @@ run kept a region down for only 4 s and 9 s after the others' restart, too short
   ([H725](bugs/H725-a-stopping-node-drops-its-slow-commands.md)). With seed 88602, six reads across
   shards that were sent before a SIGTERM lost their connections when its 8 s ran out. P17 says that
   they finish. With seed 88656 a node that was stopped during a stall of the log dropped commands
-  that it had taken after the signal.
+  that it had taken after the signal. Such commands have since been given an answer
+  ([H795](bugs/H795-commands-that-outlast-a-stop-get-no-answer.md)).
 - **A stop under load often takes the whole 8 s.** All 12 did with seed 88602, and 4 of 12 with seed
   88656. Some nodes owed no reply for the last 5 s. We infer that they waited for contended trades
   whose clients had hung up.

@@ -14,8 +14,8 @@ After its handoff a node waited only 2 s for the commands under way.
 
 It now waits until 8 s after the signal, as long as a majority of the regions is up. Waiting for the
 whole of `request_timeout_ms` would break the other half of P17, which is an exit within a few
-seconds. A command that takes longer still loses its connection, which means the same as the
-`UNKNOWN` that it would have got 2 s later.
+seconds. A command that takes longer lost its connection until
+[H795](H795-commands-that-outlast-a-stop-get-no-answer.md), and now gets an error.
 
 ## The test
 
@@ -23,7 +23,8 @@ seconds. A command that takes longer still loses its connection, which means the
 
 ## The cost
 
-A node with a slow command takes up to 6 s longer to stop.
+A node with a slow command takes up to 6 s longer to stop. Under contended trades the outside
+checker saw 16 of 24 stops take the whole 8 s.
 
 ## The review
 

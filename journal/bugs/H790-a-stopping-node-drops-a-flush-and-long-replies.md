@@ -27,3 +27,10 @@ deletions, and `FEED` answers `TRYAGAIN`.
 
 A client that does not read its replies makes a stop take 8 s. A connection changes a shared counter
 when it is first owed a reply, and again when it is owed none.
+
+## The review
+
+Strangers who flooded the port, an open `MULTI` and half a command did not delay a stop. A read-only
+user who did not read, or who kept sending, made it take 8.2 s. Such a stop beside a lost region
+still left its note. After the `OK` of a `FLUSHDB` of 400,000 keys during a stop, another node's
+`EXISTS`, `DBSIZE`, `SCAN` and `KEYS` found none.

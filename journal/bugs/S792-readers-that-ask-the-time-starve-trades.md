@@ -28,3 +28,10 @@ for its keys. A trade is then the oldest after about 3 s. In the same cases the 
 
 A read-only user's scripts that ask the time across shards, and share keys with others, fail after
 3 s where they had 10. That includes a deep pipeline of them, and those that wait out a failure.
+
+## The review
+
+With five regions and a cheap script, no read was refused among 20 readers and 8 traders on two
+keys, nor among 12 readers while a node was paused. Pipelines of 1,000 were served whole. One of
+3,000 took 3.3 s, and 182 of its reads were refused though nobody else was there. The rest kept their
+order. That stays, since a gateway cannot see a trade that waits at another.

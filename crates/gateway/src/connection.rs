@@ -115,6 +115,10 @@ impl Connection {
     }
 
     pub async fn run(mut self) -> io::Result<()> {
+        let shared = self.shared.clone();
+        // Polled just once, since that takes a shared lock, and a task's waker does not change.
+        let mut last_call = pin!(shared.last_call.notified());
+        _ = poll_fn(|cx| Poll::Ready(last_call.as_mut().poll(cx))).await;
         poll_fn(|cx| self.poll(cx)).await?;
         let mut permit = self.permit.take();
         let linger = Box::pin(timeout(LINGER, self.linger()));
@@ -163,11 +167,17 @@ impl Connection {
         if self.permit.as_mut().is_some_and(|permit| permit.is_evicted(cx)) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
+        let is_out_of_time = self.shared.is_out_of_time.load(Relaxed);
+        if is_out_of_time {
+            self.session.give_up(cx);
+        }
         self.session.write_replies(cx, &mut self.output);
         let flushed = self.write(cx)?;
         let is_owed = !flushed || self.session.is_waiting();
-        if self.debt.is_some() != is_owed {
-            self.debt = (is_owed && self.session.is_logged_in()).then(|| self.shared.debts.clone());
+        // A client that does not read has had its time by then.
+        let is_debt = if is_out_of_time { self.session.is_waiting() } else { is_owed };
+        if self.debt.is_some() != is_debt {
+            self.debt = (is_debt && self.session.is_logged_in()).then(|| self.shared.debts.clone());
         }
         // Many clients try another node only once this one hangs up.
         let is_leaving = self.shared.draining.load(Relaxed);

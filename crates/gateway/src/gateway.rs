@@ -11,7 +11,7 @@ use onetrip_transport::{
     accept_next,
 };
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -34,6 +34,8 @@ const TLS_STRANGER_BYTES: usize = 160 << 10;
 /// where none is evicted.
 const TLS_ACCEPTS_A_PASS: usize = 8;
 const LEAST_DRAIN: Duration = Duration::from_secs(2);
+/// The connections need one turn each to answer what is left. Only a stuck thread takes this long.
+const LAST_CALL: Duration = Duration::from_secs(2);
 
 /// Serves Redis clients on one port. Clones share everything.
 #[derive(Clone)]
@@ -74,6 +76,8 @@ impl Gateway {
             started: Instant::now(),
             draining: AtomicBool::new(false),
             debts: Arc::default(),
+            is_out_of_time: AtomicBool::new(false),
+            last_call: Notify::new(),
             connections: AtomicUsize::new(0),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
@@ -89,15 +93,23 @@ impl Gateway {
 
     /// Answers new commands with TRYAGAIN from now on, and lets those under way finish, so that
     /// stopping the node leaves no caller in doubt. They get a moment, and more while they are
-    /// `worth_waiting` for. Each connection is closed once it is owed nothing.
+    /// `worth_waiting` for. The rest are answered with an error. Each connection is closed once it
+    /// is owed nothing.
     pub async fn drain(&self, worth_waiting: impl Fn() -> bool) {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
         let began = Instant::now();
         // A FLUSHDB is between its requests at times, and a long reply outlasts its request.
-        while (self.0.client.stats().pending > 0 || Arc::strong_count(&self.0.debts) > 1)
+        let has_debts = || Arc::strong_count(&self.0.debts) > 1;
+        while (self.0.client.stats().pending > 0 || has_debts())
             && (began.elapsed() < LEAST_DRAIN || worth_waiting())
         {
+            sleep(POLL).await;
+        }
+        self.0.is_out_of_time.store(true, Relaxed);
+        self.0.last_call.notify_waiters();
+        let called = Instant::now();
+        while has_debts() && called.elapsed() < LAST_CALL {
             sleep(POLL).await;
         }
         // The last replies have yet to be written.

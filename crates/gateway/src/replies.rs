@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use onetrip_client::Pending;
-use onetrip_client::{Outcome, Recipient};
+use onetrip_client::{Error, Outcome, Recipient};
 use onetrip_commands::Reply;
 use onetrip_commands::ScanPage;
 use onetrip_transport::IoThread;
@@ -39,7 +39,7 @@ const SPARE_SLOTS: usize = 16;
 
 enum State {
     /// A short command can ask for a long reply, so it is expected to grow by this much.
-    UnderWay { expected_bytes: usize },
+    UnderWay { expected_bytes: usize, read_only: bool },
     /// Still encoded, since a decoded reply can take thirty times the memory.
     Arrived(Outcome),
     /// The gateway's own reply.
@@ -58,6 +58,8 @@ struct Slot {
 pub struct Replies {
     slots: VecDeque<Slot>,
     first_ticket: u64,
+    /// The outcomes of earlier tickets come too late. See [`Replies::give_up`].
+    first_awaited: u64,
     bytes: usize,
     /// The sum over the commands that are under way. It holds further ones back, but is no memory.
     expected_bytes: usize,
@@ -98,6 +100,7 @@ impl Replies {
         Replies {
             slots: VecDeque::new(),
             first_ticket: 0,
+            first_awaited: 0,
             bytes: 0,
             expected_bytes: 0,
             usual_bytes: 0,
@@ -130,13 +133,15 @@ impl Replies {
         purpose: Purpose,
         version: Version,
         bytes: usize,
+        read_only: bool,
     ) -> (Arc<dyn Recipient>, u64) {
         let expected_bytes = match purpose {
             Purpose::Answer => self.usual_bytes.saturating_sub(bytes),
             _ => 0,
         };
         self.expected_bytes += expected_bytes;
-        self.push_slot(Slot { state: State::UnderWay { expected_bytes }, purpose, version, bytes });
+        let state = State::UnderWay { expected_bytes, read_only };
+        self.push_slot(Slot { state, purpose, version, bytes });
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
@@ -151,17 +156,30 @@ impl Replies {
             std::mem::swap(outcomes, &mut self.arrived);
             waker.get_or_insert_with(|| cx.waker().clone());
         }
-        for (ticket, outcome) in self.arrived.drain(..) {
+        for (ticket, outcome) in self.arrived.drain(..).filter(|it| it.0 >= self.first_awaited) {
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
             self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
             self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
             let before = std::mem::replace(&mut slot.state, State::Arrived(outcome));
-            if let State::UnderWay { expected_bytes } = before {
+            if let State::UnderWay { expected_bytes, .. } = before {
                 self.expected_bytes -= expected_bytes;
             }
         }
         self.arrived.shrink_to(SPARE_SLOTS);
+    }
+
+    /// Fails the commands that are still under way. The writes among them may yet be applied.
+    pub fn give_up(&mut self, cx: &Context, why: &'static str) {
+        self.collect(cx);
+        for slot in &mut self.slots {
+            if let State::UnderWay { read_only, .. } = slot.state {
+                let error = if read_only { Error::TryAgain(why) } else { Error::Unknown(why) };
+                slot.state = State::Arrived(Err(error));
+            }
+        }
+        self.expected_bytes = 0;
+        self.first_awaited = self.first_ticket + self.slots.len() as u64;
     }
 
     /// The oldest reply, if it has come.
@@ -217,13 +235,13 @@ pub async fn page(asked: Pending) -> Result<ScanPage, Reply> {
 
 #[cfg(test)]
 mod tests {
-    use onetrip_client::{Completion, Error, Path};
+    use onetrip_client::{Completion, Path};
     use onetrip_transport::IoPool;
 
     use super::*;
 
     fn expect(replies: &mut Replies) -> impl FnOnce(Outcome) + use<> {
-        let (recipient, ticket) = replies.expect(Purpose::Answer, Version::Resp2, 0);
+        let (recipient, ticket) = replies.expect(Purpose::Answer, Version::Resp2, 0, false);
         move |outcome| recipient.complete(ticket, outcome)
     }
 
@@ -246,6 +264,24 @@ mod tests {
         });
         let charged_bytes = replies.held_bytes();
         assert!((charged_bytes - 1000..=charged_bytes).contains(&memory_bytes.sum()));
+    }
+
+    #[tokio::test]
+    async fn giving_up_keeps_what_has_arrived_and_leaves_only_writes_in_doubt() {
+        let mut replies = Replies::new(IoPool::current().pick().clone());
+        let done = |n| Ok(Completion { reply: Reply::Int(n).encode(), path: Path::Fast });
+        let write = expect(&mut replies);
+        let (reader, read) = replies.expect(Purpose::Answer, Version::Resp2, 0, true);
+        expect(&mut replies)(done(1));
+        replies.give_up(&Context::from_waker(Waker::noop()), "stop");
+        assert_eq!(replies.pop().unwrap().0, Reply::error("UNKNOWN stop"));
+        write(done(2));
+        reader.complete(read, done(3));
+        expect(&mut replies)(done(4));
+        collect(&mut replies);
+        let rest = Vec::from_iter(std::iter::from_fn(|| Some(replies.pop()?.0)));
+        assert_eq!(rest, [Reply::error("TRYAGAIN stop"), Reply::Int(1), Reply::Int(4)]);
+        assert_eq!(replies.likely_bytes(), 0);
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use onetrip_client::Client;
 use onetrip_commands::Reply;
 use onetrip_transport::{BoxFuture, BufferBudgets, LogLimiter, Security, SocketLimits};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::cursors::Cursors;
 use crate::directory::Directory;
@@ -94,6 +94,9 @@ pub(crate) struct Shared {
     pub draining: AtomicBool,
     /// Each connection that is owed a reply holds a clone, so that a drain can count them.
     pub debts: Arc<()>,
+    /// Set when a drain can wait no longer. `last_call` then wakes every connection.
+    pub is_out_of_time: AtomicBool,
+    pub last_call: Notify,
     pub buffers: BufferBudgets,
     pub buffer_warnings: LogLimiter,
     pub connections: AtomicUsize,

@@ -51,6 +51,16 @@ impl Session {
         }
     }
 
+    /// Answers with an error all that is under way, since the node is about to exit.
+    pub fn give_up(&mut self, cx: &Context) {
+        self.replies.give_up(cx, SHUTTING_DOWN);
+        // One that has yet to start gets its turn first.
+        if self.suspended.take_if(|suspended| !suspended.behind_earlier).is_some() {
+            self.finish(Err(Reply::error(format!("UNKNOWN {SHUTTING_DOWN}"))));
+            cx.waker().wake_by_ref();
+        }
+    }
+
     /// Appends the replies whose turn has come.
     pub fn write_replies(&mut self, cx: &Context, output: &mut Vec<u8>) {
         self.replies.collect(cx);

@@ -155,6 +155,7 @@ impl Session {
             purpose,
             self.version,
             command.program.len() + COMMAND_OVERHEAD_BYTES,
+            command.read_only,
         );
         if self.shared.draining.load(Relaxed) {
             let why = onetrip_client::Error::TryAgain(SHUTTING_DOWN);

@@ -121,6 +121,31 @@ fn a_node_that_is_told_to_stop_answers_its_slow_commands() {
     eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
 }
 
+#[test]
+fn a_node_that_is_told_to_stop_fails_the_commands_that_outlast_it() {
+    let mut cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    let node = cluster.node(&names[0]);
+    cluster.expect_to_end(&[&node.name]);
+    assert!(cluster.insist(&node.name, &["SET", "gold", "1"]).is_ok());
+    cluster.apply(Fault::pause(&names[1..]));
+    let connections = ["INCR gold\r\nGET gold\r\nKEYS *", "FLUSHDB"].map(|pipeline| {
+        let mut connection = TcpStream::connect(&node.resp).unwrap();
+        connection.write_all(format!("PING\r\n{pipeline}\r\nECHO last\r\n").as_bytes()).unwrap();
+        connection.read_exact(&mut [0; 7]).unwrap();
+        connection
+    });
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(node.pid.unwrap() as i32, libc::SIGTERM) };
+    for mut connection in connections {
+        let mut replies = String::new();
+        _ = connection.read_to_string(&mut replies);
+        assert!(replies.ends_with("last\r\n"), "it got {replies:?}");
+    }
+    cluster.apply(Fault::resume(&names[1..]));
+    eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
+}
+
 /// Neither connection has a request under way in a shard.
 #[test]
 fn a_node_that_is_told_to_stop_answers_a_slow_reader_and_a_blocked_feed() {
