@@ -26,3 +26,9 @@ disk that hung.
 
 Such a read also happens when the nearest replica lags. It then costs a log entry in each shard that
 has not arrived, and waits for its commit, or for 2 s if there is none.
+
+## The review
+
+Some 2,100 more reads between good cursors, under the same faults, got no `FEEDGAP`. A read-only
+user who gave a forged `UNTIL` on 100 connections added 130 entries a second to a shard's log. With
+`FEED NOW`, which shares the same 16 places on a node, that user could already add 105.
