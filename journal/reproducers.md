@@ -15,6 +15,13 @@ ac465e2. The machine was crowded. Both runs gave the same verdicts, and neither 
 | H1 to H20 | Gone |
 | D7, D24, O6, H21 to H26, T1 to T6 | These had no program. H21 and a part of H26 were tried as below. |
 
+A third run, on b82b88c, differed in one verdict. **That of H7 failed:** one client at the loaded
+gateway waited 4.0 s, where 2.4 were allowed. The other five waited under a second, and no node
+stalled, so no thread was held as in H7. To study it we made eight more runs each on b82b88c and
+b551501, at load averages over 100. Waits of 1.3 to 2.2 s came twice on each, once in the control.
+Where we measured it, the mixed `DEL` took as much processor time as the control, and at b542b10
+five times as much or more. We did not find the cause of the long wait.
+
 ## Those that had to be ported
 
 - **The twelve that speak to the peer port** now speak wire version 13, and print why a node hung
