@@ -27,3 +27,9 @@ read.
 
 Each connection joins a shared list when it opens, and reads a flag in each turn. A client that has
 not read its replies by the end of the 8 s still loses those that the kernel had no room for.
+
+## The review
+
+It was reviewed by reading only. `TRYAGAIN` goes only to commands that change nothing, an outcome
+that comes after its error is dropped, and whatever follows on the connection is refused before it
+is sent.
