@@ -26,7 +26,8 @@ const REQUEST_BYTES: usize = 2 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
 const KEEP_TRYING: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const CHANGED: &str = "another backup has taken the file's place; put the first one back";
+pub(super) const CHANGED: &str =
+    "another backup has taken the file's place; put the first one back";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::restore;
 use onetrip_protocol::ids::ShardId;
@@ -14,7 +14,7 @@ use onetrip_protocol::ids::ShardId;
 use super::{Output, UNDELIVERED};
 use crate::backup::file::{Reader, Summary};
 use crate::cli::feed_json::Changes;
-use crate::cli::restore::{read_again, survey};
+use crate::cli::restore::{CHANGED, read_again, survey};
 use crate::feed::Cursor;
 use crate::feed::encode::{self, Position};
 
@@ -33,6 +33,9 @@ fn summary(path: &Path) -> Result<Summary> {
 /// Prints the keys that a restore would write, for the shards of `cursor`.
 pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
     let (plan, file) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // Another backup may have taken the name since the cursor was read.
+    let own = file.summary.cursor().and_then(|whole| whole.narrowed_to(cursor));
+    ensure!(own.as_ref() == Some(cursor), CHANGED);
     let mut printer =
         Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
     read_again(path, &file, "printing", |cells| {
@@ -77,5 +80,28 @@ impl Printer<'_> {
         }
         self.encoded.clear();
         out.write_lines(&lines).context(UNDELIVERED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backup::file::Writer;
+
+    #[test]
+    fn a_backup_is_printed_only_with_its_own_cursor() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("latest");
+        let take = |index| {
+            let (indexes, histories) = (vec![index; 2], vec![7; 2]);
+            let summary = Summary { cluster: 1, shards: 2, taken_ms: 0, indexes, histories };
+            Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
+        };
+        let mut out = Output::new(File::create(dir.path().join("out")).unwrap()).unwrap();
+        take(9);
+        let share = cursor_of(&path).unwrap().split(2).unwrap().remove(1);
+        print(&path, &share, &mut out).unwrap();
+        take(5);
+        assert_eq!(print(&path, &share, &mut out).unwrap_err().to_string(), CHANGED);
     }
 }
