@@ -29,3 +29,8 @@ and the operator's guide says to connect new clients after one.
 
 A write that is waiting for its commit just then may wait for the next word of the log, or for its
 retry timer. Gateways are unchanged, since they do not outlive their nodes.
+
+## The review
+
+By reading, no request is left waiting on a quiet shard. One that is overdue asks for the view, and
+the leader answers that with its commit index too.

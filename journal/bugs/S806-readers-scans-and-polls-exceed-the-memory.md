@@ -24,7 +24,10 @@ now peak at 148, 172 and 119 MB, and the slowest write took 0.2 s.
 
 ## The cost
 
-The first step of a scan asks every shard, so only a few read-only users take that step at once:
-with 32 shards and 64 MiB of room, five at the default `COUNT`, and two at 1,000. One read-only user
-who floods a node can have another's scans and `onetrip status` refused there. Users who may write
-are not held up, and not bounded.
+One read-only user who floods a node can have another's scans and `onetrip status` refused there.
+
+## The review
+
+Healthy scans were held up, so a step now waits for less room, and less long
+([H810](H810-scans-wait-for-room-they-do-not-need.md)). Users who may write were not bounded
+([S812](S812-writers-scans-and-polls-exceed-the-memory.md)).

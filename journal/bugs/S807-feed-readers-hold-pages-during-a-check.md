@@ -23,3 +23,8 @@ A reader drops its page before that check, and reads it again afterwards.
 ## The cost
 
 A page is read twice if the cursor is ahead of every replica of some shard that answers.
+
+## The review
+
+By reading, no change is skipped or repeated. The cursor goes back with the page that is dropped,
+and it never moves in a shard in which it is ahead, so the next call checks it again.

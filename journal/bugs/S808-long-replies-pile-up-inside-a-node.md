@@ -25,3 +25,8 @@ flood of `SCRIPT EXISTS`, which the node mostly refuses, peaked at 257 MB in pla
 ## The cost
 
 One comparison for each reply.
+
+## The review
+
+By reading, the early send breaks no order. A replica's views are taken from its outbox before its
+answers, and answers already left before the round's saves began.

@@ -20,11 +20,12 @@ use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::limiters::Limiters;
-use crate::room::Room;
+use crate::room::Rooms;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 
-/// How many `ONETRIP STATUS` commands of read-only users are under way at most.
+/// How many `ONETRIP STATUS` commands of each kind of user are under way at most.
+const WRITERS_POLLS: usize = 256;
 const READERS_POLLS: usize = 16;
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a stranger can make TLS hold: 64 KiB of an unfinished message, as much of unread replies,
@@ -51,7 +52,7 @@ impl Gateway {
         admin: Arc<dyn Admin>,
         directory: Arc<Directory>,
     ) -> Gateway {
-        let longest_wait = Duration::from_micros(client.settings().give_up_after_us);
+        let request_timeout = Duration::from_micros(client.settings().give_up_after_us);
         Gateway(Arc::new(Shared {
             client,
             buffers: BufferBudgets::new(
@@ -63,8 +64,8 @@ impl Gateway {
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
                 limits.places(),
             ))),
-            room_for_pages: Room::new(limits.readers_buffer_bytes, longest_wait),
-            room_for_polls: Room::new(READERS_POLLS, longest_wait),
+            writers_rooms: Rooms::new(limits.buffer_bytes, WRITERS_POLLS, request_timeout),
+            readers_rooms: Rooms::new(limits.readers_buffer_bytes, READERS_POLLS, request_timeout),
             limits,
             security,
             admin,

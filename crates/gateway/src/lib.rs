@@ -12,7 +12,7 @@
 //! - `limiters` and `shedding`: how connections share a busy thread, and when input is refused.
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
-//! - `room`: bounds what read-only users' scans and polls gather.
+//! - `room`: bounds what scans and polls gather.
 //! - `flush`: FLUSHDB.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.

@@ -1,4 +1,4 @@
-//! Room for the answers that a read-only user's command gathers before it has a reply.
+//! Room for the answers that a command gathers before it has a reply.
 //!
 //! No connection is charged for those, and a command of a few bytes can gather megabytes.
 
@@ -8,6 +8,24 @@ use onetrip_commands::Reply;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+/// What the users who may write share, or all the others.
+pub struct Rooms {
+    /// In bytes, for the pages of keys that the shards have been asked for.
+    pub pages: Room,
+    /// For `ONETRIP STATUS` commands, each of which holds a report from every node.
+    pub polls: Room,
+}
+
+impl Rooms {
+    pub fn new(page_bytes: usize, polls: usize, request_timeout: Duration) -> Rooms {
+        Rooms {
+            // The shards may then take a whole timeout, and libraries wait only half as long again.
+            pages: Room::new(page_bytes, request_timeout / 4),
+            polls: Room::new(polls, request_timeout),
+        }
+    }
+}
+
 /// Given out in the order of asking.
 pub struct Room {
     free: Semaphore,
@@ -16,24 +34,28 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(size: usize, longest_wait: Duration) -> Room {
+    fn new(size: usize, longest_wait: Duration) -> Room {
         let size = size.try_into().unwrap_or(u32::MAX);
         Room { free: Semaphore::new(size as usize), size, longest_wait }
     }
 
-    /// Whoever wants more than there is gets all of it. A user who may write needs none.
-    pub async fn take(
-        &self,
-        may_write: bool,
-        amount: usize,
-    ) -> Result<Option<SemaphorePermit<'_>>, Reply> {
-        if may_write {
-            return Ok(None);
-        }
+    /// Whoever wants more than there is gets all of it.
+    pub async fn take(&self, amount: usize) -> Result<SemaphorePermit<'_>, Reply> {
         let free = self.free.acquire_many(amount.min(self.size as usize) as u32);
         match timeout(self.longest_wait, free).await {
-            Ok(permit) => Ok(Some(permit.expect("it is never closed"))),
-            Err(_) => Err(Reply::error("TRYAGAIN too many read-only users' commands are waiting")),
+            Ok(permit) => Ok(permit.expect("it is never closed")),
+            Err(_) => Err(Reply::error("TRYAGAIN too many such commands are waiting")),
+        }
+    }
+
+    /// Room for up to `most` times `each`, and for how many that is. It never waits, and leaves
+    /// half of the room to those who need it.
+    pub fn take_spare(&self, each: usize, most: usize) -> (Option<SemaphorePermit<'_>>, usize) {
+        let spare = self.free.available_permits().saturating_sub(self.size as usize / 2);
+        let count = most.min(spare / each);
+        match self.free.try_acquire_many((count * each) as u32) {
+            Ok(permit) => (Some(permit), count),
+            Err(_) => (None, 0),
         }
     }
 }

@@ -37,12 +37,15 @@ pub async fn scan(
         ));
     };
     let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
-    let pages = at_once.min(shards.saturating_sub(first).into());
-    let _room = shared.room_for_pages.take(may_write, pages * step.page_bytes()).await?;
+    // One page makes a step. The others only save round trips, so nobody is to wait for their room.
+    let (room, page_bytes) = (&shared.rooms(may_write).pages, step.page_bytes());
+    let _first = room.take(page_bytes).await?;
+    let others = at_once.min(shards.saturating_sub(first).into()).saturating_sub(1);
+    let (_others, others) = room.take_spare(page_bytes, others);
     step.from = from;
     let ask = |shard| (shard, client.submit_to_shard(shard, step.command()));
     let (mut keys, mut cursor) = (Vec::new(), 0);
-    for (shard, asked) in (first..shards).take(at_once).map(ask).collect::<Vec<_>>() {
+    for (shard, asked) in (first..shards).take(1 + others).map(ask).collect::<Vec<_>>() {
         let page = page(asked).await?;
         keys.extend(page.keys.into_iter().map(Reply::Bulk));
         cursor = match &page.next {
@@ -112,7 +115,7 @@ pub async fn random_key(
     may_write: bool,
 ) -> Result<Reply, Reply> {
     let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
-    let _room = shared.room_for_pages.take(may_write, step.page_bytes()).await?;
+    let _room = shared.rooms(may_write).pages.take(step.page_bytes()).await?;
     let (began, shards) = (Instant::now(), client.map().shards());
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))

@@ -14,7 +14,7 @@ use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
-use crate::room::Room;
+use crate::room::Rooms;
 use crate::scripts::Scripts;
 
 /// The gateway's settings.
@@ -102,15 +102,17 @@ pub(crate) struct Shared {
     pub connections: AtomicUsize,
     /// A connection takes one of these when a user who may not write logs in.
     pub readers_places: Arc<Semaphore>,
-    /// In bytes, for the pages of keys that read-only users have asked the shards for.
-    pub room_for_pages: Room,
-    /// For their `ONETRIP STATUS` commands, each of which holds a report from every node.
-    pub room_for_polls: Room,
+    pub writers_rooms: Rooms,
+    pub readers_rooms: Rooms,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,
 }
 
 impl Shared {
+    pub fn rooms(&self, may_write: bool) -> &Rooms {
+        if may_write { &self.writers_rooms } else { &self.readers_rooms }
+    }
+
     pub fn stats(&self) -> GatewayStats {
         GatewayStats {
             connections: self.connections.load(Relaxed) as u64,

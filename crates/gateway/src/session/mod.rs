@@ -220,12 +220,14 @@ impl Session {
     }
 
     fn admin(&mut self, args: Vec<Bytes>) -> Handled {
-        if !args[0].eq_ignore_ascii_case(b"status") {
+        let is_poll = args[0].eq_ignore_ascii_case(b"status");
+        if !is_poll {
             self.require(Access::Admin, "onetrip")?;
         }
         let (shared, may_write) = (self.shared.clone(), self.may_write());
         self.answer_in_turn(async move {
-            let _room = shared.room_for_polls.take(may_write, 1).await?;
+            let _room =
+                if is_poll { Some(shared.rooms(may_write).polls.take(1).await?) } else { None };
             Ok(shared.admin.call(args).await)
         })
     }

@@ -387,11 +387,17 @@ fn readers_who_fill_their_buffers_have_no_other_user_disconnected() {
     assert!(is_open(&mut other), "another reader was disconnected");
 }
 
-/// Has each of `count` read-only connections send the command at once, and counts the refusals.
+/// Has each of `count` read-only connections send the command at once, and counts those that find
+/// no room.
 fn ask_in_a_crowd(cluster: &Cluster, count: usize, words: &[&str]) -> usize {
+    ask_in_a_crowd_as("AUTH reader reads", cluster, count, words)
+}
+
+fn ask_in_a_crowd_as(login: &str, cluster: &Cluster, count: usize, words: &[&str]) -> usize {
+    const NO_ROOM: &str = "-TRYAGAIN too many such commands";
     let log_in = |_| {
         let mut wire = Wire::open(&cluster.node(0).resp);
-        wire.expect(&[("AUTH reader reads", "+OK")]);
+        wire.expect(&[(login, "+OK")]);
         wire
     };
     let (readers, mut request) = (Vec::from_iter((0..count).map(log_in)), Vec::new());
@@ -399,7 +405,7 @@ fn ask_in_a_crowd(cluster: &Cluster, count: usize, words: &[&str]) -> usize {
     std::thread::scope(|scope| {
         let ask = |mut reader: Wire| {
             reader.write(&request).unwrap();
-            scope.spawn(move || reader.read().is_some_and(|it| it.text.starts_with("-TRYAGAIN")))
+            scope.spawn(move || reader.read().is_some_and(|it| it.text.starts_with(NO_ROOM)))
         };
         let asked = Vec::from_iter(readers.into_iter().map(ask));
         asked.into_iter().map(|it| usize::from(it.join().unwrap())).sum()
@@ -419,8 +425,21 @@ fn a_crowd_of_readers_who_scan_stays_within_the_memory() {
         let sets = Vec::from_iter((0..100).map(set));
         writer.expect(&Vec::from_iter(sets.iter().map(|set| (&set[..], "+OK"))));
     }
-    ask_in_a_crowd(&cluster, 200, &["SCAN", "0", "COUNT", "1000"]);
-    assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+    for login in ["AUTH reader reads", "AUTH secret"] {
+        ask_in_a_crowd_as(login, &cluster, 200, &["SCAN", "0", "COUNT", "1000"]);
+        assert!(peak_mb(&cluster) < 256, "the node took {} MB for {login}", peak_mb(&cluster));
+    }
+}
+
+/// With no majority, each step keeps its room until it times out.
+#[test]
+fn a_crowd_of_a_dozen_scans_has_room_although_they_are_slow() {
+    let cluster = Cluster::start("three-regions", |options| {
+        let options = options.set("memory_mb", 256).set("shards", 8).set("workers", 2);
+        with_readers(options.set("request_timeout_ms", 3000))
+    });
+    cluster.fault(Fault::kill([&cluster.node(1).name, &cluster.node(2).name])).unwrap();
+    assert_eq!(ask_in_a_crowd(&cluster, 12, &["SCAN", "0", "COUNT", "1000"]), 0);
 }
 
 /// The cursor is beyond the log of one shard, and the stall keeps that from being found out.
