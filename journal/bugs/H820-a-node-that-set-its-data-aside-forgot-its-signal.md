@@ -22,3 +22,9 @@ does the rest, as it would after a crash there.
 ## The cost
 
 None. The server now names `signal-hook-registry`, which it already had through tokio.
+
+## The review
+
+The note is synced before the node exits. In 34 stops that met the finding of an old copy, the next
+start set the data aside each time. The review found
+[H825](H825-a-signal-during-a-restart-in-place-was-lost.md).

@@ -17,12 +17,14 @@ use parking_lot::Mutex;
 
 use super::folder::DataFolder;
 
+const SIGNALS_TO_STOP: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
 /// A process that started again would have forgotten the signal, and would run on.
 pub fn note_signals_to_stop() -> std::io::Result<()> {
     let note = || IS_TOLD_TO_STOP.store(true, Ordering::SeqCst);
-    for signal in [libc::SIGTERM, libc::SIGINT] {
+    for signal in SIGNALS_TO_STOP {
         // SAFETY: a signal handler may store to an atomic.
         unsafe { signal_hook_registry::register(signal, note) }?;
     }
@@ -78,17 +80,25 @@ impl FailStop {
         if let Err(error) = folder.schedule_set_aside(&why.to_string()) {
             exit_with(format_args!("cannot set the data aside: {error:#}"));
         }
-        if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
-            tracing::info!("stopped; the next start sets the data aside");
-            exit_now(0);
-        }
         let mut arguments = std::env::args_os();
-        let error = Command::new(&self.program)
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments)
-            .exec();
+        let mut command = Command::new(&self.program);
+        let error = start_again(command.arg0(arguments.next().unwrap_or_default()).args(arguments));
         exit_with(format_args!("cannot restart by itself ({error}); start this node again"))
     }
+}
+
+/// Replaces this process, unless it is told to stop before or meanwhile.
+fn start_again(command: &mut Command) -> std::io::Error {
+    // A handler that ran after the check below would note the signal for nobody.
+    for signal in SIGNALS_TO_STOP {
+        // SAFETY: the default action has no preconditions.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
+        tracing::info!("stopped; the next start sets the data aside");
+        exit_now(0);
+    }
+    command.exec()
 }
 
 fn exit_with(why: impl Display) -> ! {
@@ -100,4 +110,32 @@ fn exit_with(why: impl Display) -> ! {
 pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(code) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    /// The test runs itself in a second process, which gets the signal just before it is replaced.
+    #[test]
+    fn a_signal_at_the_last_moment_of_a_restart_ends_the_process() {
+        const IS_INNER: &str = "ONETRIP_TEST_RESTARTS";
+        if std::env::var_os(IS_INNER).is_some() {
+            note_signals_to_stop().unwrap();
+            let mut command = Command::new("true");
+            // SAFETY: `raise` has no preconditions.
+            unsafe {
+                command.pre_exec(|| {
+                    libc::raise(libc::SIGTERM);
+                    Ok(())
+                })
+            };
+            panic!("{}", start_again(&mut command));
+        }
+        let mut inner = Command::new(std::env::current_exe().unwrap());
+        let ended = inner.arg("at_the_last_moment_of_a_restart").env(IS_INNER, "1").output();
+        assert_eq!(ended.unwrap().status.signal(), Some(libc::SIGTERM));
+    }
 }
