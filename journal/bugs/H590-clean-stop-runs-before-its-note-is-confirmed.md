@@ -20,7 +20,7 @@ is so while it lacks only the answers of custodians that are not being removed.
 
 ## The test
 
-The scenario `clean_stop_waits_for_a_slow_custodian_during_a_replacement`.
+The scenario `clean_stop_resumes_after_a_slow_custodian_during_a_replacement`.
 
 ## The cost
 

@@ -28,3 +28,13 @@ the same steps and the same write, and now ends with the other voter as the lead
 ## The cost
 
 None. No format changes.
+
+## The review
+
+A review found no fault. A replica is opened once in a run, and one that is created later is sure
+from the start, so the noted term is always that of the stop. In 5,000 generated scenarios, a copy of
+the stopped disk started after a run in between, mostly with slow custodians at either start. It
+stayed doubted in all of them, and with the break `NoteServesTwice`, 249 of 300 failed. Of 1,500 clean
+stops beside a lost minority, none that served with H590's wait failed to serve without it. H590's
+scenario fails if a late confirmation is ignored, so it is as strict as before. It no longer shows a
+wait, and is now named `clean_stop_resumes_after_a_slow_custodian_during_a_replacement`.
