@@ -32,7 +32,7 @@ run at the right speed.
 
 **A fresh sweep.** Of 37,500 `--forgetful` schedules from seed 26000000, and 12,500 harsh and restless
 ones from 26200000, one failed. Seed 26202478 fails `Progress` at b551501 too, and gives no wrong
-answer. Dates play no part in it. It is [T751](T751-the-judges-probes-overload-a-tiny-log.md).
+answer. Dates play no part in it. It is [H755](H755-a-full-log-serves-near-gateways-first.md).
 
 **The review** read the rule against clocks that creep or are wrong in turn, and against suspensions
 that are short or are slewed away, and found nothing.
