@@ -28,3 +28,15 @@ The three tests `an_old_script_that_…` in `crates/sim/tests/expiry/tries.rs` f
 
 The tries of such a script must now fall within one of those spans of 2 s, or it times out. Other
 requests over 2 s old that give a time to live run once more in each try that lacks a field.
+
+## The review
+
+On real nodes, 792 requests waited 3.5 s behind stopped peers, some with a crash to follow. They were
+pipelines, blocks and scripts, on one shard and across shards, with `GT`, `LT` and `ONCE`. No time to
+live exceeded what was set, and `TIME` neither went back nor ran ahead. The feed gave the same
+deadlines, and so did a restored backup of the last 198. The Rust client's 33 slow writes held too.
+
+In the simulator, scripts that needed up to 32 links of a chain still got through, at most 1.3 s later
+than without D745's rule. One that named fields after `PTTL` was told up to 1.5 s more than the key had
+been given. Without that rule it was told 60 s more, by a gateway that was as far behind. It must get
+the same answer in several tries, so that remains, and the guide now says so.
