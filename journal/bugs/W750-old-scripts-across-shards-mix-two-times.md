@@ -38,5 +38,5 @@ deadlines, and so did a restored backup of the last 198. The Rust client's 33 sl
 
 In the simulator, scripts that needed up to 32 links of a chain still got through, at most 1.3 s later
 than without D745's rule. One that named fields after `PTTL` was told up to 1.5 s more than the key had
-been given. Without that rule it was told 60 s more, by a gateway that was as far behind. It must get
-the same answer in several tries, so that remains, and the guide now says so.
+been given. Without that rule it was told 60 s more, by a gateway that was as far behind. What remains is
+[W756](W756-a-steady-time-stretches-a-ttl.md).

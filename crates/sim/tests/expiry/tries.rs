@@ -79,3 +79,20 @@ fn an_old_script_that_gives_a_key_the_time_that_it_has_left_keeps_its_deadline()
     );
     assert_eq!(before, after);
 }
+
+/// Known issue W756. It is run by the time at which it was sent, and the key was set after that.
+#[test]
+#[should_panic(expected = "W756")]
+fn a_slow_script_that_names_a_field_after_a_time_to_live_is_told_no_more_than_was_set() {
+    in_cluster(Setup { shards: 2, ..Setup::calm(5) }, |world| {
+        fill(world, "HSET {a}hash pad");
+        fill(world, "HSET {b}hash pad");
+        call(world, 0, "SET {a}pass 1 PX 100000");
+        world.gateways[3].clock.date_error_ms = -1_000;
+        let script = "local left = redis.call('PTTL',KEYS[1]) redis.call('HSET',KEYS[2],left,1) \
+                      redis.call('HSET',KEYS[3],left,1) return left";
+        let line = format!("EVAL {} 3 {{a}}pass {{a}}hash {{b}}hash", script.replace(' ', "\t"));
+        let Reply::Int(left_ms) = call(world, 3, &line) else { panic!("it failed") };
+        assert!(left_ms <= 100_000, "W756: it was told {left_ms} ms");
+    });
+}
