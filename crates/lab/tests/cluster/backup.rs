@@ -322,6 +322,8 @@ fn a_backups_cursor_replaces_no_file() {
     let cursor = fs::read(cluster.dir().join("cursor")).unwrap();
     assert!(!backup("second", "cursor") && !backup("second", "cursor.partial"));
     assert_eq!(fs::read(cluster.dir().join("cursor")).unwrap(), cursor);
+    // Nor does the feed, whose draft of that cursor has the backup's name.
+    assert!(onetrip(&cluster, node, ["feed", "--cursor"], &cluster.dir().join("cursor")).is_err());
     onetrip(&cluster, node, ["restore", "--from"], &cluster.dir().join("cursor.partial")).unwrap();
 }
 

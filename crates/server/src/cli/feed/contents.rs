@@ -25,7 +25,7 @@ pub fn cursor_of(path: &Path) -> Result<Cursor> {
         .with_context(|| format!("{} is from before there was a feed", path.display()))
 }
 
-fn summary(path: &Path) -> Result<Summary> {
+pub fn summary(path: &Path) -> Result<Summary> {
     let read = || anyhow::Ok(Reader::new(BufReader::new(File::open(path)?))?.1);
     read().with_context(|| format!("cannot read {}", path.display()))
 }

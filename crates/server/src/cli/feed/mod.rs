@@ -72,6 +72,12 @@ pub fn run(args: Args) -> Result<u8> {
 }
 
 fn print(args: &Args) -> Result<()> {
+    let draft = draft_of(&args.cursor);
+    ensure!(
+        contents::summary(&draft).is_err(),
+        "{} is a backup, and saving the cursor would replace it. Rename one of them",
+        draft.display()
+    );
     let mut source = Source::connect(args)?;
     let mut out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
     let share = |cursor: Cursor| match args.part {
@@ -213,9 +219,13 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
     cursor.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
 }
 
+fn draft_of(cursor: &Path) -> PathBuf {
+    cursor.with_added_extension("partial")
+}
+
 /// Replaces the file in one step, so that it always holds a whole cursor.
 fn save(path: &Path, cursor: &Cursor) -> Result<()> {
-    let partial = path.with_added_extension("partial");
+    let partial = draft_of(path);
     let write = || {
         let mut file = File::create(&partial)?;
         file.write_all(format!("{cursor}\n").as_bytes())?;
