@@ -144,6 +144,17 @@ class Game(unittest.TestCase):
         auditor.catch_up()
         self.assertEqual(auditor.wallets, {game.gold("ana"): 50})
 
+    def test_the_auditor_forgets_scores_that_are_removed(self):
+        game, auditor = self.game, self.game.Auditor()
+        for player in ("ana", "bo"):
+            game.win_match("match", player, 10, 50)
+        game.send("ZREM", game.BOARD, "ana")
+        auditor.catch_up()
+        self.assertEqual(auditor.scores, {"bo": 10})
+        game.send("DEL", game.BOARD)
+        auditor.catch_up()
+        self.assertEqual(auditor.scores, {})
+
 
 class Moving(unittest.TestCase):
     def setUp(self):
@@ -177,6 +188,13 @@ class Moving(unittest.TestCase):
         compare.main([*self.urls, "--back", "--repair"])
         self.assertEqual(self.old.mget("spent", "earned", "gone"), [b"30", b"5", None])
         self.assertFalse(compare.main([*self.urls, "--back"]))
+
+    def test_the_way_back_has_a_time_to_live_that_was_extended_a_little(self):
+        end_ms = int(time.time() + 3600) * 1000
+        self.old.set("lease", "ana", pxat=end_ms)
+        self.new.set("lease", "ana", pxat=end_ms + 50_000)
+        compare.main([*self.urls, "--back", "--repair"])
+        self.assertEqual(self.old.pexpiretime("lease"), end_ms + 50_000)
 
 
 unittest.main(argv=sys.argv[:1], buffer=True, warnings="ignore")

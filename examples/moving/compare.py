@@ -103,13 +103,13 @@ def copy_again(target, key, description, value):
         ask(target, commands[first : first + KEYS_AT_ONCE])
 
 
-def differences(source, target, names, repairs):
+def differences(source, target, names, repairs, slack_ms):
     for keys in batches(source):
         theirs, ours = describe(source, keys), describe(target, keys)
         values = zip(contents(source, keys, theirs), contents(target, keys, ours))
         differing = []
         for key, there, here, (their_value, our_value) in zip(keys, theirs, ours, values):
-            is_close = abs(there[2] - here[2]) < EXPIRY_SLACK_MS
+            is_close = abs(there[2] - here[2]) <= slack_ms
             expires_alike = (there[2] < 0) == (here[2] < 0) and is_close
             if there[:2] != here[:2] or their_value != our_value or not expires_alike:
                 differing.append((key, there, here, their_value))
@@ -140,7 +140,9 @@ def main(arguments):
     elif len(stores) == 2:
         order = -1 if "--back" in arguments else 1
         names = ["Redis", "Onetrip"][::order]
-        found = differences(*stores[::order], names, repairs="--repair" in arguments)
+        # On the way back, a time that differs a little may be one that the game has changed.
+        slack_ms = 0 if "--back" in arguments else EXPIRY_SLACK_MS
+        found = differences(*stores[::order], names, "--repair" in arguments, slack_ms)
     else:
         return __doc__
     findings = 0

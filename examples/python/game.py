@@ -112,10 +112,14 @@ class Auditor:
         key, kind = change["key"], change["change"]
         if kind == "set" and key.startswith(f"{GAME}:gold:"):
             self.wallets[key] = int(change["value"])
+        elif kind in ("del", "expired") and key == BOARD:
+            self.scores.clear()
         elif kind in ("del", "expired"):
             self.wallets.pop(key, None)
         elif kind == "zadd" and key == BOARD:
             self.scores[change["member"]] = float(change["score"])
+        elif kind == "zrem" and key == BOARD:
+            self.scores.pop(change["member"], None)
         elif kind == "set" and key.startswith(f"{GAME}:receipt:"):
             # Gold sellers are paid by trading something worthless at a high price.
             receipt = json.loads(change["value"])
