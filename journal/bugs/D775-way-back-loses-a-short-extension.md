@@ -22,3 +22,7 @@ With `--back`, times must be equal.
 ## The cost
 
 The way back also copies, once, each key whose time RedisShake had shifted.
+
+## The review
+
+It was reviewed by reading only, with W776 and D777, and nothing was found.

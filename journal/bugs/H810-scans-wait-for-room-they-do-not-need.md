@@ -25,3 +25,9 @@ step, the 300 get no error, and the eight get theirs after 10 s.
 
 A scan of a nearly empty store takes more steps while many others are under way. A step that has had
 to wait for its turn can still take a quarter longer than `request_timeout_ms`.
+
+## The review
+
+It was reviewed by reading only, with S812, and nothing was found. `ask_in_a_crowd` now counts only
+the refusals that come from a lack of room. Its one older caller that uses the count needs such a
+refusal, so that test is stricter than it was.

@@ -22,3 +22,7 @@ By then the disk says that the data is to be set aside.
 ## The cost
 
 None. A node that gets the signal in that moment ends by the signal, and not with status 0.
+
+## The review
+
+It was reviewed by reading only, and nothing was found.

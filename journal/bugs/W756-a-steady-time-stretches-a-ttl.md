@@ -13,12 +13,20 @@ Each try must need the same field, so since
 which it was sent. That was the whole delay, and since
 [W750](W750-old-scripts-across-shards-mix-two-times.md) it is at most 2 s.
 
+## What was tried
+
+Counting from the leader's date is what W607 mended, since the script then never has its field. So
+we built a steady time that is rounded up from the date. That passed the test below, but the answer
+was then too short: in 35 of 40 calls, the next `PTTL` was up to 0.7 s longer. That needs no second
+client, so we took it out again.
+`a_time_to_live_does_not_rise_after_a_script_that_names_a_field_after_it` guards against it.
+
 ## What is left to try
 
-Counting from the leader's date is what W607 mended, since the script then never has its field. A
-steady time that is ahead of the date would give later deadlines than Redis can. A key could keep the
-time at which it was given its deadline, as a floor for the steady time. That changes the stored form,
-and has not been built.
+A key could keep the time at which it was given its deadline, as a floor for the steady time. That
+changes the stored form. Or each try could bring the date of the one before, with a hash of the
+deadlines that it saw, and go by that date if they are the same. That changes the steps of every
+transaction. Neither has been built.
 
 ## The test
 

@@ -23,3 +23,7 @@ Nothing is printed unless the file that was checked has that very cursor.
 ## The cost
 
 None.
+
+## The review
+
+It was reviewed by reading only, and nothing was found.

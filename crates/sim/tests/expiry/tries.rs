@@ -96,3 +96,21 @@ fn a_slow_script_that_names_a_field_after_a_time_to_live_is_told_no_more_than_wa
         assert!(left_ms <= 100_000, "W756: it was told {left_ms} ms");
     });
 }
+
+/// A steady time that is ahead of the date would cure W756, and break this.
+#[test]
+fn a_time_to_live_does_not_rise_after_a_script_that_names_a_field_after_it() {
+    in_cluster(Setup { shards: 2, ..Setup::calm(5) }, |world| {
+        fill(world, "HSET {a}hash pad");
+        fill(world, "HSET {b}hash pad");
+        call(world, 0, "SET {a}pass 1 PX 1000000");
+        let script = "local left = redis.call('PTTL',KEYS[1]) redis.call('HSET',KEYS[2],left,1) \
+                      redis.call('HSET',KEYS[3],left,1) return left";
+        let line = format!("EVAL {} 3 {{a}}pass {{a}}hash {{b}}hash", script.replace(' ', "\t"));
+        for _ in 0..10 {
+            let Reply::Int(left_ms) = call(world, 3, &line) else { panic!("it failed") };
+            let Reply::Int(later_ms) = call(world, 0, "PTTL {a}pass") else { panic!("it failed") };
+            assert!(later_ms <= left_ms, "it rose from {left_ms} to {later_ms} ms");
+        }
+    });
+}
