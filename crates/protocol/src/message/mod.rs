@@ -1,0 +1,280 @@
+//! The messages about one shard: between a client and its replicas, and among the replicas.
+//!
+//! A write is answered like this:
+//!
+//! ```text
+//! client ── Write { execute } ─▶ leader     ── Executed { result, position } ─▶ client
+//! client ── Write { record } ──▶ witnesses  ── Recorded ──────────────────────▶ client
+//!           leader ── Raft ────▶ followers  ── Matched ───────────────────────▶ client
+//! ```
+//!
+//! The leader answers before anything is replicated, so its reply is not yet final. The
+//! [`Position`] that comes with it says what else the client must hear: `Recorded` from a
+//! [`Quorum`] of witnesses, or `Matched` from a majority, or `Committed` from the leader. A read
+//! goes the same way, with `Probe` and `Probed` in place of the witnesses' part.
+//!
+//! Any message may be lost, repeated or reordered. Each answer names its term, and answers of
+//! different terms are never added up.
+//!
+//! Requests are defined here, their answers in `answers.rs`, and the rest in `peers.rs`.
+
+mod answers;
+mod peers;
+
+use bytes::Bytes;
+use onetrip_commands::{Command, CommandRef, Key};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub use self::answers::{
+    Advice, ClientBody, CommitRule, FastPath, Position, Quorum, ToClient, WriteResult,
+};
+pub use self::peers::{
+    Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage, digest_keys,
+};
+use crate::client::Role;
+use crate::codec;
+use crate::ids::{Index, Now, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::state::IncomingVoter;
+
+/// A write. Its bytes never change on a retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request<C = Command> {
+    /// Names the write for good, so that a repeat is recognised.
+    pub id: RequestId,
+    /// Every write of the session below this has completed, so its stored reply can go.
+    pub completed_below: Seq,
+    /// The session's newest incomplete write on each key. These must be logged first.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
+    pub follows: SmallVec<[Seq; 2]>,
+    /// Where the client is, which draws the tag's home there.
+    pub region: Region,
+    /// Set if a gateway forwarded it.
+    pub origin: Option<Origin>,
+    /// What to run. Its keys are sorted, and are all that a witness looks at.
+    pub command: C,
+}
+
+/// A forwarded request's identity at its gateway, which outlives the session that carries it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// A session of the gateway's, used only for what it forwards.
+    pub session: SessionId,
+    /// The request's number in that session.
+    pub seq: Seq,
+    /// The gateway is finished with every request below this: each has run, or never will.
+    pub completed_below: Seq,
+    /// The incomplete writes that its connection pipelined right before it. Each shares a key with
+    /// it.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
+    pub follows: SmallVec<[Seq; 2]>,
+}
+
+impl Origin {
+    /// The id under which the leader logs that the request has run.
+    pub fn id(&self) -> RequestId {
+        RequestId { session: self.session, seq: self.seq }
+    }
+}
+
+impl Request {
+    /// As [`codec::encode`], but it guesses the size. Counting would search the program for the
+    /// keys a second time.
+    pub fn encode(&self) -> Bytes {
+        const USUAL_OTHER_BYTES: usize = 96;
+        let mut buffer = Vec::with_capacity(self.command.program.len() + USUAL_OTHER_BYTES);
+        codec::encode_into(self, &mut buffer);
+        // A guess that was too low has doubled the buffer, and only its length is ever charged.
+        buffer.shrink_to(buffer.len() + USUAL_OTHER_BYTES);
+        buffer.into()
+    }
+}
+
+impl From<Request<CommandRef<'_>>> for Request {
+    fn from(request: Request<CommandRef>) -> Request {
+        let Request { id, completed_below, follows, region, origin, command } = request;
+        Request { id, completed_below, follows, region, origin, command: command.into() }
+    }
+}
+
+impl<C: AsRef<[Key]>> Request<C> {
+    /// Its command's keys.
+    pub fn keys(&self) -> &[Key] {
+        self.command.as_ref()
+    }
+
+    /// Whether an honest client could have made it. Replicas ignore any other.
+    pub fn is_well_formed(&self, regions: usize) -> bool {
+        let keys = self.keys();
+        usize::from(self.region) < regions
+            && self.completed_below <= self.id.seq
+            && self.id.session.born_ms < u64::MAX
+            && self.follows.iter().all(|&seq| seq < self.id.seq)
+            && !keys.is_empty()
+            && keys.is_sorted_by(|a, b| a < b)
+    }
+}
+
+/// A read that is answered without a log entry of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    /// The client's current session, whose earlier writes the read must see.
+    pub session: SessionId,
+    /// Matches the answers to this read.
+    pub ticket: u64,
+    /// The session's next sequence number when the read began, or that of the oldest write that it
+    /// passes. Each write below it on these keys is either complete or behind one in `follows`.
+    pub began_at: Seq,
+    /// The session's incomplete writes that must run before the read.
+    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
+    pub follows: SmallVec<[Seq; 2]>,
+    /// Set if a gateway forwarded it behind writes of its own.
+    pub origin: Option<Origin>,
+    /// What to run. It changes nothing.
+    pub command: Command,
+}
+
+/// Names a [`View`]: the leader's term, and the index of the entry that last changed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ViewVersion {
+    /// The leader's term.
+    pub term: Term,
+    /// The entry that last changed the view. It is `None`, which sorts first, until a new leader
+    /// has replayed the witnesses' records.
+    #[serde(with = "crate::codec::optional_index")]
+    pub index: Option<Index>,
+}
+
+impl ViewVersion {
+    /// Whether it is the view of a leader that has witnesses' records to replay.
+    pub fn is_recovering(self) -> bool {
+        self.index.is_none()
+    }
+}
+
+/// What a client needs in order to address a shard and to count its answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// A client keeps only the view with the highest version.
+    pub version: ViewVersion,
+    /// The replica that runs requests.
+    pub leader: ReplicaId,
+    /// Each region's voter.
+    pub voters: Vec<ReplicaId>,
+    /// Set while one of the voters is being replaced.
+    pub incoming: Option<IncomingVoter>,
+    /// By home region: the majority that witnesses the tags at home there.
+    pub witnesses: Vec<Regions>,
+}
+
+/// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToReplica<B = Bytes> {
+    /// Asks the receiver to record a write, to run it, or both.
+    Write {
+        /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it
+        /// is.
+        request: B,
+        /// Set if the receiver should record it as a witness.
+        record: bool,
+        /// Set if the client takes the receiver for the leader.
+        execute: Option<Execute>,
+    },
+    /// Asks the leader to run a read.
+    Read {
+        /// The read to run.
+        read: Read,
+        /// The view that the client has. The leader sends its own first if that differs.
+        view: ViewVersion,
+    },
+    /// Asks for the receiver's term, to confirm the reads that have begun.
+    Probe {
+        /// The ticket of the session's newest read, which comes back in the answer.
+        ticket: u64,
+    },
+    /// Asks who leads. The leader also says how far it has committed.
+    AskView,
+    /// Asks for the cluster's date. A replica whose node does not know it stays silent.
+    AskDate {
+        /// The client's own clocks, which come back in the answer.
+        asked: Now,
+    },
+    /// Asks the leader for the shard's age.
+    AskAge,
+    /// A `Write` for the leader that logs a read of a user who may not write.
+    ReadersWrite {
+        /// An encoded [`Request`].
+        request: B,
+        /// Set if the receiver should record it as a witness.
+        record: bool,
+        /// What the leader is told with it.
+        execute: Execute,
+    },
+    /// A `Read` of a user who may not write.
+    ReadersRead {
+        /// The read to run.
+        read: Read,
+        /// The view that the client has.
+        view: ViewVersion,
+    },
+}
+
+/// Whose a request is, which decides what room the leader has for it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Class {
+    /// Anybody's.
+    Plain,
+    /// It is known to come from a user who may not write.
+    Readers,
+}
+
+impl<B> ToReplica<B> {
+    /// The message as it is sent for a user of that class.
+    pub fn in_class(self, class: Class) -> ToReplica<B> {
+        match (self, class) {
+            (ToReplica::Write { request, record, execute: Some(execute) }, Class::Readers) => {
+                ToReplica::ReadersWrite { request, record, execute }
+            }
+            (ToReplica::Read { read, view }, Class::Readers) => {
+                ToReplica::ReadersRead { read, view }
+            }
+            (message, _) => message,
+        }
+    }
+
+    /// Undoes [`ToReplica::in_class`].
+    pub fn split_class(self) -> (ToReplica<B>, Class) {
+        match self {
+            ToReplica::ReadersWrite { request, record, execute } => {
+                (ToReplica::Write { request, record, execute: Some(execute) }, Class::Readers)
+            }
+            ToReplica::ReadersRead { read, view } => {
+                (ToReplica::Read { read, view }, Class::Readers)
+            }
+            message => (message, Class::Plain),
+        }
+    }
+}
+
+impl ToReplica {
+    /// Whether it is a witness's copy of a write. Dropping one costs only the fast path.
+    pub fn is_only_for_witness(&self) -> bool {
+        matches!(self, ToReplica::Write { execute: None, .. })
+    }
+
+    /// The series that it belongs to, if any. Among one client's messages to one replica, each of a
+    /// series makes the earlier ones needless, so a host may drop those that it has yet to send.
+    pub fn series(&self) -> Option<u8> {
+        let ToReplica::Probe { ticket } = *self else { return None };
+        Some(Role::of_ticket(ticket) as u8)
+    }
+}
+
+/// What the leader is told along with a write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Execute {
+    /// The view that the client has. The leader sends its own first if that differs.
+    pub view: ViewVersion,
+    /// The witnesses that were asked. If they can't complete the write, the log must hurry.
+    pub witnesses: Regions,
+}

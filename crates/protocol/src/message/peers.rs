@@ -1,0 +1,270 @@
+//! What the replicas of a shard tell each other, and the lane that each message takes.
+
+use std::hash::Hasher;
+
+use bytes::Bytes;
+use onetrip_commands::Key;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use super::ToReplica;
+use crate::ids::{ClientId, Index, NodeId, ReplicaId, RequestId, Term};
+use crate::node::BootId;
+use crate::replica::raft::{self, MessageType};
+use crate::shard_message::ShardMessage;
+
+/// Between two replicas of a shard. It goes to `to`'s node, which drops it if that life is over.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PeerMessage {
+    /// The sender.
+    pub from: ReplicaId,
+    /// The receiver.
+    pub to: Recipient,
+    /// What the sender says.
+    pub body: PeerBody,
+}
+
+/// Whom a [`PeerMessage`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recipient {
+    /// That replica, and no later one on the same node.
+    Replica(ReplicaId),
+    /// Whichever replica of the shard that node has.
+    Node(NodeId),
+}
+
+impl Recipient {
+    /// The node that the message is sent to.
+    pub fn node(self) -> NodeId {
+        match self {
+            Recipient::Replica(replica) => replica.node(),
+            Recipient::Node(node) => node,
+        }
+    }
+}
+
+/// What one replica tells another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerBody {
+    /// One of Raft's own messages, other than a [`Ballot`].
+    Raft(#[serde(with = "crate::codec::proto")] raft::Message),
+    /// A vote or a pre-vote, or a request for one.
+    Ballot(Ballot),
+    /// In place of the vote or pre-vote of a replica whose disk is gone. It is addressed to each
+    /// node of that region in turn, and then to the candidate.
+    Lost(Box<LostVote>),
+    /// From a replica that has restarted, again and again until it is sure of what it holds.
+    Call {
+        /// Its present run.
+        boot: BootId,
+        /// It has yet to be welcomed.
+        is_mute: bool,
+    },
+    /// From the winner of an election: a restarted replica may take part from this term on.
+    Welcome {
+        /// A term that began after `boot` did.
+        term: Term,
+        /// The run of the receiver that is meant.
+        boot: BootId,
+    },
+    /// From a voter whose node has stopped cleanly: has the shard held an election since?
+    Resume {
+        /// Its present run.
+        boot: BootId,
+        /// The term of its last entry.
+        term: Term,
+        /// The voters, for all it knows.
+        voters: Vec<ReplicaId>,
+    },
+    /// Answers `Resume`: the sender is sure, is in no later term, and knows of no other voters.
+    Unchanged {
+        /// The run that asked.
+        boot: BootId,
+    },
+    /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
+    PreVoteCatchUp(#[serde(with = "crate::codec::proto")] raft::Message),
+    /// A new leader asks a witness for a page of the ids of its records.
+    ListRecords {
+        /// The new leader's term. The witness answers only once that is on its disk, so it accepts
+        /// nothing more in an older one.
+        term: Term,
+        /// The new leader's present run. No client knows it, so it also salts the list's digests.
+        boot: BootId,
+        /// The term whose records are wanted.
+        of_term: Term,
+        /// The last id of the previous page, if there was one.
+        after: Option<RequestId>,
+        /// How many records the page should have. The witness sets a least and a most.
+        wanted: usize,
+    },
+    /// The answer to `ListRecords`.
+    RecordIds {
+        /// The question's `term`.
+        term: Term,
+        /// The question's `boot`.
+        boot: BootId,
+        /// What the witness holds.
+        page: RecordPage,
+    },
+    /// The leader asks a witness for the requests themselves.
+    FetchRecords {
+        /// The leader's term.
+        term: Term,
+        /// The term in which they were recorded.
+        of_term: Term,
+        /// Which requests.
+        ids: Vec<RequestId>,
+        /// The answer ends once it has this many bytes. The leader says so, since it waits for all
+        /// that fits by its own settings.
+        max_bytes: usize,
+    },
+    /// The answer to `FetchRecords`.
+    Records {
+        /// The question's `term`.
+        term: Term,
+        /// As many of the requests as fit in one message, each an encoded
+        /// [`Request`](super::Request).
+        requests: Vec<Bytes>,
+    },
+    /// A witness has held these records for long, perhaps because their client died before it
+    /// reached the leader. They would block their keys' fast path for ever, so the leader fetches
+    /// and runs those that it has not logged.
+    Orphans {
+        /// The records' ids.
+        ids: Vec<RequestId>,
+    },
+    /// A client's request, passed on by a leader that has handed off to the receiver.
+    Forwarded {
+        /// Whom to answer.
+        client: ClientId,
+        /// The request as it arrived.
+        message: ToReplica,
+    },
+    /// A replica that hears from no leader asks whether it is a member, and to be let in if it
+    /// should be.
+    JoinRequest,
+    /// From a leader whose node the map no longer gives the shard to. It asks for a `JoinRequest`.
+    /// The replica that is to replace it may have heard from a leader before, and would then not
+    /// ask by itself.
+    JoinInvitation,
+    /// The answer to a `JoinRequest` from a replica that is not wanted.
+    NotMember {
+        /// The committed entry as of which the receiver is no member.
+        index: Index,
+    },
+    /// From the leader of another shard, for this one's. Only here is the sender not one of this
+    /// shard's replicas.
+    FromShard(Box<ShardMessage>),
+    /// The same, passed on by the replica that got it.
+    ForwardedFromShard(Box<ShardMessage>),
+    /// From the leader: some member is behind, so keep the log for it if there is room.
+    KeepLog {
+        /// That member lacks the entries after this one.
+        after: Index,
+    },
+}
+
+/// One of Raft's messages about votes, with what is known of its sender's disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The vote, or the request.
+    #[serde(with = "crate::codec::proto")]
+    pub raft: raft::Message,
+    /// The sender's present run.
+    pub sender: BootId,
+    /// The sender has forgotten nothing that matters, even if it started on an old disk.
+    pub is_sure: bool,
+    /// In a vote, the run of the candidate that asked. In a request, the run of the receiver that
+    /// the candidate had heard of when its campaign began.
+    pub receiver: Option<BootId>,
+}
+
+/// A region's answer to a candidate that has asked its lost voter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostVote {
+    /// The voter that was asked.
+    pub lost: ReplicaId,
+    /// Who asked.
+    pub candidate: ReplicaId,
+    /// The run of the candidate that asked.
+    pub boot: BootId,
+    /// The term that was asked for.
+    pub term: Term,
+    /// Whether a pre-vote was asked for.
+    pub is_pre_vote: bool,
+    /// The term and the index of the candidate's last entry.
+    pub log_end: (Term, Index),
+    /// The nodes of the region that hold no voter with a longer log.
+    pub agreed: Vec<NodeId>,
+    /// The other nodes of the region that those know of.
+    pub awaited: Vec<NodeId>,
+}
+
+/// A part of the list of one witness's records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordPage {
+    /// The question's `after`.
+    pub after: Option<RequestId>,
+    /// The next records, in the order of their ids.
+    pub records: Vec<ListedRecord>,
+    /// Whether there may be another page.
+    pub more: bool,
+    /// If not, the witness may have forgotten records.
+    pub is_sure: bool,
+}
+
+/// What a witness's list says of one record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedRecord {
+    /// The request's id.
+    pub id: RequestId,
+    /// The [`digest_keys`] of its keys. A hostile client may give each witness another request
+    /// under one id, and a witness keeps rivals only off the keys that it was given.
+    #[serde(with = "postcard::fixint::le")]
+    pub keys: u64,
+    /// The length of the encoded request.
+    pub bytes: u32,
+}
+
+/// Stands for a request's keys. Whoever does not know `salt` cannot find two lists with one digest.
+pub fn digest_keys(salt: BootId, keys: &[Key]) -> u64 {
+    let mut hasher = SipHasher13::new_with_keys(salt, 0);
+    for key in keys.iter().map(Key::as_bytes) {
+        hasher.write(&(key.len() as u64).to_le_bytes());
+        hasher.write(key);
+    }
+    hasher.finish()
+}
+
+/// Each lane has its own connection, so that bulk never delays the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(u8)]
+pub enum Lane {
+    /// Clients' requests and their answers.
+    Client = 0,
+    /// Heartbeats, votes and acknowledgements.
+    Control = 1,
+    /// Log entries.
+    Log = 2,
+    /// Witness records and the questions for them, forwarded requests and other shards' messages.
+    Recovery = 3,
+    /// Copies of a whole shard.
+    Snapshot = 4,
+}
+
+impl PeerBody {
+    /// The connection that the message should take.
+    pub fn lane(&self) -> Lane {
+        match self {
+            PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
+            PeerBody::PreVoteCatchUp(_) => Lane::Log,
+            PeerBody::RecordIds { .. }
+            | PeerBody::FetchRecords { .. }
+            | PeerBody::Records { .. }
+            | PeerBody::Forwarded { .. }
+            | PeerBody::FromShard(_)
+            | PeerBody::ForwardedFromShard(_) => Lane::Recovery,
+            _ => Lane::Control,
+        }
+    }
+}
