@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::carried::StandIn;
+use super::stand_in::StandIn;
 use super::trial::Trial;
 use super::{
     AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted,

@@ -32,14 +32,16 @@ mod rehearsal;
 mod screening;
 mod snapshot;
 mod staging;
+mod stand_in;
 mod trial;
+mod wanted;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::beneath::{Beneath, without_locks};
 pub(crate) use self::carried::FIELD_OVERHEAD;
-pub use self::carried::{Carried, Change, Wanted};
+pub use self::carried::{Carried, Change};
 pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
@@ -48,6 +50,7 @@ pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED, hash};
 pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
+pub use self::wanted::Wanted;
 use crate::date::Date;
 use crate::key::Space;
 use crate::lua::Interpreter;

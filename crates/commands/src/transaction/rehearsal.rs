@@ -16,7 +16,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::carried::{FIELD_OVERHEAD, Wanted, field_size};
+use super::carried::{FIELD_OVERHEAD, field_size};
+use super::wanted::Wanted;
 use crate::date::Date;
 use crate::keyspace::collection::{Collection, Summary};
 use crate::keyspace::{Fields, Slot, layout};

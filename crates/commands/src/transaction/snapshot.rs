@@ -3,9 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::carried::StandIn;
 use super::decide::Record;
 use super::rehearsal::Rehearser;
+use super::stand_in::StandIn;
 use super::{
     AttemptId, Carried, Change, Receipt, Run, StepReply, Stop, Wanted, is_record, require,
 };

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 
-use super::carried::StandIn;
+use super::stand_in::StandIn;
 use super::{Wanted, rehearsal};
 use crate::date::Date;
 use crate::keyspace::Slot;
