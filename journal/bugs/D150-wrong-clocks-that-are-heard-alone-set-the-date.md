@@ -13,7 +13,7 @@ answer from every region. A node that had a date before its clock stepped goes o
 
 **Test.** `wrong_clocks_that_start_first_do_not_set_the_date` and
 `wrong_clocks_that_step_while_most_nodes_are_down_do_not_set_the_date` in
-`crates/sim/tests/expiry/dates.rs`.
+`crates/sim/tests/expiry/dates/`.
 
 **Cost.** Nodes that need such a rule serve 2.5 s after they begin to run, and not at once.
 

@@ -11,7 +11,7 @@ took its own clock for all that were left.
 while a node that has run before has yet to answer.
 
 **Test.** `a_wrong_clock_that_starts_first_in_the_only_region_does_not_set_the_date` in
-`crates/sim/tests/expiry/dates.rs`. `the_only_node_learns_the_date_without_added_nodes_that_never_ran`
+`crates/sim/tests/expiry/dates/`. `the_only_node_learns_the_date_without_added_nodes_that_never_ran`
 checks that such nodes hold nothing up.
 
 **Cost.** In a cluster of one region with three nodes or more, a node that restarts answers

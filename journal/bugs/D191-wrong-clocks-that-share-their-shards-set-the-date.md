@@ -11,7 +11,7 @@ not running before most nodes have answered. But it needs only the voters of its
 number of regions. With several, `onetrip trust-disks` lifts it, and a node that waits says so.
 
 **Test.** `wrong_clocks_that_share_their_shards_and_start_first_do_not_set_the_date` in
-`crates/sim/tests/expiry/dates.rs`. The end of the wait is tested by
+`crates/sim/tests/expiry/dates/`. The end of the wait is tested by
 `a_few_nodes_that_share_their_shards_take_their_own_date_once_the_operator_says_so`.
 
 **Cost.** After a restart of all nodes, fewer than half of them serve no shard until more are up or

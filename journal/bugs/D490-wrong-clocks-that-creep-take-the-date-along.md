@@ -14,7 +14,7 @@ agrees with that, and otherwise counts on from the peer's. What it tells its pee
 and never its wall clock's reading (`calendar.rs`).
 
 **Test.** `wrong_clocks_that_run_away_together_do_not_take_the_date_along` in
-`crates/sim/tests/expiry/dates.rs`, and the scenario `wrong_clocks_that_creep_expire_nothing` with
+`crates/sim/tests/expiry/dates/`, and the scenario `wrong_clocks_that_creep_expire_nothing` with
 the break `PeersDateBearsOutClock`.
 
 **Cost.** None. Heartbeats keep their form.

@@ -14,7 +14,7 @@ all the other clocks have been read since (`node/dates.rs`). Meanwhile the node 
 takes a peer's. A heartbeat shows no reading that is over 100 ms old, so the receiver knows how old
 one can be.
 
-**Test.** `clocks_that_are_wrong_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates.rs`, and
+**Test.** `clocks_that_are_wrong_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates/`, and
 the scenario `clocks_that_are_wrong_in_turn_expire_nothing` with the break `ClocksOfTwoMomentsAgree`.
 The simulator's judge used to excuse any date once half of the nodes had had a wrong clock. It now
 does so only if they had one at the same time.

@@ -14,7 +14,7 @@ held to the same rule (`node/dates.rs`). A clock that is put right and goes wron
 node has read it cannot be told from one that stayed wrong, and PROMISES.md counts it as wrong.
 
 **Test.** `a_clock_that_was_right_between_two_heartbeats_makes_no_majority` and
-`clocks_that_creep_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates.rs`.
+`clocks_that_creep_in_turn_make_no_majority` in `crates/sim/tests/expiry/dates/`.
 
 **Cost.** Heartbeats are up to 6 bytes longer, within `WIRE_VERSION` 13. A steady clock that is heard
 again after a silence now counts at once.

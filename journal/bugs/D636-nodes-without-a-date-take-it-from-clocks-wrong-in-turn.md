@@ -12,7 +12,7 @@ either.
 **Fix.** Every rule now counts only such readings (`node/dates.rs`).
 
 **Test.** `clocks_that_are_wrong_in_turn_give_no_date_to_nodes_that_have_none` in
-`crates/sim/tests/expiry/dates.rs`, and the scenario `clocks_that_are_wrong_in_turn_set_no_first_date`.
+`crates/sim/tests/expiry/dates/`, and the scenario `clocks_that_are_wrong_in_turn_set_no_first_date`.
 
 **Cost.** When all nodes start, they may learn the date one or two heartbeats later, and hold
 commands until then. A node that restarts alone takes it from a peer, as before.

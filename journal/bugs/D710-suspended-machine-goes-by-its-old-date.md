@@ -12,7 +12,7 @@ that date is old, since the monotonic clock has stood still.
 so one of them is right.
 
 **Test.** `a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock` in
-`crates/sim/tests/expiry/dates.rs`.
+`crates/sim/tests/expiry/dates/`.
 
 **Cost.** The two nodes now wait for the third, as they did before H637's fix.
 

@@ -39,7 +39,7 @@ Both cases need a second fault.
 ## The test
 
 `a_machine_that_was_frozen_ends_no_time_to_live_early` and
-`times_to_live_with_an_old_date_count_from_the_leaders` in `crates/sim/tests/expiry/dates.rs` fail
+`times_to_live_with_an_old_date_count_from_the_leaders` in `crates/sim/tests/expiry/dates/` fail
 without the fix. They give the leader such commands, and do not freeze a node.
 `a_replay_ends_no_time_to_live_from_a_frozen_machine_early` and
 `a_frozen_machine_learns_the_date_from_its_only_peer` are expected to fail.

@@ -17,7 +17,7 @@ Other ways were weighed. Capping expiry at a date that a majority has reached wo
 keys, but not those that a slow gateway dates (D10), and a slow leader would show expired keys.
 Having a wrong node refuse all work would take it out of service for an error that it can correct.
 
-**Test.** `crates/sim/tests/expiry/dates.rs`, the scenarios `fast_clock_of_a_leader_expires_nothing`
+**Test.** `crates/sim/tests/expiry/dates/`, the scenarios `fast_clock_of_a_leader_expires_nothing`
 and `leader_waits_until_it_knows_the_date` with the breaks `OwnDateIsTrusted` and
 `ServeWithoutDate`, and `a_leader_with_a_wrong_date_deletes_nothing_and_is_named` with real
 processes. Of the random schedules, 15% now set a minority's wall clocks wrong by up to 50 years,

@@ -13,6 +13,6 @@ restarted, since either may be the wrong one.
 
 **Test.** `half_of_the_nodes_give_the_date_beside_a_wrong_clock` and
 `clocks_that_all_disagree_give_a_date_without_a_node_that_is_being_removed` in
-`crates/sim/tests/expiry/dates.rs`.
+`crates/sim/tests/expiry/dates/`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ counted on from its earlier date, but did so only if most nodes were silent.
 (`node/dates.rs`).
 
 **Test.** `a_clock_that_steps_while_its_only_peer_restarts_keeps_the_date` in
-`crates/sim/tests/expiry/dates.rs`.
+`crates/sim/tests/expiry/dates/`.
 
 **Cost.** None.
 

@@ -21,7 +21,7 @@ off went by a drifting count without limit, and never preferred a peer's date. T
 applies only where a node would otherwise have no date, and only while it hears a majority's clocks.
 
 **Test.** `two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow` and
-`counts_that_drift_out_of_the_bounds_are_moved_back` in `crates/sim/tests/expiry/dates.rs` fail
+`counts_that_drift_out_of_the_bounds_are_moved_back` in `crates/sim/tests/expiry/dates/` fail
 without the fix, and the five seeds pass with it. Its limits are guarded by
 `a_wrong_clock_that_creeps_does_not_take_its_own_count_along`, and by the scenario
 `suspended_machine_does_not_count_on` with the break `CountOutlivesSuspension`.

@@ -1,0 +1,168 @@
+//! Machines whose monotonic clocks have stood still, or run at the wrong speed.
+
+use onetrip_commands::Reply;
+use onetrip_protocol::client::Path;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Filter, Host, Hosts, Kind};
+
+use super::{DAY_MS, assert_keys_keep_their_times, silence, wait_with_right_dates};
+use crate::{answer, call, in_cluster, outcome, send, wait};
+
+/// Its wall clock is right when it wakes, so the date that it had is a minute old.
+#[test]
+fn a_machine_that_was_suspended_takes_no_old_date_beside_a_wrong_clock() {
+    in_cluster(Setup::calm(3), |world| {
+        world.crash(2);
+        wait(world, 5_000);
+        world.ask_to_stop(1);
+        wait(world, 20_000);
+        world.pause(0);
+        wait(world, 60_000);
+        world.machines[0].clock.started_us += 60_000_000;
+        world.resume(0);
+        world.set_wall_error(Host::Node(1), -40 * DAY_MS);
+        world.start(1);
+        wait_with_right_dates(world, 10_000);
+        world.start(2);
+        wait_with_right_dates(world, 10_000);
+        assert_keys_keep_their_times(world, 0);
+    });
+}
+
+/// Both of its clocks stood still, so it cannot know that any time has passed.
+#[test]
+fn a_machine_that_was_frozen_ends_no_time_to_live_early() {
+    in_cluster(Setup::calm(3), |world| {
+        call(world, 0, "SET pass 1");
+        // This is what its gateway goes by, until it has heard the others.
+        world.gateways[2].clock.date_error_ms = -60_000;
+        send(world, 2, 0, "EXPIRE pass 30");
+        outcome(world, 0, 20_000);
+        assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "the key is gone");
+    });
+}
+
+/// A replay would count from another time, so none of these may be fast.
+#[test]
+fn times_to_live_with_an_old_date_count_from_the_leaders() {
+    let ways = [
+        "SET x 1 EX 100",
+        "PSETEX x 100000 1",
+        "GETEX x PX 100000",
+        "EXPIRE x 100 NX",
+        "SET x 1 EX 100; TTL x",
+        "SET x 1 EX 100; SET y 1",
+        "EVAL redis.call('EXPIRE',KEYS[1],100) 1 x",
+        "EVAL redis.call('EXPIRE',KEYS[1],100)redis.call('SET',KEYS[2],1) 2 x y",
+    ];
+    for (line, frozen_ms) in ways.into_iter().flat_map(|it| [(it, 5_000), (it, DAY_MS)]) {
+        in_cluster(Setup { shards: 2, ..Setup::calm(3) }, |world| {
+            call(world, 0, "SET x 1");
+            wait(world, 1_000);
+            world.gateways[2].clock.date_error_ms = -frozen_ms;
+            let end_ms = (world.gateway_date_ms(0) + 100_000) as i64;
+            send(world, 2, 0, line);
+            assert_eq!(answer(world, 0).1, Path::Ordered, "{line}");
+            let ends_ms = end_ms - 2_000..=end_ms;
+            let end = call(world, 0, "PEXPIRETIME x");
+            assert!(matches!(end, Reply::Int(ms) if ends_ms.contains(&ms)), "{line}: {end:?}");
+        });
+    }
+}
+
+/// Known issue D745. To the next leader, this is a write that completed a minute ago.
+#[test]
+#[should_panic(expected = "D745")]
+fn a_replay_ends_no_time_to_live_from_a_frozen_machine_early() {
+    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 0, "SET pass 1");
+        wait(world, 1_000);
+        world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+        world.gateways[2].clock.date_error_ms = -60_000;
+        send(world, 2, 0, "EXPIRE pass 30");
+        wait(world, 300);
+        world.cut_power(world.leader(0).unwrap().0);
+        world.heal();
+        assert_eq!(answer(world, 0).0, Reply::Int(1));
+        assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "D745: the key is gone");
+    });
+}
+
+/// Known issue D745. Its date lies between the two clocks, so nothing tells it that it is old.
+#[test]
+#[should_panic(expected = "a date is wrong")]
+fn a_frozen_machine_learns_the_date_from_its_only_peer() {
+    in_cluster(Setup::calm(3), |world| {
+        world.crash(2);
+        world.pause(0);
+        wait(world, 60_000);
+        world.machines[0].clock.started_us += 60_000_000;
+        world.set_wall_error(Host::Node(0), -60_000);
+        world.resume(0);
+        wait(world, 10_000);
+        wait_with_right_dates(world, 1_000);
+    });
+}
+
+/// Wall clocks that gain on the monotonic ones stand for monotonic ones that are slow.
+#[test]
+fn two_of_three_keep_a_date_beside_a_wrong_clock_though_their_monotonic_clocks_are_slow() {
+    in_cluster(Setup::calm(3), |world| {
+        world.set_wall_error(Host::Node(2), 42_000);
+        wait(world, 5_000);
+        world.crash(1);
+        for gain_ms in (0..4_000).step_by(20) {
+            world.set_wall_error(Host::Node(0), gain_ms);
+            world.set_wall_error(Host::Node(2), 42_000 + gain_ms);
+            wait(world, 100);
+        }
+        send(world, 0, 0, "SET gold 1");
+        assert!(matches!(outcome(world, 0, 20_000), Some(Ok(_))), "the write failed");
+    });
+}
+
+/// One node of three is down and one clock is wrong. Both of the others' monotonic clocks drift,
+/// and they do not hear each other for a while now and then.
+#[test]
+fn counts_that_drift_out_of_the_bounds_are_moved_back() {
+    for (speed, error_ms) in [(800, 42_000), (950, DAY_MS), (1_050, -DAY_MS), (1_200, -42_000)] {
+        for cut_ms in [0, 1_500] {
+            in_cluster(Setup::calm(3), |world| {
+                world.set_wall_error(Host::Node(2), error_ms);
+                for node in [0, 2] {
+                    world.crash(node);
+                    world.machines[usize::from(node)].clock.speed = speed;
+                    world.start(node);
+                    wait(world, 10_000);
+                }
+                world.crash(1);
+                for _ in 0..6 {
+                    wait_with_right_dates(world, 10_000);
+                    assert_eq!(call(world, 0, "SET gold 1"), Reply::OK, "{speed} {cut_ms}");
+                    [0, 2].into_iter().for_each(|node| silence(world, node));
+                    wait_with_right_dates(world, cut_ms);
+                    world.heal();
+                }
+            });
+        }
+    }
+}
+
+/// Its only peer keeps restarting, so it often has nothing but its own count to go by.
+#[test]
+fn a_wrong_clock_that_creeps_does_not_take_its_own_count_along() {
+    for step_ms in [-400, -40, -5, 5, 40, 400] {
+        in_cluster(Setup::calm(3), |world| {
+            world.crash(2);
+            for step in 1..=900 {
+                world.set_wall_error(Host::Node(0), step * step_ms);
+                match step % 150 {
+                    50 => world.crash(1),
+                    70 => world.start(1),
+                    _ => {}
+                }
+                wait_with_right_dates(world, 100);
+            }
+        });
+    }
+}
