@@ -5,7 +5,7 @@
 //! out the replies that have come back, in order.
 //!
 //! - `resp`: bytes to commands, and replies to bytes.
-//! - `connection`: the socket and the bounds on its buffers.
+//! - `connection` and `input`: the socket and the bounds on its buffers.
 //! - `session`: what each command means, and a connection's state between commands.
 //! - `replies`: keeps replies in the order of their commands.
 //! - `directory`: the slot map that cluster clients are given.
