@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
+use onetrip_protocol::node::Node;
 
 use super::connection::Target;
 use super::progress::Notice;
@@ -93,13 +94,7 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     ];
     text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
     for node in &status.nodes {
-        text.extend(
-            node.waiting_for.iter().map(|why| format!("\n{} is waiting: {why}\n", node.name)),
-        );
-        if node.up && node.waiting_for.is_none() {
-            let problem = clock_problem(node.clock_error_ms);
-            text.extend(problem.map(|problem| format!("\n{} {problem}\n", node.name)));
-        }
+        text.extend(problem(node, status.whole).map(|it| format!("\n{} {it}\n", node.name)));
     }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();
@@ -108,6 +103,16 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         text += &table(&["SHARD", "LEADER", "TERM", "LAG", "CONDITION"], rows.into_iter());
     }
     text
+}
+
+fn problem(node: &NodeStatus, is_whole: bool) -> Option<String> {
+    // A shard is whole only if its voters say that they are not doubted. Their node learns that
+    // with its next sample, so its own word may be older.
+    let is_stale = |why: &&String| is_whole && why.contains(Node::DOUBTED);
+    match node.waiting_for.as_ref().filter(|why| !is_stale(why)) {
+        Some(why) => Some(format!("is waiting: {why}")),
+        None => clock_problem(node.clock_error_ms).filter(|_| node.up),
+    }
 }
 
 fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
@@ -170,4 +175,26 @@ fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
         format!("{}\n", cells.trim_end())
     };
     rows.iter().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_cluster_is_not_said_to_wait_for_restarted_replicas() {
+        let waiting = |why: &str| NodeStatus {
+            up: true,
+            waiting_for: Some(why.into()),
+            clock_error_ms: Some(0),
+            ..NodeStatus::default()
+        };
+        let doubted = waiting(&format!("2 {}", Node::DOUBTED));
+        assert_eq!(problem(&doubted, true), None);
+        assert_eq!(
+            problem(&doubted, false).unwrap(),
+            "is waiting: 2 of its replicas have restarted"
+        );
+        assert!(problem(&waiting("it cannot learn the date"), true).is_some());
+    }
 }

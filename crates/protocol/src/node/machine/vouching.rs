@@ -32,6 +32,9 @@ use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
 impl Node {
+    /// How a node says, after their number, that some of its replicas are doubted.
+    pub const DOUBTED: &str = "of its replicas have restarted";
+
     /// The operator knows that the disk is no old copy, so the node and its replicas do without the
     /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
     pub fn trust_disk(&mut self, out: &mut Vec<Action>) -> bool {
@@ -71,8 +74,9 @@ impl Node {
     pub(super) fn why_doubted(&self, now_us: u64) -> Option<String> {
         let count = Some(self.doubted.len()).filter(|&count| count > 0)?;
         let why = format!(
-            "{count} of its replicas have restarted, and take part only after an election by a \
-             majority that has not, or by every region"
+            "{count} {}, and take part only after an election by a majority that has not, or by \
+             every region",
+            Node::DOUBTED
         );
         Some(match self.names(|id, _| !self.is_up(id, now_us)) {
             None => why,
