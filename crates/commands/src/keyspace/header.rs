@@ -13,7 +13,7 @@ use crate::{Key, limits};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Header {
     pub value: Value,
-    /// By the wall clock. A token or an absent key has this only if it came from a backup of
+    /// By the cluster's date. A token or an absent key has this only if it came from a backup of
     /// format 1.
     pub expire_at_ms: Option<u64>,
     /// How long a token, or the watch mark of an absent key, is to be kept.
