@@ -15,3 +15,7 @@ expiry gives is treated alike.
 `crates/sim/tests/expiry/replay.rs`, and the break `KeptKeyIsFast`.
 
 **Cost.** None. A read of such a key no longer waits for the log, since reads are not replayed.
+
+**The review.** On real processes, random commands and scripts completed under `ONCE` while the log
+was stalled, and then one node, two in turn, or all were killed. Some runs had clocks 0.45 s or 40
+days apart. All 25,000 repeats got the first reply, and no value that was compared had changed.

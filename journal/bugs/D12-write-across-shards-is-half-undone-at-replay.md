@@ -14,3 +14,8 @@ the barrier.
 `crates/sim/tests/expiry/replay.rs`.
 
 **Cost.** None.
+
+**The review.** Real clusters were killed 19 times under trades across shards, and came back with
+their dates moved by 66 minutes to 40 days. None of 20,000 acknowledged trades was lost or torn.
+Only 60 writes were replayed, and no old abort was planted, so the test above remains the sharper
+check.

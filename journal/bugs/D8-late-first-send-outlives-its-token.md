@@ -72,3 +72,8 @@ A second review sent 25,000 orders to real processes, with a life of 2 s, as com
 scripts on one shard and on several. Nodes were paused, cut off and killed for up to 14 s, disks
 hung, the log stalled, clocks stepped and `once_ttl_s` was changed. No order was paid twice or in
 part, none that got only `TRYAGAIN` was paid, and all repeats got the first reply.
+
+A third sent 10,000 orders with a life of 3 s, most of them to regions of two nodes, which forward.
+First sends lay behind other commands, and in nodes that were then stopped or removed. It also
+repeated 11,000 orders after restoring backups that were taken under them. None was paid twice. With
+the programs of b542b10, the first check found 486 of 1,396 orders wrongly paid.
