@@ -65,6 +65,11 @@ impl Reply {
         })
     }
 
+    /// Whether `encoded` would decode to an array, a set, a map or pairs.
+    pub(crate) fn is_list(encoded: &[u8]) -> bool {
+        matches!(encoded.first(), Some(8..=11))
+    }
+
     /// No less than the encoded size.
     pub fn size(&self) -> usize {
         match self {

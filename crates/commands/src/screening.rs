@@ -11,7 +11,7 @@ use crate::key::Space;
 use crate::program::{Call, Program, kind};
 use crate::transaction::{self, Step};
 use crate::wire::Reader;
-use crate::{Command, Key, Scan, limits, sha1_hex};
+use crate::{Command, Key, Reply, Scan, limits, sha1_hex};
 
 /// What a command is that a user may not send, to follow "the client sent".
 pub type Offence = &'static str;
@@ -19,6 +19,9 @@ pub type Offence = &'static str;
 const MALFORMED: Offence = "a malformed command";
 pub(crate) const WRONG_KEYS: Offence = "a command on keys that are not of its kind";
 pub(crate) const FOR_NODES: Offence = "a command that only nodes may send";
+/// Only a gateway answers a block's command with a list of its own. Decoding one takes up to eighty
+/// times its length in memory, and time that no meter counts.
+pub const GATEWAYS_ANSWER: Offence = "an answer that only a gateway may put in a block";
 
 impl Command {
     /// Fails unless it is on the list. One that passes and is [`Command::read_only`] really changes
@@ -56,6 +59,8 @@ pub(crate) fn screen_request(request: &Command) -> Result<(), Offence> {
     };
     let are_users = names.iter().all(|key| key.space() == Some(Space::User));
     require(are_users && names.len() <= limits::REQUEST_KEYS, WRONG_KEYS)?;
+    let is_list = |call: &Call| matches!(call, Call::Constant(reply) if Reply::is_list(reply));
+    require(!program.calls.iter().any(is_list), GATEWAYS_ANSWER)?;
     // A script can touch only the keys that it is given, so one with none is a read.
     let writes = |call: &Call| match call {
         Call::Run(spec, args) if spec.writes => {

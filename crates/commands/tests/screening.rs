@@ -8,7 +8,7 @@ use bytes::Bytes;
 use common::{Shard, assert_error, op};
 use onetrip_commands::restore::Survey;
 use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
-use onetrip_commands::{Cell, Command, Key, Moment, Once, Outcome, Reply, header_cell, limits};
+use onetrip_commands::{Cell, Command, Key, Moment, Once, Op, Outcome, Reply, header_cell, limits};
 
 fn lock(id: AttemptId, keys: Vec<Key>) -> Command {
     let wanted = Wanted::default();
@@ -42,6 +42,28 @@ fn a_step_cannot_hide_its_tag_in_a_longer_encoding() {
     let (tag, rest) = command.program.split_last().unwrap();
     command.program = [rest, &[tag | 0x80, 0]].concat().into();
     assert!(command.screen().is_err());
+}
+
+#[test]
+fn a_block_cannot_bring_a_list_for_the_leader_to_decode() {
+    let screen = |reply| {
+        let ops = [Op::constant(&[], reply), Op::parse(vec!["GET".into(), "k".into()]).unwrap()];
+        let block = Command::block(&ops, &[], None, Moment::default()).unwrap();
+        let read =
+            Step::Read { requests: vec![block.clone()], wanted: Wanted::default(), busiest: 0 };
+        let read = read.on(vec![AttemptId::new(b"a", 1, 1, 1).key().clone()], 0);
+        [block, read].map(|command| command.screen().is_ok())
+    };
+    assert_eq!(screen(Reply::error("ERR Number of keys can't be negative")), [true; 2]);
+    let (items, pairs) = (vec![Reply::OK; 1000], vec![(Reply::OK, Reply::OK); 1000]);
+    for list in [
+        Reply::Array(items.clone()),
+        Reply::Set(items),
+        Reply::Map(pairs.clone()),
+        Reply::Pairs(pairs),
+    ] {
+        assert_eq!(screen(list), [false; 2]);
+    }
 }
 
 #[test]

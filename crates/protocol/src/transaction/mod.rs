@@ -37,6 +37,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_commands::restore::{Gate, RESTORING};
+use onetrip_commands::screening::GATEWAYS_ANSWER;
 use onetrip_commands::transaction::StepReply;
 use onetrip_commands::{Command, Key};
 
@@ -139,7 +140,7 @@ impl<T> Context<'_, T> {
         // Only nodes resolve locks. A user's client that sent any other step off the list would be
         // disconnected each time that it tried.
         if !matches!(purpose, Purpose::Resolve(_) | Purpose::Verify(_) | Purpose::ScanLedger) {
-            debug_assert_eq!(command.screen(), Ok(()));
+            debug_assert_eq!(command.screen().err().filter(|&why| why != GATEWAYS_ANSWER), None);
         }
         self.host.submit(shard, stream, command, Token::Step(Ticket { purpose, shard }));
     }
