@@ -23,3 +23,11 @@ witness refuses a write that it could have taken, and that write completes by th
 
 Every witnessed write passes through this index. An entry takes 24 bytes, as before. Recording does
 less, and dropping a record looks each key up twice instead of once.
+
+## The review
+
+Five other shapes of pipeline held no witness. The reproducer once had a client of the pipeline's own
+node and shard wait for 4 s, on a crowded machine. That client queues behind the pipeline, which had
+twice the room that it was meant to have ([H836](H836-a-pipeline-of-many-keys-gets-others-refused.md)).
+That is the likely cause, but it is not proven: such waits came again only when nine nodes shared a
+core, and then in the control too.

@@ -7,8 +7,7 @@ use std::task::{Context, Waker};
 use bytes::Bytes;
 use onetrip_client::Pending;
 use onetrip_client::{Error, Outcome, Recipient};
-use onetrip_commands::Reply;
-use onetrip_commands::ScanPage;
+use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -36,6 +35,10 @@ pub enum Purpose {
 
 /// The places that a connection keeps when it has no use for them.
 const SPARE_SLOTS: usize = 16;
+/// About what the client charges for a command beyond its program and its keys.
+const COMMAND_OVERHEAD_BYTES: usize = 448;
+/// The most that listing a key in a request takes, beside the key itself.
+const KEY_OVERHEAD_BYTES: usize = 3;
 
 enum State {
     /// A short command can ask for a long reply, so it is expected to grow by this much.
@@ -132,15 +135,18 @@ impl Replies {
         &mut self,
         purpose: Purpose,
         version: Version,
-        bytes: usize,
-        read_only: bool,
+        command: &Command,
     ) -> (Arc<dyn Recipient>, u64) {
+        let bytes = command.program.len() + COMMAND_OVERHEAD_BYTES;
+        // The client charges for the keys too, so they must hold further commands back.
+        let key_bytes =
+            command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES).sum();
         let expected_bytes = match purpose {
-            Purpose::Answer => self.usual_bytes.saturating_sub(bytes),
-            _ => 0,
+            Purpose::Answer => self.usual_bytes.saturating_sub(bytes).max(key_bytes),
+            _ => key_bytes,
         };
         self.expected_bytes += expected_bytes;
-        let state = State::UnderWay { expected_bytes, read_only };
+        let state = State::UnderWay { expected_bytes, read_only: command.read_only };
         self.push_slot(Slot { state, purpose, version, bytes });
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
@@ -240,8 +246,13 @@ mod tests {
 
     use super::*;
 
+    fn parse(words: &[impl AsRef<[u8]>]) -> Command {
+        Command::parse(words, Default::default()).unwrap()
+    }
+
     fn expect(replies: &mut Replies) -> impl FnOnce(Outcome) + use<> {
-        let (recipient, ticket) = replies.expect(Purpose::Answer, Version::Resp2, 0, false);
+        let (recipient, ticket) =
+            replies.expect(Purpose::Answer, Version::Resp2, &parse(&["INCR", "k"]));
         move |outcome| recipient.complete(ticket, outcome)
     }
 
@@ -266,12 +277,24 @@ mod tests {
         assert!((charged_bytes - 1000..=charged_bytes).contains(&memory_bytes.sum()));
     }
 
+    /// Otherwise a connection's half of the client's room could be all of it.
+    #[tokio::test]
+    async fn a_command_of_many_keys_holds_back_as_much_as_its_request_takes() {
+        for width in [4, 100, 1000] {
+            let mut replies = Replies::new(IoPool::current().pick().clone());
+            let keys = (0..1000).map(|key| format!("{key:0width$}"));
+            let command = parse(&Vec::from_iter(["DEL".into()].into_iter().chain(keys)));
+            replies.expect(Purpose::Answer, Version::Resp2, &command);
+            assert!(replies.likely_bytes() >= onetrip_protocol::codec::encode(&command).len());
+        }
+    }
+
     #[tokio::test]
     async fn giving_up_keeps_what_has_arrived_and_leaves_only_writes_in_doubt() {
         let mut replies = Replies::new(IoPool::current().pick().clone());
         let done = |n| Ok(Completion { reply: Reply::Int(n).encode(), path: Path::Fast });
         let write = expect(&mut replies);
-        let (reader, read) = replies.expect(Purpose::Answer, Version::Resp2, 0, true);
+        let (reader, read) = replies.expect(Purpose::Answer, Version::Resp2, &parse(&["GET", "k"]));
         expect(&mut replies)(done(1));
         replies.give_up(&Context::from_waker(Waker::noop()), "stop");
         assert_eq!(replies.pop().unwrap().0, Reply::error("UNKNOWN stop"));

@@ -15,9 +15,6 @@ use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version};
 use crate::shared::Shared;
 
-/// About what the client charges for a command beyond its program.
-const COMMAND_OVERHEAD_BYTES: usize = 448;
-
 const COMMANDS_BEFORE_LOGIN: usize = 16;
 
 pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
@@ -151,12 +148,7 @@ impl Session {
     }
 
     pub(super) fn submit(&mut self, command: Command, purpose: Purpose) {
-        let (recipient, ticket) = self.replies.expect(
-            purpose,
-            self.version,
-            command.program.len() + COMMAND_OVERHEAD_BYTES,
-            command.read_only,
-        );
+        let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
         if self.shared.draining.load(Relaxed) {
             let why = onetrip_client::Error::TryAgain(SHUTTING_DOWN);
             return recipient.complete(ticket, Err(why));
