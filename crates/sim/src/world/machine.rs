@@ -7,7 +7,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
-    Action, ClusterMap, Holding, Node, NodeSettings, Phase, Sample, Vitals,
+    Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Vitals,
 };
 use onetrip_protocol::replica::{Status, Surroundings};
 use onetrip_protocol::settings::TICK_US;
@@ -46,6 +46,8 @@ pub struct Machine {
     pub lost_lsn: u64,
     /// If set, the disk as it was before its last few syncs, and before some older ones.
     pub copies: Option<Vec<Disk>>,
+    /// If set, what its next process draws for the id of an empty disk.
+    pub next_disk_id: Option<DiskId>,
     /// It will never start again.
     pub destroyed: bool,
     pub process: Option<Process>,
@@ -91,6 +93,7 @@ impl Machine {
             rolled_back: false,
             lost_lsn: 0,
             copies: None,
+            next_disk_id: None,
             destroyed: false,
             process: None,
             life: 0,
@@ -115,7 +118,7 @@ impl Machine {
             stop_note: self.disk.stop_note.clone(),
             ..env.setup.node_settings(self.id, self.region)
         };
-        let random = [env.dice.bits(), env.dice.bits()];
+        let random = [self.next_disk_id.take().unwrap_or(env.dice.bits()), env.dice.bits()];
         self.process = Some(Process {
             node: Node::open(
                 settings,
