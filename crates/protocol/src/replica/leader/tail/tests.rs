@@ -4,6 +4,7 @@ use onetrip_commands::Cells;
 use super::*;
 use crate::replica::leader::testing::{Host, at, id};
 use crate::state::DedupStatus;
+use crate::tokens::OpenPeriod;
 
 fn tail() -> (Host, Tail) {
     let mut host = Host::new();
@@ -84,6 +85,29 @@ fn a_reply_too_long_for_the_state_has_a_cell_until_its_write_is_complete() {
     replies::log(&host.core, &mut tail, id(1, 2), 2, "short".into());
     assert!(tail.state().holds_reply(id(1, 2)));
     assert_eq!(tail.over(&host.disk).get(&replies::cell(id(1, 1))), None);
+}
+
+/// H865. The token's own grace is 4 s, and the usual one is a minute.
+#[test]
+fn a_drop_that_waits_for_the_usual_grace_logs_one_age() {
+    let (mut host, mut tail) = tail();
+    let core = &mut host.core;
+    tail.log(core, Op::Token(TokenOp::OpenPeriod(OpenPeriod { began_ms: 0, life_ms: 5_000 })));
+    tail.log(core, Op::Token(TokenOp::EndPeriod { until_ms: 5_000 }));
+    tail.close(core, at(0));
+
+    let mut logged_at_s = Vec::new();
+    for second in 0..100 {
+        let (now, last_index) = (at(second * 1_000_000), core.raft.last_index());
+        tokens::expire(core, now, &mut tail);
+        tail.close(core, now);
+        core.committed.age_ms = tail.state().age_ms;
+        tail.tick(core, now);
+        logged_at_s.extend((core.raft.last_index() > last_index).then_some(second));
+    }
+    // The age follows the token's life by half a grace, and the drop the age by a quarter.
+    assert_eq!(logged_at_s, [31, 46]);
+    assert_eq!(tail.state().tokens.dropped_ms, 1_000);
 }
 
 #[test]

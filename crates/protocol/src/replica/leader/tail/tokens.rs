@@ -230,15 +230,15 @@ pub fn try_drop_loose(core: &mut Core, now: Now, tail: &mut Tail, life_end_ms: u
 
 /// Whether tokens whose lives ended at this age can go, and leave new sends half of the usual
 /// grace. If not, the log may have been idle or stalled, so a newer age is logged for the clients
-/// to hear.
+/// to hear. One is enough, and none helps before the shard is old enough.
 fn may_drop(core: &mut Core, now: Now, tail: &mut Tail, life_end_ms: u64) -> bool {
     let grace_ms = late::grace_ms(core.settings.token_life_ms);
     let time_to_hear_us = grace_ms * 1000 / 4;
     let heard_ms = tail.age.committed_by(now.mono_us.saturating_sub(time_to_hear_us));
-    let may_drop = life_end_ms <= heard_ms.saturating_sub(grace_ms / 2);
-    if !may_drop {
+    let is_enough = |age_ms: u64| life_end_ms <= age_ms.saturating_sub(grace_ms / 2);
+    if !is_enough(tail.state.age_ms) && is_enough(tail.age_ms(now)) {
         tail.log_age(core, now);
         tail.close_by(core, now, core.settings.batch_delay_us);
     }
-    may_drop
+    is_enough(heard_ms)
 }
