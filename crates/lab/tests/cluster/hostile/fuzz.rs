@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_client::moment;
+use onetrip_commands::Command;
+use onetrip_commands::transaction::Step;
 use onetrip_lab::Fault;
 use onetrip_lab::resp::Value;
 use onetrip_protocol::ids::{Regions, Seq};
@@ -34,8 +36,32 @@ const FOR_NODES: &[&str] = &[
     "stage",
 ];
 
+/// What a node takes the command for. The forger may have changed it since it named its kind.
+fn kind_of(command: &Command) -> &'static str {
+    match command.program[0] {
+        0 | 1 => "request",
+        2 => "watch",
+        3 => "fetch",
+        4 => "store",
+        6 => "scan",
+        7 => "keep",
+        8 => match Step::of(command) {
+            Some(Step::Lock { .. }) => "lock",
+            Some(Step::Decide { .. }) => "decide",
+            Some(Step::DecideEarly { .. }) => "decide early",
+            Some(Step::Release { .. }) => "release",
+            Some(Step::Forget) => "forget",
+            Some(Step::Read { .. }) => "read",
+            _ => "a step that no user may send",
+        },
+        9 => "refused",
+        11 => "flush progress",
+        _ => "a command that no user may send",
+    }
+}
+
 /// A message with the command, whose other parts are mostly those that an honest client would send.
-fn envelop(sender: &mut Sender, command: onetrip_commands::Command, dice: &mut Dice) -> ToReplica {
+fn envelop(sender: &mut Sender, command: Command, dice: &mut Dice) -> ToReplica {
     if command.keys.is_empty() || command.read_only && dice.chance(0.5) {
         let mut message = sender.read(command);
         if let ToReplica::Read { read, view } = &mut message
@@ -81,7 +107,7 @@ async fn fuzz(cluster: &TestCluster, user: &str, access: Access, class: Class, a
             command.read_only |= access == Access::ReadOnly && dice.chance(0.8);
             twin.read_only = command.read_only;
             if access.allows(own_id, &command).is_ok() {
-                let shard = shard_of(&command);
+                let (shard, kind) = (shard_of(&command), kind_of(&command));
                 let message = envelop(&mut client.sender, command, dice).in_class(class);
                 client.send(shard, &message);
                 sent.insert(client.sender.seq, kind);
