@@ -70,6 +70,19 @@ impl Reply {
         matches!(encoded.first(), Some(8..=11))
     }
 
+    /// Whether decoding `encoded` could make more items than the answer to any request has.
+    pub(crate) fn has_too_many_items(encoded: &[u8]) -> bool {
+        // Each has a size of at least 6, and the limit leaves out a block's own array.
+        const MOST: usize = 1 + limits::REPLY_BYTES / 6;
+        let mut reader = Reader(encoded);
+        let skip_item = || match reader.byte()? {
+            1..=4 => reader.bytes().map(drop),
+            5 | 8..=11 => reader.number().map(drop),
+            _ => Some(()),
+        };
+        encoded.len() > MOST && std::iter::from_fn(skip_item).nth(MOST).is_some()
+    }
+
     /// No less than the encoded size.
     pub fn size(&self) -> usize {
         match self {
@@ -145,13 +158,23 @@ impl Reply {
                 .map(|zigzag| Reply::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
             6 => Reply::Nil,
             7 => Reply::NilArray,
-            8 => Reply::Array(reader.list(item)?),
-            9 => Reply::Set(reader.list(item)?),
-            10 => Reply::Map(reader.list(|reader| Some((item(reader)?, item(reader)?)))?),
-            11 => Reply::Pairs(reader.list(|reader| Some((item(reader)?, item(reader)?)))?),
+            8 => Reply::Array(list(reader, item)?),
+            9 => Reply::Set(list(reader, item)?),
+            10 => Reply::Map(list(reader, |reader| Some((item(reader)?, item(reader)?)))?),
+            11 => Reply::Pairs(list(reader, |reader| Some((item(reader)?, item(reader)?)))?),
             _ => return None,
         })
     }
+}
+
+/// [`Reader::list`] would give a list of one item the memory of four.
+fn list<T>(reader: &mut Reader, item: impl Fn(&mut Reader) -> Option<T>) -> Option<Vec<T>> {
+    let count = reader.number()?;
+    let mut items = Vec::with_capacity(count.min(4) as usize);
+    for _ in 0..count {
+        items.push(item(reader)?);
+    }
+    Some(items)
 }
 
 impl From<Option<Bytes>> for Reply {

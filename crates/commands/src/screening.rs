@@ -11,7 +11,7 @@ use crate::key::Space;
 use crate::program::{Call, Program, kind};
 use crate::transaction::{self, Step};
 use crate::wire::Reader;
-use crate::{Command, Key, Reply, Scan, limits, sha1_hex};
+use crate::{Command, Key, Reply, Scan, limits, sha1_hex, token};
 
 /// What a command is that a user may not send, to follow "the client sent".
 pub type Offence = &'static str;
@@ -41,6 +41,10 @@ impl Command {
             (kind::WATCH | kind::REFUSED | kind::FETCH | kind::STORE | kind::KEEP, keys) => {
                 require(self.program.len() <= limits::REQUEST_BYTES, MALFORMED)?;
                 require(matches!(keys, [key] if is_own_key(kind, body, key)), WRONG_KEYS)?;
+                require(
+                    kind != kind::REFUSED || !token::refuses_with_list(Reader(body)),
+                    MALFORMED,
+                )?;
                 kind != kind::FETCH
             }
             _ => return Err(FOR_NODES),

@@ -124,6 +124,18 @@ pub(crate) fn is_newly_kept(header: &Header) -> bool {
     )
 }
 
+/// Whether a request could have left a reply of this size. Each repeat has a gateway decode it.
+pub(crate) fn has_possible_reply(header: &Header) -> bool {
+    let Value::String(kept) = &header.value else { return false };
+    !kept.get(size_of::<u64>()..).is_some_and(Reply::has_too_many_items)
+}
+
+/// Whether [`refuse`] would keep a list, where an error belongs.
+pub(crate) fn refuses_with_list(mut body: Reader) -> bool {
+    let mut skip_to_error = || Some((body.number()?, body.number()?, body.take(8)?, body.bytes()?));
+    skip_to_error().is_some() && Reply::is_list(body.0)
+}
+
 /// The cell of the token's header while it is loose.
 pub fn loose_cell(key: &Key) -> Cell {
     layout::header_cell(key)

@@ -67,6 +67,31 @@ fn a_block_cannot_bring_a_list_for_the_leader_to_decode() {
 }
 
 #[test]
+fn a_token_cannot_be_given_more_items_than_a_reply_has() {
+    let once = Once { token: "t".into(), ttl_ms: 1000 };
+    let op = Op::parse(vec!["INCR".into(), "k".into()]).unwrap();
+    let request = Command::single(&op, Some(&once), Moment::default()).unwrap();
+    let token = request.keys.last().unwrap();
+    let release = |reply: &Reply| {
+        let header = [&b"\x81\x32\x01"[..], &[0; 8], &reply.encode()].concat();
+        let update = Some((Some(header), Vec::<(Vec<u8>, Option<Vec<u8>>)>::new()));
+        let change = postcard::to_stdvec(&(token, update)).unwrap();
+        let changes = vec![postcard::from_bytes::<Change>(&change).unwrap()];
+        let release = Step::Release { id: AttemptId::new(b"a", 1, 1, 1), changes };
+        release.on(vec![token.clone()], 0).screen().is_ok()
+    };
+    let refusal = |reply: &Reply| request.refused_with(reply).unwrap().screen().is_ok();
+    let (error, empty) = (Reply::error("ERR too large"), Reply::bulk(""));
+    let longest = Reply::Array(vec![empty.clone(); limits::REPLY_BYTES / empty.size()]);
+    assert!(refusal(&error) && release(&error) && release(&longest));
+    let forged = Reply::Array(vec![Reply::Nil; limits::REPLY_BYTES / 4]);
+    assert_eq!([refusal(&forged), release(&forged)], [false; 2]);
+
+    let Reply::Array(one) = Reply::decode(&Reply::Array(vec![empty]).encode()) else { panic!() };
+    assert_eq!(one.capacity(), 1);
+}
+
+#[test]
 fn a_release_cannot_write_far_more_than_it_is_long() {
     let screen = |key_bytes| {
         let key = Key::user(&vec![b'k'; key_bytes]);

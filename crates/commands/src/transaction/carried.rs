@@ -90,7 +90,11 @@ impl Change {
                     && header.value.is_within_limits()
                     && edits.iter().all(is_possible_edit)
             }
-            Some(Space::Token) => edits.is_empty() && token::is_newly_kept(&header),
+            Some(Space::Token) => {
+                edits.is_empty()
+                    && token::is_newly_kept(&header)
+                    && token::has_possible_reply(&header)
+            }
             _ => false,
         }
     }
