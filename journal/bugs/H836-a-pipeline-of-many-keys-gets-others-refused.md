@@ -27,3 +27,9 @@ each, 32 of the other clients' writes were refused before the fix, and none afte
 The gateway adds up the lengths of each command's keys. A pipeline that is held back by its bytes has
 fewer commands under way: half as many if they are all keys, and a few percent fewer if they are
 small. This was not measured.
+
+## The review
+
+A command cannot stall its connection, since its keys count only while it is under way, and only
+against later commands. Pipelines of 4 MB commands of 10,000 keys, on nodes with far less room for a
+shard, were all answered. Some got `TRYAGAIN`, as they did before the fix.

@@ -22,3 +22,8 @@ The line is left out when every shard is whole. `status --json` still has the no
 ## The cost
 
 None.
+
+## The review
+
+By reading, the change cannot alter the verdict or the exit status. A node gives only one reason to
+wait, so while the stale one is left out, a second one shows only with the node's next sample.

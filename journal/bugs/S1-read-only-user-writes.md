@@ -50,3 +50,9 @@ session, view or writes to follow. It now does both.
 
 A later review ran all twelve native reproducers on commit 04b04c3, and none did harm. It found S510
 to S517.
+
+## The fuzz's labels
+
+With seed 210, the hostile fuzz said that a read-only user had kept a script. The forger had changed
+that command's first byte, which made it a fetch, and it was answered with nil. The fuzz now takes
+each command's kind from its bytes, so it would also notice a read that had been changed to a write.

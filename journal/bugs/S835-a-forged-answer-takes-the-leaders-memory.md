@@ -24,3 +24,10 @@ inside a step too. The Rust client's own answers are all errors. Gateways are no
 ## The cost
 
 The door looks at each call of a request once more.
+
+## The review
+
+A reply's tag is one byte, so it has no longer encoding. Blocks with lists that the gateway answers
+passed through each of three nodes, in one shard and across shards, and again under their `ONCE`
+token. By reading, neither forwarding nor a replay meets the door. A token's reply was another place
+for a forged list ([S840](S840-a-forged-token-takes-a-gateways-memory.md)).
