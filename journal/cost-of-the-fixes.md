@@ -48,6 +48,21 @@ We measured a third time at ad849f5, which has S342, D450, H300, H434, H575, O47
 The medians are 2% apart, and the new code took more in each pair, by up to 9%. Both took more than
 before on this machine, so compare only within a table.
 
+We measured a last time at 9c0b05b, which has D745, H790, H795, H836 and S808. Of the later fixes,
+H865 changes when an idle shard logs its age, and S840 how a list in a reply is allocated.
+
+| | b542b10 | 9c0b05b |
+|---|---|---|
+| Processor time for a write, in µs | 283 (282 to 309) | 313 (307 to 325) |
+| p50 over the floor in the worst region, in ms | 5.6 (5.5 to 6.4) | 6.7 (6.3 to 6.8) |
+| p99 over the floor in the worst region, in ms | 11.8 (11.8 to 15.6) | 12.9 (12.0 to 14.7) |
+| Bytes between regions for a write | 3,641 (3,638 to 3,641) | 3,650 (3,650 to 3,652) |
+| Writes on the fast path, in % | 98.7 | 98.7 |
+
+**The new code took 5, 8 and 11% more processor time in the three pairs,** and the medians are 11%
+apart. That is more than in the earlier tables. Three pairs cannot tell how much of it is due to the
+last fixes, and how much to the machine.
+
 ## The move from b542b10
 
 We tried the move that the changelog describes, from three nodes with four shards to three with six.

@@ -22,3 +22,6 @@ passes with it.
 **Cost.** On an idle shard, the age that clients have heard at a drop is up to a quarter of a grace
 older than it was. New sends still have the half of a grace that the rule is meant to leave them. If
 an idle shard's leader changes during the wait, the age loses more, so the tokens are kept longer.
+
+**The review.** It was reviewed by reading only. A new leader notes the committed age at its first
+tick, so a drop never waits for an age that will not be logged.

@@ -56,3 +56,4 @@ to S517.
 With seed 210, the hostile fuzz said that a read-only user had kept a script. The forger had changed
 that command's first byte, which made it a fetch, and it was answered with nil. The fuzz now takes
 each command's kind from its bytes, so it would also notice a read that had been changed to a write.
+A second reader found it as strict: the seed, the commands and the assertions are the same.

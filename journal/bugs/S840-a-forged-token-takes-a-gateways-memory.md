@@ -24,3 +24,8 @@ leave a reply at that limit, which by calculation decodes to about 70 MB.
 ## The cost
 
 The door walks over a released token's reply if it is longer than 1.4 MB.
+
+## The review
+
+It was reviewed by reading only. The limit on replies holds for a whole block, and no item counts
+less than 6 bytes towards it, so no honest reply is refused.
