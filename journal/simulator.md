@@ -242,3 +242,28 @@ was not at fault. The check of replays asked whether every write that a write fo
 been acknowledged, by a recursion that visited each once for every path to it. It now visits each
 once. The same 20,000 schedules then passed in 20 s, and the first 1,500 seeds compare the same 909
 replays as before.
+
+## Monotonic clocks that are a fifth slow
+
+At 5e7d773, and at b551501 too, `run --forgetful --first 29034602 --seeds 1` fails `Serializable`: a
+read that was sent at 6.871 s saw a key whose time had ended at 6.476 s. No write was lost, and the
+schedule's old disks play no part.
+
+1. Three regions of seven were cut off from 1.9 s to 7.2 s. They had four of the eight nodes, so the
+   others went on serving, but heard no majority's clocks.
+2. Node 4 last confirmed its date at 3.3 s, and its monotonic clock ran 19% slow. Once its two
+   clocks were half a second apart, it went by the monotonic one, as [it
+   should](../docs/protocol.md#the-date). At 6.868 s its date was 686 ms behind.
+3. A gateway took that date, and so dated the read 6.174 s.
+4. The leader had died. Its successor replayed the read by the date in the request, as it must.
+
+The schedule is outside PROMISES.md, which assumes that monotonic clocks run at the right speed. The
+date also stayed within the 2 s that are promised beside wrong clocks. But the oracle allows those
+2 s only once a *wall* clock has been wrong, and here it allowed nothing. A clock that is out by 50
+parts in a million would need nearly three hours without a majority of the nodes to drift half a
+second.
+
+Nothing was changed, so the seed still fails. A node cannot tell a slow monotonic clock from a wall
+clock that creeps, and must not follow the latter
+([H746](bugs/H746-drifting-monotonic-clocks-lose-the-date.md)). It could let exactly half of the nodes
+confirm its date, as one without a date does. That would cover this seed, and has not been tried.
