@@ -416,3 +416,67 @@ Four short runs with few workloads were made to study these, and all passed.
 | 88638 | The same, with `wallets` and `strings` | Stops took 3.0 to 3.4 s. |
 | 88644 | 5 x 3, 40 s with no episode, with `player`, on about two cores | 199 of 1,280 reads across shards took over 9 s. |
 | 88650 | The same, with a share for each node | None of 1,422 did, and the median was 0.6 s. |
+
+## The final commit, 5e7d773
+
+An eighth outsider made these runs that night. Load averages were 11 to 110 during the three long
+runs, and reached 1,025 during the reproducers. **None lost a write or gave a wrong answer, and none
+showed a new bug.** No failed run was repeated.
+
+| Seed | Regions x nodes | Episodes | Faults | Requests | In doubt | Verdict |
+|---|---|---|---|---|---|---|
+| 99600 | 5 x 1, leaders apart but in the separate clusters | All 35 but `stop-in-turn` | 115 | 745,477 | 21,356 | Passed, but **it excused a breach of P14** |
+| 99607 | 7 x 1 | The same | 115 | 839,171 | 19,652 | Passed |
+| 99614 | 3 x 3, and 5 x 1 for the separate clusters | The same | 114 | 970,678 | 18,674 | Passed |
+| 99621 | 5 x 1 | `stop-in-turn` | 6 | 30,774 | 1,672 | **Failed:** P14 and nothing else |
+
+Both breaches are [O5](bugs/O5-four-regions-wait-for-the-fifth.md). With seed 99621 four regions
+waited 21.2 s for the fifth. With seed 99600, in `kill-all`, they took no write for all the 11.2 s
+that it was down. The checker put that down to load, but the log named the missing node, and writes
+resumed 1.7 s after its start. The other two long runs started all their nodes together in both
+episodes that kill them all, so **they do not show that a majority restarts alone.**
+
+| Program | Seed | What it saw, and all passed |
+|---|---|---|
+| `check` | 99633 | Five regions, 3,672 tracked writes, 1,459 mixed requests, 26,041 changes, 41 faults, 5 changes of members, 7 flushes and 10 backups. It ended with an empty store. |
+| `check` | 99638 | Five regions, 4,881 tracked writes, 2,105 mixed requests, 34,527 changes, 22 faults, 2 changes of members and 12 backups. It sends no `FLUSHDB`, and ended with 701 keys. |
+| `check` | 99635 | Three regions of three nodes, 6,783 tracked writes, 2,972 mixed requests, 67,957 changes, 26 faults, 7 changes of members and 7 backups. One more backup failed and left no file, which is allowed; its reason was not recorded. It ended with 1,006 keys. |
+| `check-extremes` | 99641 | A backup of 37 MiB at the size limits, restored through 3 kills |
+| `check-retention` | 99642 | 13,028 changes, 39 faults and 6 changes of members |
+| `check-changes` | 99643 | 1,565 comparisons over 13,864 requests |
+
+### Nodes that are told to stop
+
+**[H795](bugs/H795-commands-that-outlast-a-stop-get-no-answer.md) is gone.** The long runs stopped 24
+nodes with SIGTERM, with about 1,700 requests under way. No request that was sent before the signal
+lost its connection, and 43 got the new `UNKNOWN`. Another 281 were sent after the signal, and met a
+closed connection within 40 ms.
+
+We also sent 296 commands of eleven kinds on 44 connections to one node of three, and then stopped
+it. The store contradicted no reply afterwards.
+
+| The other two nodes | Unanswered at b551501 | Unanswered now | The node ended after |
+|---|---|---|---|
+| Run | Not tried | 0 | 0.6 s |
+| Have hung disks | 276 | 0 | 8.1 s |
+| Are dead | 280 | 0 | 3.1 s |
+| Are paused | Not tried | 0 | 2.7 s |
+
+The last case ran twice, since our program at first forgot to resume the paused nodes before it read
+the store. Every command was answered both times.
+
+Nine of the 24 stops took 8 s or more. **The three during a stall of the log took 10.1 s,** since the
+handoff gives up after 8 s, and commands then get 2 s more. The guide names only the 8 s, and the
+checker does not judge such stops.
+
+### The reproducers
+
+All of [them](reproducers.md) ran once. Of the 90 cases in Python, 88 said that their bug is gone, and
+none failed to set its case up. All those in Rust passed.
+
+| Bugs | Verdict |
+|---|---|
+| O5 | **Still there,** as the README says |
+| W12 | **Five of its sixteen differences remain,** the five that are [listed](../docs/redis-differences.md). |
+| H7, which failed on b82b88c | Gone. With the mixed `DEL`, other clients waited at most 0.2 s. |
+| All others that have a program | Gone. Those of D18 and D19 do not try what the README lists as open. |
