@@ -14,8 +14,10 @@ that none restarted.
 
 ## The fix
 
-The tests' `get` waits for the port to open. It still fails if that never happens, and no test's
-steps or assertions have changed.
+The two tests that ask for `/readyz` right after a start now wait for the port as part of that
+start. Their other steps and their assertions are the same. A first fix had every request wait for
+the port. A review found that less strict, since it would overlook a running node whose port had
+closed.
 
 ## The test
 

@@ -23,9 +23,7 @@ fn held_by(cluster: &TestCluster, name: &str) -> Option<u64> {
 }
 
 pub fn get(cluster: &TestCluster, node: &str, path: &str) -> String {
-    // A node counts as started once its Redis port is open, and opens this one just after that.
-    let connect = || TcpStream::connect(cluster.node(node).http).ok();
-    let mut socket = eventually("the HTTP port is open", connect);
+    let mut socket = TcpStream::connect(cluster.node(node).http).unwrap();
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     let mut response = String::new();
     socket.read_to_string(&mut response).unwrap();

@@ -1,11 +1,21 @@
 //! Restarts after which nobody can tell whether a disk is an old copy.
 
+use std::net::TcpStream;
+
 use onetrip_lab::check::health::Status;
 use onetrip_lab::check::nemesis::disks::{self, Marks};
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually};
 use crate::membership::get;
+
+/// The lab waits only for a node's Redis port, and the HTTP port opens just after that.
+fn start_with_http(cluster: &TestCluster, nodes: &[&str]) {
+    cluster.apply(Fault::start(nodes));
+    for node in nodes {
+        eventually("its HTTP port is open", || TcpStream::connect(cluster.node(node).http).ok());
+    }
+}
 
 /// Three regions, led by us-east, and a wallet that is at home in us-west.
 fn with_wallet() -> TestCluster {
@@ -85,7 +95,7 @@ fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_tr
     let why = "of its replicas have restarted";
     cluster.apply(Fault::StallLog);
     cluster.apply(Fault::kill(["eu-1"]));
-    cluster.apply(Fault::start(["eu-1"]));
+    start_with_http(&cluster, &["eu-1"]);
     eventually("status, /readyz and the log say what it waits for", || {
         let log = std::fs::read_to_string(cluster.node("eu-1").log).ok()?;
         let texts = [run(&["status"]).1, get(&cluster, "eu-1", "/readyz"), log];
@@ -171,7 +181,7 @@ fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
     // Only us-west-2 knows of the payment now, and none of the others knows of us-west-2.
     cluster.apply(Fault::kill(["us-east-1", "us-west-2"]));
     disks::copy(&copy, &data).unwrap();
-    cluster.apply(Fault::start(["us-east-1", "us-west-1", "eu-1"]));
+    start_with_http(&cluster, &["us-east-1", "us-west-1", "eu-1"]);
     eventually("the copy runs, and the emptied node stays out", || {
         let [old, emptied] = ["us-east-1", "us-west-1"].map(|node| get(&cluster, node, "/readyz"));
         (!old.contains("starting:") && emptied.contains("there is a cluster")).then_some(())
