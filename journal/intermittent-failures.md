@@ -267,3 +267,35 @@ rounds, because the first fix of H1 cut a collection of garbage short. A collect
 end again. `a_node_that_can_start_no_thread_leaves_its_data_alone` failed because the thread that
 H16 added for signals could not start, before the disk was opened. That thread now has a stack size
 of its own. Neither test was changed.
+
+## Twelve crowded rounds at 5e7d773, of which seven failed
+
+We ran every test twelve times, four rounds at once, beside other heavy work on the same 32 cores
+and one disk. **36 tests with real clusters failed at least once, so there have not been ten crowded
+rounds without a failure.** Six rounds, three at once, had all passed shortly before, at 6b70f24.
+
+| Rounds | What ran beside them | Failures |
+|---|---|---|
+| 1 to 4 | All of CI, the reproducers, and a sweep of the simulator | 5 |
+| 5 to 8 | Mostly the sweep | 0 |
+| 9 to 12 | A cold build and CI's simulator runs, at a load average of over 700 | 77 |
+
+One of the first five was [T885](bugs/T885-a-test-asks-before-the-http-port-is-open.md). The other
+four stall the log and expect writes to go on. In the same second the leaders of all four clusters
+found their real disks stalled, and then handed off. That is [H25](../README.md#known-issues), as
+[foreseen above](#g-a-change-of-witnesses-closed-the-fast-path-for-a-whole-stall).
+
+In the last four rounds the nodes logged that they were stalled or slow for about seven minutes, and
+the kernel showed tasks waiting for the disk over half of that time. We sorted the failures by their
+messages, and did not trace each one. Nearly all were timeouts, lost connections or errors where the
+test wanted a reply. Two compared numbers:
+
+`a_cursor_is_good_after_a_crash_that_follows_it_at_once` read 802 changes for 800 writes. It repeats
+a `SET` that got `UNKNOWN`, with no token, which would explain that.
+`a_node_is_added_another_removed_and_a_dead_one_replaced_under_load` found a stalled node with one
+replica where it should have had two, just after a move. We did not confirm the cause of either.
+
+No test was changed for these. The tests with real clusters need a disk that does not stall for
+seconds at a time.
+
+At f02950e, four rounds passed, two at once, and so did all of CI.

@@ -417,7 +417,7 @@ Four short runs with few workloads were made to study these, and all passed.
 | 88644 | 5 x 3, 40 s with no episode, with `player`, on about two cores | 199 of 1,280 reads across shards took over 9 s. |
 | 88650 | The same, with a share for each node | None of 1,422 did, and the median was 0.6 s. |
 
-## The final commit, 5e7d773
+## The final programs, 5e7d773
 
 An eighth outsider made these runs that night. Load averages were 11 to 110 during the three long
 runs, and reached 1,025 during the reproducers. **None lost a write or gave a wrong answer, and none
@@ -480,3 +480,12 @@ none failed to set its case up. All those in Rust passed.
 | W12 | **Five of its sixteen differences remain,** the five that are [listed](../docs/redis-differences.md). |
 | H7, which failed on b82b88c | Gone. With the mixed `DEL`, other clients waited at most 0.2 s. |
 | All others that have a program | Gone. Those of D18 and D19 do not try what the README lists as open. |
+
+### One more run, at f02950e
+
+Only a test and a document had changed, so we ran the same programs ourselves. Seed 99750 had five
+regions, all episodes but `stop-in-turn`, 112 faults and 734,352 requests. **It failed P14 in
+`kill-all`, and nothing else.** Four regions took no write for the 11.0 s that the fifth was down,
+and the log named it. That is [O5](bugs/O5-four-regions-wait-for-the-fifth.md) again, so the checker
+fails in this episode whenever a region stays down for over 10 s and it does not blame the load. The
+run was not repeated.

@@ -267,3 +267,16 @@ Nothing was changed, so the seed still fails. A node cannot tell a slow monotoni
 clock that creeps, and must not follow the latter
 ([H746](bugs/H746-drifting-monotonic-clocks-lose-the-date.md)). It could let exactly half of the nodes
 confirm its date, as one without a date does. That would cover this seed, and has not been tried.
+
+## The last sweeps with old disks
+
+All used `--forgetful`, and a quarter of each was harsh and restless. None lost a write.
+
+| Commit | Schedules | Failed |
+|---|---|---|
+| 153d971 | 50,000 | 26202478, which is [H755](../README.md#known-issues) |
+| 4c08433 | 60,000 | None |
+| 9c18509 | 200,000 | 28050890 (H865, since fixed), 28204951 (H755) and 28231848 (H875) |
+| 5e7d773 | 60,000 | 29034602, as above |
+
+So no sweep of 200,000 has passed without a failure.

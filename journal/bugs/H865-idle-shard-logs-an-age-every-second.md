@@ -25,3 +25,7 @@ an idle shard's leader changes during the wait, the age loses more, so the token
 
 **The review.** It was reviewed by reading only. A new leader notes the committed age at its first
 tick, so a drop never waits for an age that will not be logged.
+
+**Not explained.** In the same schedule, one shard's lead was handed between three nodes about every
+0.4 s for 17 s, and then came to rest. Its log held 1,500 bytes, and its delay for placement was a
+fifth of the default. We did not find out why the nodes disagreed about the best place.

@@ -18,6 +18,7 @@ The two tests that ask for `/readyz` right after a start now wait for the port a
 start. Their other steps and their assertions are the same. A first fix had every request wait for
 the port. A review found that less strict, since it would overlook a running node whose port had
 closed.
+A second review found the present one as strict as the old tests.
 
 ## The test
 
