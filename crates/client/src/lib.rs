@@ -35,25 +35,4 @@
 //! A client belongs to one cluster. If the nodes are wiped and a backup is restored, they are
 //! another, and every command is `Invalid` with a message that says so. Connect a new client then.
 
-#![warn(missing_docs)]
-
-mod client;
-mod clock;
-mod connect;
-mod error;
-mod outcome;
-mod pipeline;
-mod shards;
-mod stats;
-
-pub use client::{Client, StreamId};
-pub use clock::Clock;
-pub use connect::Options;
-pub use error::{ConnectError, Error};
-pub use onetrip_commands::Reply;
-pub use onetrip_protocol::client::{Completion, Path};
-pub use onetrip_protocol::settings::ClientSettings;
-pub use onetrip_transport::Secret;
-pub use outcome::{Outcome, Pending, Recipient};
-pub use pipeline::{Answer, Pipeline, moment};
-pub use stats::{Histogram, Stats};
+pub use onetrip_driver::*;

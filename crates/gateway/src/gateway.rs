@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use onetrip_client::Client;
+use onetrip_driver::Client;
 use onetrip_transport::{
     BufferBudgets, IoPool, Security, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit,
     accept_next,

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_client::Client;
 use onetrip_commands::Scan;
+use onetrip_driver::Client;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 

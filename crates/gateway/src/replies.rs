@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
-use onetrip_client::Pending;
-use onetrip_client::{Error, Outcome, Recipient};
 use onetrip_commands::{Command, Reply, ScanPage};
+use onetrip_driver::Pending;
+use onetrip_driver::{Error, Outcome, Recipient};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -241,7 +241,7 @@ pub async fn page(asked: Pending) -> Result<ScanPage, Reply> {
 
 #[cfg(test)]
 mod tests {
-    use onetrip_client::{Completion, Path};
+    use onetrip_driver::{Completion, Path};
     use onetrip_transport::IoPool;
 
     use super::*;

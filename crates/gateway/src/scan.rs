@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_client::Client;
 use onetrip_commands::{Reply, Scan, ScanPage, is_option, limits, parse_cursor, parse_integer};
+use onetrip_driver::Client;
 
 use crate::replies::page;
 use crate::shared::Shared;

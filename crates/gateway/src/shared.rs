@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_client::Client;
 use onetrip_commands::Reply;
+use onetrip_driver::Client;
 use onetrip_transport::{BoxFuture, BufferBudgets, LogLimiter, Security, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_client::{Client, Outcome, Recipient, StreamId};
 use onetrip_commands::{Command, Once, Op, Reply, limits};
+use onetrip_driver::{Client, Outcome, Recipient, StreamId};
 use onetrip_transport::Access;
 use tokio::sync::mpsc;
 

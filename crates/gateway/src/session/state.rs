@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_client::{Client, StreamId, moment};
 use onetrip_commands::{Command, Once, Op, Reply, late, limits};
+use onetrip_driver::{Client, StreamId, moment};
 use onetrip_transport::{Access, BoxFuture, IoThread};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -150,13 +150,13 @@ impl Session {
     pub(super) fn submit(&mut self, command: Command, purpose: Purpose) {
         let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
         if self.shared.draining.load(Relaxed) {
-            let why = onetrip_client::Error::TryAgain(SHUTTING_DOWN);
+            let why = onetrip_driver::Error::TryAgain(SHUTTING_DOWN);
             return recipient.complete(ticket, Err(why));
         }
         if self.arrived_after.is_none() && command.stamp_ms().is_some() {
             // The same would hold for every later send, so the repeat needs a new connection.
             self.closing = true;
-            return recipient.complete(ticket, Err(onetrip_client::Error::TryAgain(late::REFUSAL)));
+            return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(late::REFUSAL)));
         }
         let sent = self.arrived_after.unwrap_or_else(Instant::now);
         let fresh = self.fresh_stream();

@@ -1,8 +1,8 @@
 //! MULTI, EXEC and WATCH. A block is gathered here, and goes to the client as one command.
 
 use bytes::Bytes;
-use onetrip_client::moment;
 use onetrip_commands::{Command, Once, Reply, limits};
+use onetrip_driver::moment;
 
 use super::block::Block;
 use super::state::{Handled, Session};

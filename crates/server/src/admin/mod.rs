@@ -46,7 +46,7 @@ impl onetrip_gateway::Admin for AdminCommands {
         let commands = self.clone();
         Box::pin(async move {
             run(&commands, &args).await.unwrap_or_else(|error| {
-                match error.downcast::<onetrip_client::Error>() {
+                match error.downcast::<onetrip_driver::Error>() {
                     Ok(error) => Reply::error(error.to_string()),
                     Err(error) => Reply::error(format!("ERR {error:#}")),
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
-use onetrip_client::Histogram;
+use onetrip_driver::Histogram;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};

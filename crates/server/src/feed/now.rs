@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use onetrip_client::Client;
 use onetrip_commands::Reply;
 use onetrip_commands::changes::Pending;
 use onetrip_commands::transaction::AttemptId;
+use onetrip_driver::Client;
 use onetrip_protocol::ids::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -65,7 +65,7 @@ impl Reading {
             ("read", "fast", &stats.fast_reads),
             ("read", "ordered", &stats.ordered_reads),
         ] {
-            let bounds = onetrip_client::Histogram::BOUNDS_MS
+            let bounds = onetrip_driver::Histogram::BOUNDS_MS
                 .iter()
                 .map(|&ms| ms as f64 / 1e3)
                 .chain([f64::INFINITY]);

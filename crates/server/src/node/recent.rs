@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::iter::Sum;
 use std::time::{Duration, SystemTime};
 
-use onetrip_client::{Client, Stats};
+use onetrip_driver::{Client, Stats};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};

@@ -17,10 +17,10 @@ pub struct NodeReport {
     pub phase: Phase,
     pub waiting_for: Option<String>,
     pub condition: Condition,
-    /// See [`onetrip_client::Clock::error_ms`].
+    /// See [`onetrip_driver::Clock::error_ms`].
     pub clock_error_ms: Option<i64>,
     pub replicas: Vec<ReplicaStatus>,
-    pub gateway: onetrip_client::Stats,
+    pub gateway: onetrip_driver::Stats,
     /// The gateway's requests of the last minute, and of each step of the last few.
     pub recent: Requests,
     pub history: Vec<(u64, Requests)>,

@@ -8,8 +8,8 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use onetrip_client::Client;
 use onetrip_commands::{Command, Reply};
+use onetrip_driver::Client;
 use onetrip_gateway::Directory;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;

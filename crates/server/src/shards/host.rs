@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use onetrip_client::Clock;
+use onetrip_driver::Clock;
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::DiskId;

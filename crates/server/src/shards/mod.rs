@@ -53,7 +53,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use onetrip_client::Clock;
+use onetrip_driver::Clock;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};

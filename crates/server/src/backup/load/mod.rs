@@ -21,9 +21,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use onetrip_client::Client;
 use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
 use onetrip_commands::{Command, Reply};
+use onetrip_driver::Client;
 use onetrip_protocol::ids::ShardId;
 use serde::{Deserialize, Serialize};
 

@@ -1,0 +1,29 @@
+//! A node's driver of the protocol's client, which speaks to leaders and witnesses.
+//!
+//! A write goes to its shard's leader and to its witnesses at once, and is complete after one round
+//! trip to the nearest majority unless it conflicts with another. The client retries under the same
+//! request id until it is answered, so a failover never applies a command twice. Every node's Redis
+//! gateway is built on this crate. Applications use `onetrip-client` instead.
+
+#![warn(missing_docs)]
+
+mod client;
+mod clock;
+mod connect;
+mod error;
+mod outcome;
+mod pipeline;
+mod shards;
+mod stats;
+
+pub use client::{Client, StreamId};
+pub use clock::Clock;
+pub use connect::Options;
+pub use error::{ConnectError, Error};
+pub use onetrip_commands::Reply;
+pub use onetrip_protocol::client::{Completion, Path};
+pub use onetrip_protocol::settings::ClientSettings;
+pub use onetrip_transport::Secret;
+pub use outcome::{Outcome, Pending, Recipient};
+pub use pipeline::{Answer, Pipeline, moment};
+pub use stats::{Histogram, Stats};
