@@ -253,7 +253,7 @@ schedule's old disks play no part.
    others went on serving, but heard no majority's clocks.
 2. Node 4 last confirmed its date at 3.3 s, and its monotonic clock ran 19% slow. Once its two
    clocks were half a second apart, it went by the monotonic one, as [it
-   should](../docs/protocol.md#the-date). At 6.868 s its date was 686 ms behind.
+   should](../docs/protocol/time.md). At 6.868 s its date was 686 ms behind.
 3. A gateway took that date, and so dated the read 6.174 s.
 4. The leader had died. Its successor replayed the read by the date in the request, as it must.
 

@@ -15,7 +15,7 @@ gateway that resumes reads whatever is in its sockets.
 
 Every send under `ONCE` is stamped with its shard's age, and is refused through the log once the
 shard has dropped a token whose life ended at that stamp or later. [The
-protocol](../../docs/protocol.md#7-sessions-forwarding-and-once) has the rules. These were the
+protocol](../../docs/protocol/retries.md) has the rules. These were the
 choices.
 
 - **Lateness goes by the drops, and not by the present age.** The age runs on during recovery, so a

@@ -11,7 +11,7 @@ senders' clocks, and each node works out the date that a majority of the nodes a
 counts on from the majority's date by its monotonic clock, and goes on serving. After a step it
 knows no date until it has heard the others again, and its leaders hold their requests meanwhile.
 `onetrip status`, the node's log and the alert `OnetripClockWrong` name it. [The
-protocol](../../docs/protocol.md#the-date) has the rules, and PROMISES.md has the bound.
+protocol](../../docs/protocol/time.md) has the rules, and PROMISES.md has the bound.
 
 Other ways were weighed. Capping expiry at a date that a majority has reached would protect old
 keys, but not those that a slow gateway dates (D10), and a slow leader would show expired keys.

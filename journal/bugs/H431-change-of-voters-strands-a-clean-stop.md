@@ -10,7 +10,7 @@ operator trusted the disks.
 
 The leader began the change of voters 9 ms after that stop, although it had heard that the node was
 leaving. The change could not commit without that node. And a replica cannot
-[resume](../../docs/protocol.md#clean-stops) while a change is in the log.
+[resume](../../docs/protocol/disks.md#clean-stops) while a change is in the log.
 
 There were two siblings. A node stopped at once in the middle of a change. And a stop that waits for
 an election counted every region with a running node as staying, even if the shard's voter there

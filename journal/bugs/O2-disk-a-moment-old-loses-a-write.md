@@ -18,7 +18,7 @@ Our checks could not see this, since they put a copy back only once peers could 
 
 Every restarted replica is doubted until a term has begun after its restart. An election and a
 recovery need a majority that is not doubted, or everybody. [The
-protocol](../../docs/protocol.md#restarts) has the rules. These options were weighed by argument:
+protocol](../../docs/protocol/disks.md#restarts) has the rules. These options were weighed by argument:
 
 - *Admitting each restart through the log* spares the election. But it needs boots in the replicated
   state, the views and the client, and a new way to count commits.

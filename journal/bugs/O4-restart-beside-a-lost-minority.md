@@ -16,7 +16,7 @@ has not run since.
 
 The node leaves a note, which names the processes in other regions that saw it stop. The next start
 skips the election if none of these *custodians* has heard a run in between, and if the shard has
-held no election. [The protocol](../../docs/protocol.md#clean-stops) has the rules.
+held no election. [The protocol](../../docs/protocol/disks.md#clean-stops) has the rules.
 
 The first design had a custodian in every node of just a minority of regions, asked each which boot
 it had heard last, and relied on the vouching to bring every run to a custodian's notice. It had
