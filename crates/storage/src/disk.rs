@@ -65,22 +65,25 @@ pub struct SavedReplica {
 
 impl Disk {
     /// Opens the folder, making it if need be. The LSN stays as it was.
+    ///
+    /// A folder of an earlier format is taken over: it is marked with the present one, so that
+    /// earlier programs refuse it, and nothing in it is rewritten.
     pub fn open(
         dir: &Path,
         settings: DiskSettings,
         on_failure: OnFailure,
     ) -> Result<Arc<Disk>, StorageError> {
-        let made = folder::is_made(dir)?;
-        Disk::open_parts(dir, made, &settings, on_failure)
+        Disk::open_parts(dir, folder::format(dir)?, &settings, on_failure)
             .inspect_err(|error| folder::remember_if_damaged(dir, error))
     }
 
     fn open_parts(
         dir: &Path,
-        made: bool,
+        format: Option<u32>,
         settings: &DiskSettings,
         on_failure: OnFailure,
     ) -> Result<Arc<Disk>, StorageError> {
+        let made = format.is_some();
         let alarm = Arc::new(Alarm::new(dir.to_owned(), on_failure));
         let log = Log::open(&dir.join("log"), made, settings, alarm.clone())?;
         if !made && log.lsn() > 0 {
@@ -98,8 +101,10 @@ impl Disk {
         let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
         store.keep_only(&in_use, log.unused_cells())?;
         folder::sync(dir)?;
-        if !made {
-            folder::mark_made(dir)?;
+        // Nothing above stores anything in a new form, so a crash until now leaves a folder that
+        // the earlier program can still use.
+        if format != Some(folder::FORMAT_VERSION) {
+            folder::mark_current(dir)?;
         }
         let _delete_schedulers =
             ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));

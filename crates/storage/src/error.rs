@@ -19,10 +19,7 @@ pub enum StorageError {
     )]
     Io(String),
     /// The folder was written by a version of the program with another format.
-    #[error(
-        "{0}; nothing was changed. Run the version of onetrip that wrote this folder, or a newer \
-         one"
-    )]
+    #[error("{0}")]
     Format(String),
 }
 

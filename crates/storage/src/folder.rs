@@ -7,35 +7,42 @@ use std::path::Path;
 use crate::StorageError;
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
-const FORMAT_VERSION: u32 = 10;
+pub const FORMAT_VERSION: u32 = 11;
+/// Everything that was stored in this format, or in a later one, is still read as it is.
+const OLDEST_READ: u32 = 10;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "onetrip data format ";
 const DAMAGED_FILE: &str = "DAMAGED";
 
-/// Whether the folder was ever completely made. Refuses one that is damaged or of another version.
-pub fn is_made(dir: &Path) -> Result<bool, StorageError> {
-    let format = read(&dir.join(FORMAT_FILE))?;
-    if let Some(text) = &format {
-        // The line is there twice, so that a flipped digit is taken for damage and not for another
-        // version.
-        let line = text.lines().next().filter(|first| text.lines().all(|line| line == *first));
-        match line.and_then(|line| line.strip_prefix(FORMAT_PREFIX)?.parse::<u32>().ok()) {
-            Some(FORMAT_VERSION) => {}
-            Some(found) => {
-                return Err(StorageError::Format(format!(
-                    "{} holds data format {found}, but this program understands only \
-                     {FORMAT_VERSION}. Take a backup with the program that wrote it, and restore \
-                     that into a new cluster",
-                    dir.display()
-                )));
-            }
-            None => return Err(StorageError::Corrupt(format!("{FORMAT_FILE} is unreadable"))),
-        }
-    }
+/// The folder's format, or `None` if it was never completely made. Refuses one that is damaged, or
+/// in a format that this program cannot read.
+pub fn format(dir: &Path) -> Result<Option<u32>, StorageError> {
+    let format = read(&dir.join(FORMAT_FILE))?.map(|text| parse_format(dir, &text)).transpose()?;
     match read(&dir.join(DAMAGED_FILE))? {
         Some(why) => Err(StorageError::Corrupt(why)),
-        None => Ok(format.is_some()),
+        None => Ok(format),
     }
+}
+
+fn parse_format(dir: &Path, text: &str) -> Result<u32, StorageError> {
+    // The line is there twice, so that a flipped digit is taken for damage and not for another
+    // version.
+    let line = text.lines().next().filter(|first| text.lines().all(|line| line == *first));
+    let found = line
+        .and_then(|line| line.strip_prefix(FORMAT_PREFIX)?.parse().ok())
+        .ok_or_else(|| StorageError::Corrupt(format!("{FORMAT_FILE} is unreadable")))?;
+    let advice = match found {
+        OLDEST_READ..=FORMAT_VERSION => return Ok(found),
+        ..OLDEST_READ => {
+            "Take a backup with the program that wrote it, and restore that into a new cluster"
+        }
+        _ => "Run the version of onetrip that last used it, or a newer one",
+    };
+    Err(StorageError::Format(format!(
+        "{} holds data format {found}, but this program reads only {OLDEST_READ} to \
+         {FORMAT_VERSION}; nothing was changed. {advice}",
+        dir.display()
+    )))
 }
 
 /// Makes the folder's names durable. A process that was killed may have left any of them unsynced,
@@ -44,7 +51,8 @@ pub fn sync(dir: &Path) -> Result<(), StorageError> {
     sync_dir(dir).map_err(|error| StorageError::io(&format!("fsync of {}", dir.display()), &error))
 }
 
-pub fn mark_made(dir: &Path) -> Result<(), StorageError> {
+/// Marks the folder as completely made, and as one that only programs of this format may use.
+pub fn mark_current(dir: &Path) -> Result<(), StorageError> {
     let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2);
     // The folder itself may be new.
     sync_dir(&dir.join(".."))

@@ -32,6 +32,7 @@ mod watchdog;
 pub use alarm::OnFailure;
 pub use disk::{Disk, NewReplica, SavedReplica};
 pub use error::StorageError;
+pub use folder::FORMAT_VERSION;
 pub use log::{Holds, LogPage, ShardSave};
 pub use settings::DiskSettings;
 pub use stats::DiskStats;

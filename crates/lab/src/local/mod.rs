@@ -20,4 +20,5 @@ pub use fault::{Fault, Slowness};
 pub use handle::Lab;
 pub use layout::UpOptions;
 pub use member::ENDED_BY_ITSELF;
+pub use ports::Claim;
 pub use up::{print_addresses, up};

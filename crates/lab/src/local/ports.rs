@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// No other lab is given these ports while this lives.
 #[derive(Debug)]
-pub(super) struct Claim {
+pub struct Claim {
     pub base: u16,
     _blocks: Vec<UnixListener>,
 }

@@ -66,7 +66,7 @@ impl Drop for TestLab {
     }
 }
 
-fn show_logs(dir: &Path) {
+pub fn show_logs(dir: &Path) {
     let files = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
     let mut logs: Vec<_> = files.filter(|path| path.extension() == Some("log".as_ref())).collect();
     logs.sort();

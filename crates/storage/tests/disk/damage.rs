@@ -406,6 +406,22 @@ fn a_newer_format_and_a_folder_in_use_are_refused_but_not_condemned() {
     read_back(dir.path()).unwrap();
 }
 
+#[test]
+fn the_previous_format_is_taken_over_even_after_a_crash_in_doing_so() {
+    let dir = written_folder();
+    let file = dir.path().join("FORMAT");
+    let current = fs::read(&file).unwrap();
+    fs::write(&file, "onetrip data format 9\n").unwrap();
+    assert!(
+        matches!(try_open(dir.path()), Err(StorageError::Format(why)) if why.contains("backup"))
+    );
+
+    fs::write(&file, "onetrip data format 10\n".repeat(2)).unwrap();
+    fs::write(dir.path().join("FORMAT.new"), "onetrip da").unwrap();
+    read_back(dir.path()).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), current);
+}
+
 /// Both nodes have made one replica, so their cells would have the same id if ids only counted.
 #[test]
 fn another_logs_store_is_damage_and_is_left_as_it_was() {

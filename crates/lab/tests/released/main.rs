@@ -1,0 +1,155 @@
+//! What users stored with a released program must open whole with this one.
+//!
+//! `make.py` had each release write the archives in the folder of its number. They are never made
+//! again: if a test here fails, the program has stopped reading something that users have.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod expected;
+mod nodes;
+
+use std::fs;
+
+use onetrip_lab::UpOptions;
+
+use self::common::TestLab;
+use self::expected::{Exchange, Expected, Session, unpack};
+use self::nodes::Nodes;
+
+/// The node that led every shard of the cluster that crashed.
+const LEADER: &str = "us-east-1";
+
+#[test]
+fn a_stopped_cluster_is_taken_over() {
+    let (dir, expected) = unpack("0.1.0/stopped");
+    let mut nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    assert_opens_whole(&nodes, &expected);
+
+    // The feed also goes on from a backup, and ends where it ends from the cursor.
+    let after_backup = nodes.feed(&["--backup", "game.backup", "--cursor", "copy.cursor"]);
+    assert!(
+        expected
+            .keys
+            .iter()
+            .filter(|key| key.is_ascii())
+            .all(|key| { after_backup.iter().any(|change| change["key"] == **key) })
+    );
+
+    // The folders now hold what both programs wrote.
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    nodes.session(1).assert_holds(&expected);
+    assert_eq!(nodes.session(1).call(&["GET", "{a0}:new"]), "1");
+}
+
+#[test]
+fn a_crashed_cluster_is_taken_over() {
+    let (dir, expected) = unpack("0.1.0/crashed");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    assert_opens_whole(&nodes, &expected);
+}
+
+/// No log but the leader's had the last writes.
+#[test]
+fn writes_that_only_witnesses_hold_are_replayed() {
+    let (dir, expected) = unpack("0.1.0/crashed");
+    fs::remove_dir_all(dir.path().join(LEADER)).unwrap();
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.trust_disks();
+    nodes.wait_until_whole();
+    assert_opens_whole(&nodes, &expected);
+}
+
+#[test]
+fn a_backup_of_format_4_is_restored() {
+    assert_restores("0.1.0/backup");
+}
+
+/// Commit b542b10 came before releases had numbers.
+#[test]
+fn a_backup_of_format_3_is_restored() {
+    assert_restores("b542b10/backup");
+}
+
+fn assert_restores(archive: &str) {
+    let (dir, expected) = unpack(archive);
+    let lab = TestLab::start(&std::env::temp_dir(), |options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 3)
+    });
+    let (node, file) = (lab.cluster().unwrap().nodes.remove(0), dir.path().join("game.backup"));
+    let output = lab.onetrip(&node.name, &["restore", "--from", file.to_str().unwrap()]).unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let mut session = Session::open(&node.resp);
+    session.assert_holds(&expected);
+    session.assert_takes_writes();
+}
+
+fn assert_opens_whole(nodes: &Nodes, expected: &Expected) {
+    let mut session = nodes.session(1);
+    expected.open_trades.iter().for_each(|trade| assert_ends_once(&mut session, trade));
+    session.assert_holds(expected);
+    assert_users_keep_their_access(nodes, expected);
+    nodes.session(0).assert_takes_writes();
+    assert_feed_goes_on(nodes, expected);
+    nodes.assert_replicas_are_alike();
+
+    for node in &expected.members {
+        let format = fs::read_to_string(nodes.dir().join(node).join("FORMAT")).unwrap();
+        assert!(!format.contains("format 10"), "0.1.0 would go on using the folder of {node}");
+    }
+}
+
+/// The trade moves one coin. It may have committed or not, but not by half, and a repeat ends it.
+fn assert_ends_once(session: &mut Session, trade: &Exchange) {
+    let [.., gives, takes] = &trade.sends[0][..] else { panic!("a trade has two keys") };
+    let count = trade.reply.as_i64().unwrap();
+    let coins = |session: &mut Session| {
+        [gives, takes]
+            .map(|key| session.call(&["GET", key]).as_str().map_or(0, |it| it.parse().unwrap()))
+    };
+    let found = coins(session);
+    assert!(
+        [[1 - count, count - 1], [-count, count]].contains(&found),
+        "{found:?} after {trade:?}"
+    );
+    session.assert_answers(trade);
+    assert_eq!(coins(session), [-count, count]);
+}
+
+fn assert_users_keep_their_access(nodes: &Nodes, expected: &Expected) {
+    let is_refused = |reply: serde_json::Value| reply.get("error").is_some();
+    for (user, password) in &expected.passwords {
+        let mut session = Session::open(&nodes.address(2));
+        assert!(is_refused(session.call(&["AUTH", user, "another password"])));
+        assert!(is_refused(session.call(&["GET", "a:persisted"])));
+        assert_eq!(session.call(&["AUTH", user, password]), "OK");
+        assert_eq!(session.call(&["GET", "a:persisted"]), "stays");
+        assert_eq!(is_refused(session.call(&["DEL", "absent"])), user == "audit", "{user}");
+    }
+}
+
+fn assert_feed_goes_on(nodes: &Nodes, expected: &Expected) {
+    // A position begins with its shard, so this leaves each shard's changes in their order.
+    let by_shard = |changes: &[serde_json::Value], shard: &str| -> Vec<serde_json::Value> {
+        let is_in =
+            |change: &&serde_json::Value| change["position"].as_str().unwrap().starts_with(shard);
+        changes.iter().filter(is_in).cloned().collect()
+    };
+    let changes = nodes.feed(&["--cursor", "feed.cursor"]);
+    for shard in ["0000-", "0001-", "0002-", "0003-"] {
+        let (given, earlier) = (by_shard(&changes, shard), by_shard(&expected.changes, shard));
+        assert!(!earlier.is_empty() && given.len() >= earlier.len(), "shard {shard}");
+        given.iter().zip(&earlier).for_each(|(given, earlier)| assert_eq!(given, earlier));
+    }
+    let last_value =
+        |key: &str| &changes.iter().rfind(|change| change["key"] == key).expect(key)["value"];
+    assert_eq!(last_value("{a0}:new"), "1");
+    for key in
+        expected.keys.iter().filter(|key| key.starts_with("{unordered") && key.ends_with("gold"))
+    {
+        assert_eq!(last_value(key), "200");
+    }
+}
