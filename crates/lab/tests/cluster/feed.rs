@@ -266,12 +266,13 @@ fn forgetful_node(feed_log_mb: u64) -> TestCluster {
     })
 }
 
-/// Writes 40 MB, and returns the number of changes.
+/// Writes 40 MB, and returns the number of changes. A repeat without a token could add one.
 fn write_much(cluster: &TestCluster, node: &str) -> usize {
     const WRITES: usize = 800;
     for number in 0..WRITES {
         let value = format!("{number:050000}");
-        assert!(cluster.insist(node, &["SET", &format!("key{}", number % 50), &value]).is_ok());
+        let (token, key) = (rand::random::<u64>().to_string(), format!("key{}", number % 50));
+        assert!(cluster.insist(node, &["ONCE", &token, "SET", &key, &value]).is_ok());
     }
     WRITES
 }

@@ -1,10 +1,11 @@
 //! A cluster in a temporary folder, with steps that panic when they fail.
 
 use std::ops::Deref;
+use std::process::Command;
 use std::time::Duration;
 
 use onetrip_lab::check::health::{self, Status, Verdict};
-use onetrip_lab::process::wait_for;
+use onetrip_lab::process::{binary, wait_for};
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, Lab, Node, UpOptions};
 
@@ -53,6 +54,14 @@ impl TestCluster {
         self.connect(node).unwrap()
     }
 
+    /// The operator's tool, with all these nodes in `--at`.
+    pub fn tool(&self, nodes: &[impl AsRef<str>], args: &[&str]) -> Command {
+        let addresses = Vec::from_iter(nodes.iter().map(|node| self.node(node.as_ref()).resp));
+        let mut command = Command::new(binary("onetrip").unwrap());
+        command.args(args).args(["--at", &addresses.join(",")]).current_dir(self.dir());
+        command
+    }
+
     /// Sends a read, or a write under ONCE, until it gets an answer.
     pub fn insist(&self, node: &str, command: &[&str]) -> Value {
         eventually(&format!("{node} answers {command:?}"), || {
@@ -92,6 +101,13 @@ impl Deref for TestCluster {
     fn deref(&self) -> &Lab {
         &self.0
     }
+}
+
+/// Runs a command, and gives its output if it succeeds, or else its complaint.
+pub fn outcome(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
 }
 
 pub fn is_unsettled(reply: &Value) -> bool {

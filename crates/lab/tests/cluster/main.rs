@@ -22,4 +22,5 @@ mod old_disks;
 mod owners;
 mod starting;
 mod tokens;
+mod tools;
 mod transactions;

@@ -20,6 +20,12 @@ use crate::shards::ReplicaStatus;
 pub struct ClusterStatus {
     pub cluster: String,
     pub map_version: u64,
+    /// The node that was asked. All the rest is what it knows or could find out.
+    pub seen_from: String,
+    /// It has heard from a majority of regions, its own included.
+    pub has_majority: bool,
+    /// No node that it heard from has a later map.
+    pub has_newest_map: bool,
     pub write_path: WritePath,
     /// How long the node that was asked has its clients' ONCE tokens kept.
     pub once_ttl_s: u64,
@@ -116,6 +122,8 @@ pub struct ShardStatus {
     pub region: Option<String>,
     pub term: Term,
     pub serving: bool,
+    /// The nodes that the map gives it to.
+    pub owners: Vec<String>,
     /// If it serves: the nodes of its voters, and of the replicas that are coming or going.
     pub needs: Vec<String>,
     /// It would go on serving after the loss of any minority of regions: it needs only its voters,
@@ -202,9 +210,14 @@ impl ClusterStatus {
         let nodes: Vec<_> =
             map.present().map(|node| NodeStatus::new(map, node, &reports, &shards)).collect();
         let regions = Regions::all(map.regions.len()).iter();
+        let heard: Regions =
+            reports.keys().filter_map(|&node| map.node(node)).map(|node| node.region).collect();
         Ok(ClusterStatus {
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
+            seen_from: server.config.name.clone(),
+            has_majority: heard.len() >= majority(map.regions.len()),
+            has_newest_map: reports.values().all(|report| report.map_version <= map.version),
             write_path: server.config.write_path,
             once_ttl_s: server.config.once_ttl_s,
             serving: shards.iter().all(|shard| shard.serving),
@@ -229,6 +242,26 @@ impl ClusterStatus {
         })
     }
 
+    /// Whether what it says of other nodes is likely to be so.
+    pub fn is_trustworthy(&self) -> bool {
+        self.has_majority && self.has_newest_map
+    }
+
+    /// If it is not, why not.
+    pub fn caveat(&self) -> Option<String> {
+        let why = match self.has_majority {
+            false => "reaches no majority of regions",
+            true => "has an old map of the cluster",
+        };
+        (!self.is_trustworthy()).then(|| {
+            format!(
+                "this is only the view of {}, which {why}; other nodes may see more, so give --at \
+                 one of each region",
+                self.seen_from
+            )
+        })
+    }
+
     /// Those that need `node`, or have no leader to say otherwise.
     pub fn shards_that_may_need(&self, node: &str) -> usize {
         self.shards.iter().filter(|shard| shard.may_need(node)).count()
@@ -240,11 +273,12 @@ impl ClusterStatus {
         let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return 0 };
         let neighbours =
             || self.nodes.iter().filter(|other| other.region == node.region && other.name != name);
-        let is_shared = |shard: &&ShardStatus| {
-            shard.voters.iter().any(|voter| voter.node == name)
-                && neighbours().any(|other| shard.may_need(&other.name))
+        let is_on_its_way = |shard: &&ShardStatus| {
+            !shard.voters.iter().any(|voter| voter.node == name && voter.committed.is_some())
+                || neighbours().any(|other| shard.may_need(&other.name))
         };
-        node.owns - node.holds + self.shards.iter().filter(is_shared).count()
+        let owned = self.shards.iter().filter(|shard| shard.owners.contains(&node.name));
+        owned.filter(is_on_its_way).count()
     }
 }
 
@@ -288,10 +322,6 @@ impl NodeStatus {
         reports: &Reports,
         shards: &[ShardStatus],
     ) -> NodeStatus {
-        let holds = |shard: &ShardId| {
-            let mut voters = shards[usize::from(*shard)].voters.iter();
-            voters.any(|voter| voter.replica.node() == member.id && voter.committed.is_some())
-        };
         let listed = NodeStatus {
             name: member.name.clone(),
             region: map.regions[usize::from(member.region)].clone(),
@@ -301,6 +331,15 @@ impl NodeStatus {
             ..NodeStatus::default()
         };
         let Some(report) = reports.get(&member.id) else { return listed };
+        // A replica may not have heard that it has been replaced, so its own word comes second.
+        let holds = |&shard: &ShardId| {
+            let ShardStatus { leader, voters, .. } = &shards[usize::from(shard)];
+            report.replicas.iter().any(|replica| {
+                replica.shard == shard
+                    && is_running_voter(replica)
+                    && (leader.is_none() || voters.iter().any(|voter| voter.replica == replica.id))
+            })
+        };
         let statuses = || report.replicas.iter().map(|replica| &replica.status);
         let total =
             |count: fn(&Counters) -> u64| statuses().map(|status| count(&status.counters)).sum();
@@ -356,24 +395,28 @@ impl NodeStatus {
     }
 }
 
+fn is_running_voter(replica: &ReplicaStatus) -> bool {
+    replica.status.is_voter && !replica.status.is_doubted
+}
+
 impl ShardStatus {
     fn may_need(&self, node: &str) -> bool {
         !self.serving || self.needs.iter().any(|needed| needed == node)
     }
 
     fn new(map: &ClusterMap, shard: ShardId, replicas: &[&ReplicaStatus]) -> ShardStatus {
+        let owners = map.owners(shard).iter().filter_map(|&node| map.node(node));
+        let owners = owners.map(|node| node.name.clone()).collect();
         let leaders = replicas.iter().filter(|replica| replica.status.is_leader);
         let Some(leader) = leaders.max_by_key(|replica| replica.status.term) else {
-            return ShardStatus { shard, ..ShardStatus::default() };
+            return ShardStatus { shard, owners, ..ShardStatus::default() };
         };
         // The leader may have a newer map than this node.
         let name = |id: ReplicaId| {
             map.node(id.node()).map_or(format!("node {}", id.node()), |node| node.name.clone())
         };
         let voter = |&replica: &ReplicaId| {
-            let running = replicas
-                .iter()
-                .find(|it| it.id == replica && it.status.is_voter && !it.status.is_doubted);
+            let running = replicas.iter().find(|it| it.id == replica && is_running_voter(it));
             VoterStatus {
                 node: name(replica),
                 replica,
@@ -391,6 +434,7 @@ impl ShardStatus {
             region: map.regions.get(usize::from(leader.id.region())).cloned(),
             term: status.term,
             serving: status.serving,
+            owners,
             needs: status.needed.iter().copied().map(name).collect(),
             // The leader takes a moment to notice that a voter has gone, or that the map is new.
             whole: status.is_whole && voters.iter().all(is_in_place),

@@ -14,7 +14,8 @@ use indicatif::HumanBytes;
 use onetrip_commands::restore::{FIRST_CELL, GATE_CELL, GateState};
 use onetrip_protocol::ids::ShardId;
 
-use super::connection::{Connection, Target};
+use super::choosing::as_passing;
+use super::connection::Target;
 use super::progress::bytes_bar;
 use crate::backup::file::{Summary, Writer};
 use crate::backup::{Plan, Request};
@@ -52,7 +53,6 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
             "--to and --cursor name the same file; nothing was changed"
         );
     }
-    let mut connection = target.connect()?;
     let file =
         File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(
             || {
@@ -62,7 +62,7 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
                 )
             },
         )?;
-    let outcome = take(&target, &mut connection, file);
+    let outcome = take(&target, file);
     let (bytes, cursor) =
         outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
     fs::rename(&partial, &to)?;
@@ -92,23 +92,16 @@ pub(super) fn folder_of(path: &Path) -> &Path {
 }
 
 /// Returns the size of the file, and its place in the feed.
-fn take(target: &Target, connection: &mut Connection, file: File) -> Result<(u64, Cursor)> {
-    let mut begun = connection.backup(&Request::Begin);
-    for _ in 1..target.addresses().len() {
-        if begun.is_err() {
-            target.pass_over(connection);
-            *connection = target.connect()?;
-            begun = connection.backup(&Request::Begin);
-        }
-    }
-    let plan: Plan = begun?;
-    let outcome = copy(target, connection, &plan, file);
+fn take(target: &Target, file: File) -> Result<(u64, Cursor)> {
+    // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
+    let plan: Plan = target.ask(|node| node.backup(&Request::Begin).map_err(as_passing))?;
+    let outcome = copy(target, &plan, file);
     // If this fails, the nodes free the backup when its lease runs out.
-    let _ = connection.backup::<()>(&Request::Drop { backup: plan.backup });
+    let _ = target.ask(|node| node.backup::<()>(&Request::Drop { backup: plan.backup }));
     Ok((outcome?, Cursor::new(plan.cluster, plan.markers)))
 }
 
-fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -> Result<u64> {
+fn copy(target: &Target, plan: &Plan, file: File) -> Result<u64> {
     let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let shards = plan.sources.len() as u16;
     let (indexes, histories) = plan.markers.iter().map(|it| (it.index, it.history)).unzip();
@@ -135,7 +128,7 @@ fn copy(target: &Target, connection: &mut Connection, plan: &Plan, file: File) -
                 Err(RecvTimeoutError::Disconnected) => return anyhow::Ok(()),
             }
             if renewed.elapsed() >= BACKUP_LEASE / 8 {
-                connection.backup::<()>(&Request::Renew { backup: plan.backup })?;
+                target.ask(|node| node.backup::<()>(&Request::Renew { backup: plan.backup }))?;
                 renewed = Instant::now();
             }
         }
@@ -152,14 +145,14 @@ fn read_shards(
     next_shard: &AtomicUsize,
     send: &SyncSender<Result<Bytes>>,
 ) -> Result<()> {
-    let mut connection = target.connect()?;
     loop {
         let shard = next_shard.fetch_add(1, Ordering::Relaxed);
         let Some(&source) = plan.sources.get(shard) else { return Ok(()) };
         let mut next = Some(Bytes::from_static(FIRST_CELL));
         while let Some(from) = next {
             let page = ReadPage { backup: plan.backup, shard: shard as ShardId, from };
-            let page: Page = connection.backup(&Request::Read { from: source, page })?;
+            let request = Request::Read { from: source, page };
+            let page: Page = target.ask(|node| node.backup(&request))?;
             ensure!(
                 !chunks::parse(&page.cells)?.iter().any(is_half_restored),
                 "this cluster holds only a part of a backup that is being restored"

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -11,6 +11,7 @@ use onetrip_protocol::codec;
 use onetrip_transport::{ClientTls, MaybeTls};
 use serde::de::DeserializeOwned;
 
+use super::choosing::Choice;
 use super::feed_json::Changes;
 use crate::admin::ClusterStatus;
 use crate::backup;
@@ -23,9 +24,10 @@ const CHANGE_WITHIN: Duration = Duration::from_secs(60);
 const FEED_WITHIN: Duration = Duration::from_secs(15);
 const MOST_REPLY_BYTES: u64 = 256 << 20;
 
-#[derive(clap::Args)]
+/// The cluster that a command is for. [`super::choosing`] has the ways to ask it.
+#[derive(Clone, clap::Args)]
 pub struct Target {
-    /// Any node's Redis address, or several with commas, of which the first that works is used
+    /// Any node's Redis address, or several with commas, of which the one that sees most is used
     #[arg(
         long,
         value_name = "HOST:PORT",
@@ -43,15 +45,14 @@ pub struct Target {
     /// Connects with TLS, and trusts the authority in this file
     #[arg(long, value_name = "FILE", env = "ONETRIP_TLS_CA", global = true)]
     tls_ca: Option<PathBuf>,
-    /// The place in `at` of the address that worked last.
     #[arg(skip)]
-    working: AtomicUsize,
+    choice: Arc<Mutex<Choice>>,
 }
 
 pub struct Connection {
     address: String,
     /// That address's place in `--at`.
-    place: usize,
+    pub(super) place: usize,
     stream: BufReader<MaybeTls<TcpStream>>,
 }
 
@@ -68,40 +69,15 @@ impl std::fmt::Display for Rejection {
 impl std::error::Error for Rejection {}
 
 impl Target {
-    /// If none works, the error is that of the last.
-    pub fn connect(&self) -> anyhow::Result<Connection> {
-        self.connect_from(self.working.load(Relaxed))
-    }
-
-    /// As [`Target::connect`], but that many addresses are moved from the front of the list to its
-    /// end.
-    pub fn connect_from(&self, skipped: usize) -> anyhow::Result<Connection> {
-        let addresses = self.addresses();
-        let connect = |place: usize| {
-            let place = place % addresses.len();
-            // The kernel accepts connections for a node that is paused. A login would show that.
-            // One that is starting answers only once on a connection, so this needs its own.
-            if addresses.len() > 1 && self.password()?.is_none() {
-                let answer = self.connect_to(place)?.exchange(&["PING"], POLL_WITHIN);
-                answer.with_context(|| format!("{} does not answer", addresses[place]))?;
-            }
-            self.connect_to(place).inspect(|_| self.working.store(place, Relaxed))
-        };
-        let others = skipped + 1..skipped + addresses.len();
-        others.fold(connect(skipped), |outcome, place| outcome.or_else(|_| connect(place)))
-    }
-
-    /// Has the next connection begin with the address after that of `failed`. A node that is cut
-    /// off from the others takes connections as well as any.
-    pub fn pass_over(&self, failed: &Connection) {
-        _ = self.working.compare_exchange(failed.place, failed.place + 1, Relaxed, Relaxed);
+    pub(super) fn choice(&self) -> MutexGuard<'_, Choice> {
+        self.choice.lock().expect("nothing panics under this lock")
     }
 
     pub fn addresses(&self) -> Vec<&str> {
         self.at.split(',').map(str::trim).collect()
     }
 
-    fn connect_to(&self, place: usize) -> anyhow::Result<Connection> {
+    pub(super) fn connect_to(&self, place: usize) -> anyhow::Result<Connection> {
         let at = self.addresses()[place];
         let connect = || {
             let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
@@ -143,7 +119,8 @@ impl Target {
 }
 
 impl Connection {
-    pub fn status(&mut self) -> anyhow::Result<ClusterStatus> {
+    /// This one node's view. [`Target::status`] finds the best.
+    pub(super) fn status(&mut self) -> anyhow::Result<ClusterStatus> {
         self.poll(&["STATUS"])
     }
 
@@ -158,8 +135,10 @@ impl Connection {
         self.call(&["ONETRIP", "BOOTSTRAP"], POLL_WITHIN).map(drop)
     }
 
-    pub fn change_map(&mut self, args: &[&str]) -> anyhow::Result<()> {
-        self.call(&[&["ONETRIP", "NODE"], args].concat(), CHANGE_WITHIN).map(drop)
+    /// Returns the version of the map that has the change.
+    pub fn change_map(&mut self, args: &[&str]) -> anyhow::Result<u64> {
+        let version = self.call(&[&["ONETRIP", "NODE"], args].concat(), CHANGE_WITHIN)?;
+        Ok(str::from_utf8(&version)?.parse()?)
     }
 
     pub fn backup<T: DeserializeOwned>(&mut self, request: &backup::Request) -> anyhow::Result<T> {

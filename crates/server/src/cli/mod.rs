@@ -1,10 +1,14 @@
 //! The command line.
 //!
-//! `serve` runs a node, and `init` and `password` work offline. Every other command connects to one
-//! node's Redis port and sends it `ONETRIP` or `FEED` commands, so the operator's machine needs no
-//! access to the peer ports.
+//! `serve` runs a node, and `init` and `password` work offline. Every other command chooses a
+//! node, and sends `ONETRIP` or `FEED` commands to its Redis port, so the operator's machine needs
+//! no access to the peer ports.
+
+#[macro_use]
+mod printing;
 
 mod backup;
+mod choosing;
 mod connection;
 mod feed;
 mod feed_json;
@@ -90,6 +94,7 @@ impl Cli {
             Command::Restore(args) => restore::run(args).map(|()| 0),
             Command::Feed(args) => feed::run(args),
         };
+        let outcome = outcome.and_then(|code| printing::check().map(|()| code));
         ExitCode::from(outcome.unwrap_or_else(|error| {
             eprintln!("onetrip: {error:#}");
             on_error

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
 
-use super::connection::{Connection, Target};
+use super::choosing::{for_up_to, keep_trying};
+use super::connection::Target;
 use super::progress::progress_bar;
 use crate::admin::ClusterStatus;
 use crate::serve::grown;
@@ -56,7 +57,7 @@ enum Change {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut connection = args.target.connect()?;
+    let target = &args.target;
     let (request, coming, going): (&[&str], _, _) = match &args.change {
         Change::Add { name, region, peer } => (&["ADD", name, region, peer], Some(name), None),
         Change::Remove { name } => (&["DRAIN", name], None, Some(name)),
@@ -64,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (&["REPLACE", old, with, peer], Some(with), Some(old))
         }
     };
-    connection.change_map(request)?;
+    let version = target.ask(|node| node.change_map(request))?;
     if let Some(note) = coming.and(args.target.grown_note())
         && let Err(error) = grown::write(&note)
     {
@@ -79,14 +80,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     if let Some(name) = coming {
-        watch(&mut connection, &format!("to {name}"), |status| {
+        watch(target, version, &format!("to {name}"), |status| {
             status.shards_on_their_way_to(name)
         })?;
         println!("{name} has all its shards");
     }
     if let Some(name) = going {
-        watch(&mut connection, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
-        connection.change_map(&["REMOVE", name])?;
+        watch(target, version, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
+        target.ask(|node| node.change_map(&["REMOVE", name]))?;
         println!(
             "{name} is no longer in the cluster; stop it for good, and then delete its data folder"
         );
@@ -94,9 +95,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Shows progress until no shards are `left`.
+/// Shows progress until no shards are `left`, by a map of at least that `version`.
 fn watch(
-    connection: &mut Connection,
+    target: &Target,
+    version: u64,
     way: &str,
     left: impl Fn(&ClusterStatus) -> usize,
 ) -> anyhow::Result<()> {
@@ -109,7 +111,17 @@ fn watch(
             .map(|node| node.snapshot_bytes_received)
             .sum::<u64>()
     };
-    let mut status = connection.status()?;
+    let look = || {
+        keep_trying(for_up_to(PROGRESS_TIMEOUT), || {
+            let status = target.status()?;
+            anyhow::ensure!(
+                status.map_version >= version,
+                "no node that answers knows of the change"
+            );
+            status.caveat().map_or(Ok(status), |caveat| Err(anyhow::anyhow!(caveat)))
+        })
+    };
+    let mut status = look()?;
     let (total, copied_before) = (left(&status), copied(&status));
     let bar = progress_bar(total, &format!("shards moved {way}"));
     let mut next_print = Instant::now();
@@ -137,7 +149,7 @@ fn watch(
         bar.set_position(done as u64);
         bar.set_message(note);
         std::thread::sleep(POLL_EVERY);
-        status = connection.status()?;
+        status = look()?;
     }
     bar.finish_and_clear();
     Ok(())

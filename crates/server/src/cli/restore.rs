@@ -4,16 +4,16 @@ use std::fs::File;
 use std::io::BufReader;
 use std::mem;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
 use onetrip_commands::restore::{self, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
-use serde::de::DeserializeOwned;
 
-use super::connection::{Connection, Rejection, Target};
+use super::choosing::{as_passing, for_up_to};
+use super::connection::{Rejection, Target};
 use super::progress::{Notice, bytes_bar};
 use crate::backup::file::{Reader, Summary};
 use crate::backup::{Begun, Request};
@@ -56,18 +56,18 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
     }
 
     // A wrong address or password is told at once.
-    target.connect()?;
+    target.ask(|_| Ok(()))?;
     let (begin, checksum) = (Request::BeginRestore { file: file.checksum }, file.checksum);
     let finish = |id| keep_trying(&target, &Request::FinishRestore { id, file: checksum });
     let mut notice = Notice::default();
     let outcome = loop {
         let is_final = anyhow::Error::is::<Rejection>;
-        match keep_trying_unless(is_final, &target, &begin).map_err(|error| {
-            match is_final(&error) {
+        match target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&begin)).map_err(
+            |error| match is_final(&error) {
                 true => error,
                 false => error.context("users may be kept out until you run the restore again"),
-            }
-        })? {
+            },
+        )? {
             Begun::NotYet => notice.show(&anyhow!("deleted keys are still being cleared away")),
             Begun::Write { restore, shards } => {
                 let send = |requests| send_at_once(&target, restore, requests);
@@ -209,31 +209,13 @@ fn pack(by_shard: &mut [Vec<Chunk>]) -> Vec<Chunks> {
 
 /// Rides out elections and restarts. The requests of a restore may all be repeated.
 fn keep_trying(target: &Target, request: &Request) -> Result<()> {
-    keep_trying_unless(|_| false, target, request)
-}
-
-fn keep_trying_unless<T: DeserializeOwned>(
-    is_final: fn(&anyhow::Error) -> bool,
-    target: &Target,
-    request: &Request,
-) -> Result<T> {
-    let started = Instant::now();
-    loop {
-        let ask =
-            |mut node: Connection| node.backup(request).inspect_err(|_| target.pass_over(&node));
-        match target.connect().and_then(ask) {
-            Err(error) if !is_final(&error) && started.elapsed() < KEEP_TRYING => {
-                std::thread::sleep(RETRY_AFTER)
-            }
-            outcome => return outcome,
-        }
-    }
+    target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(request).map_err(as_passing))
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
-    use std::io::{self, Read, Write};
+    use std::io::{Read, Write};
     use std::net::TcpListener;
 
     use clap::Parser;
@@ -262,11 +244,11 @@ mod tests {
         let begun = codec::encode(&Begun::Finish { restore: 1 });
         let answers = [b"-UNKNOWN no confirmation\r\n".to_vec(), bulk(&begun), bulk(b"")];
         std::thread::spawn(move || {
-            let asking =
-                listener.incoming().flatten().filter(|mut it| it.read_exact(&mut [0]).is_ok());
-            for (answer, mut connection) in answers.into_iter().zip(asking) {
-                connection.write_all(&answer).unwrap();
-                _ = io::copy(&mut connection, &mut io::sink());
+            let mut answers = answers.into_iter();
+            for mut connection in listener.incoming().flatten() {
+                while connection.read(&mut [0; 1000]).is_ok_and(|bytes| bytes > 0) {
+                    connection.write_all(&answers.next().unwrap()).unwrap();
+                }
             }
         });
         run(Program::parse_from(["", "--at", &at, "--from", path.to_str().unwrap()]).args).unwrap();

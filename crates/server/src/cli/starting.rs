@@ -7,12 +7,11 @@ use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::ids::majority;
 use onetrip_protocol::node::StopNote;
 
-use super::connection::{Connection, Rejection, Target};
-use super::progress::Notice;
+use super::choosing::{for_up_to, keep_trying};
+use super::connection::Target;
 use crate::admin::{NodeStatus, ShardStatus};
 use crate::serve::grown;
 
-/// Well within the time for which a node keeps the request.
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Time for a node to find out whether the peers that saw it stop have ended.
 const OBEY_WITHIN: Duration = Duration::from_secs(10);
@@ -37,9 +36,9 @@ pub struct TrustArgs {
 }
 
 pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait.min(u32::MAX.into()));
+    let may_wait = for_up_to(Duration::from_secs(args.wait));
     if let Some(note) = args.target.grown_note().filter(|note| grown::exists(note)) {
-        args.target.connect().and_then(|mut node| node.status()).with_context(|| {
+        args.target.status().with_context(|| {
             format!(
                 "no cluster was created: {} says that this one gained other nodes, and it may live \
                  on in them. Delete that file only if all of them have been stopped and emptied",
@@ -50,16 +49,16 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     let mut was_empty = false;
-    keep_trying(deadline, || {
-        let outcome = args.target.connect()?.bootstrap();
+    args.target.keep_asking(may_wait, |node| {
+        let outcome = node.bootstrap();
         was_empty |= outcome.is_err();
         outcome
     })?;
     if !was_empty {
         println!("{EXISTS}");
     }
-    let status = keep_trying(deadline, || {
-        let status = args.target.connect()?.status()?;
+    let status = keep_trying(may_wait, || {
+        let status = args.target.status()?;
         // A leader goes on saying that it serves for an election timeout after it has lost its
         // majority.
         let has_majority = |shard: &ShardStatus| {
@@ -88,36 +87,19 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Gives up at once only when a node says no.
-fn keep_trying<T>(
-    deadline: Instant,
-    mut attempt: impl FnMut() -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    let mut notice = Notice::default();
-    loop {
-        match attempt() {
-            Err(error) if !error.is::<Rejection>() && Instant::now() < deadline => {
-                notice.show(&error)
-            }
-            outcome => return outcome,
-        }
-        std::thread::sleep(ASK_EVERY);
-    }
-}
-
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
-    let mut node = args.target.connect()?;
-    let trusted = send_trust(&mut node, &args.names)?;
+    let target = &args.target;
+    let trusted = send_trust(target, &args.names)?;
     let deadline = Instant::now() + OBEY_WITHIN;
     // One that has obeyed is not looked at again, since it may be silent while it opens its disk.
     let mut left = trusted.clone();
-    while let waiting = yet_to_obey(node.status()?.nodes, &left)
+    while let waiting = yet_to_obey(target.status()?.nodes, &left)
         && let Some((name, why)) = waiting.first()
     {
         ensure!(Instant::now() < deadline, "{name} still waits: {why}");
         left = waiting.into_iter().map(|(name, _)| name).collect();
         // The next look tells what has come of it.
-        _ = send_trust(&mut node, &left);
+        _ = send_trust(target, &left);
         std::thread::sleep(ASK_EVERY);
     }
     if trusted.is_empty() {
@@ -129,10 +111,12 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
 }
 
 /// Gives the names of the nodes that were waiting.
-fn send_trust(node: &mut Connection, names: &[String]) -> anyhow::Result<Vec<String>> {
-    let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
-    let names = names.iter().map(String::as_str);
-    node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
+fn send_trust(target: &Target, names: &[String]) -> anyhow::Result<Vec<String>> {
+    target.ask(|node| {
+        let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
+        let names = names.iter().map(String::as_str);
+        node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
+    })
 }
 
 /// Those of `trusted` that the note of their last stop may still hold back, and why.

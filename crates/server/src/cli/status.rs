@@ -1,6 +1,5 @@
 //! `onetrip status`.
 
-use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
@@ -31,7 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let mut notice = Notice::default();
     let status = loop {
-        let outcome = args.target.connect().and_then(|mut connection| connection.status());
+        let outcome = args.target.status();
         let may_wait = args.wait.is_some_and(|seconds| began.elapsed().as_secs() < seconds);
         if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole) {
             break outcome?;
@@ -40,23 +39,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         std::thread::sleep(Duration::from_millis(200));
     };
     let text = if args.json {
-        serde_json::to_string_pretty(&status)? + "\n"
+        serde_json::to_string_pretty(&status)?
     } else {
         render(&status, args.shards)
     };
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ if args.wait.is_some() && !status.whole => {
-            anyhow::bail!("some shards still lack a replica")
-        }
-        _ => Ok(()),
-    }
+    println!("{}", text.trim_end());
+    anyhow::ensure!(args.wait.is_none() || status.whole, "some shards still lack a replica");
+    Ok(())
 }
 
 fn render(status: &ClusterStatus, all_shards: bool) -> String {
     let count =
         |test: fn(&ShardStatus) -> bool| status.shards.iter().filter(|shard| test(shard)).count();
-    let mut text = format!(
+    let mut text = status.caveat().map(|caveat| caveat + "\n").unwrap_or_default();
+    text += &format!(
         "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
          in the last {} s: {} fast and {} ordered writes ({} fast), {} reads, {} TRYAGAIN, {} \
          UNKNOWN\n\

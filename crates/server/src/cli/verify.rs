@@ -48,8 +48,8 @@ enum Finding {
 
 /// Returns the exit code.
 pub fn run(args: Args) -> anyhow::Result<u8> {
-    let mut connection = args.target.connect()?;
-    let mut status = connection.status()?;
+    let target = &args.target;
+    let mut status = target.status()?;
     let mut open: Vec<ShardId> = status.shards.iter().map(|shard| shard.shard).collect();
     let mut findings = BTreeMap::new();
     let bar = progress_bar(open.len(), "shards compared");
@@ -62,8 +62,8 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
             .into_iter()
             .chain(open.iter().map(ToString::to_string))
             .collect();
-        let digests: Vec<DigestReport> =
-            connection.poll(&words.iter().map(String::as_str).collect::<Vec<_>>())?;
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        let digests: Vec<DigestReport> = target.ask(|node| node.poll(&words))?;
         if digests.len() > most_answers {
             most_answers = digests.len();
             last_retry = Instant::now();
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         }
         // A large shard takes minutes, and asking again would only queue more work behind it.
         if last_retry.elapsed() > ASK_PROGRESS_AFTER {
-            let now: u64 = connection.poll(&["HASHING", &id.to_string()])?;
+            let now: u64 = target.ask(|node| node.poll(&["HASHING", &id.to_string()]))?;
             if std::mem::replace(&mut progress, now) != now && now > 0 {
                 (last_news, last_retry) = (Instant::now(), Instant::now());
             }
@@ -108,9 +108,12 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
                 (rand::random(), 0, retry_after * 2, Instant::now());
         }
         std::thread::sleep(POLL_EVERY);
-        status = connection.status()?;
+        status = target.status()?;
     }
     bar.finish_and_clear();
+    if let Some(caveat) = status.caveat() {
+        println!("{caveat}");
+    }
     Ok(conclude(&findings))
 }
 

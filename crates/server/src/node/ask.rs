@@ -79,6 +79,7 @@ impl NodeReport {
         NodeReport {
             clock_error_ms: server.shards.clock().error_ms(),
             version: env!("CARGO_PKG_VERSION").into(),
+            map_version: node_state.map.as_ref().map_or(0, |map| map.version),
             phase: node_state.phase,
             waiting_for: node_state.waiting_for.clone(),
             condition: node_state.health.condition(server.id),

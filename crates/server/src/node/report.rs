@@ -14,6 +14,7 @@ use crate::shards::ReplicaStatus;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub version: String,
+    pub map_version: u64,
     pub phase: Phase,
     pub waiting_for: Option<String>,
     pub condition: Condition,

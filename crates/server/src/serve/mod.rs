@@ -15,7 +15,7 @@ mod fail_stop;
 mod folder;
 pub(crate) mod grown;
 pub(crate) mod heap;
-mod joining;
+pub mod joining;
 mod node_file;
 mod process;
 mod sampler;

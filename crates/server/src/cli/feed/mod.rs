@@ -18,8 +18,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use self::output::Output;
 use super::backup::folder_of;
-use super::connection::{Connection, Rejection, Target};
-use super::progress::Notice;
+use super::choosing::for_up_to;
+use super::connection::{Connection, Target};
 use crate::feed::{Cursor, GAP, beyond_the_log};
 
 /// How long the node may wait for changes, and so about how long a signal takes to be noticed.
@@ -28,7 +28,6 @@ const BLOCK_MS: &str = "200";
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 /// Without `--follow`, it gives up after getting nowhere for this long.
 const KEEP_TRYING: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The exit code that says that the cursor is of no more use.
 const EXIT_GAP: u8 = 3;
 const UNDELIVERED: &str = "cannot write the changes";
@@ -78,7 +77,10 @@ fn print(args: &Args) -> Result<()> {
         "{} is a backup, and saving the cursor would replace it. Rename one of them",
         draft.display()
     );
-    let mut source = Source::connect(args)?;
+    // A mistyped address is an error at once, unless the feed is to outlast outages anyway.
+    if !args.follow {
+        args.target.ask(|_| Ok(()))?;
+    }
     let mut out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
     let share = |cursor: Cursor| match args.part {
         Some((part, parts)) => cursor.split(parts).map(|mut all| all.swap_remove(part - 1)),
@@ -89,14 +91,14 @@ fn print(args: &Args) -> Result<()> {
         (None, Some(backup)) => {
             let cursor = share(contents::cursor_of(backup)?)?;
             // A backup that cannot be gone on from is refused before any of it is printed.
-            source.keep_trying(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
+            args.ask(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
             contents::print(backup, &cursor, &mut out)?;
             out.finish().context(UNDELIVERED)?;
             save(&args.cursor, &cursor)?;
             cursor
         }
         (None, None) => {
-            let cursor = share(source.keep_trying(Connection::feed_now)?)?;
+            let cursor = share(args.ask(Connection::feed_now)?)?;
             save(&args.cursor, &cursor)?;
             if !args.follow {
                 return Ok(());
@@ -104,7 +106,7 @@ fn print(args: &Args) -> Result<()> {
             cursor
         }
     };
-    let end = if args.follow { None } else { Some(source.keep_trying(Connection::feed_now)?) };
+    let end = if args.follow { None } else { Some(args.ask(Connection::feed_now)?) };
     // In one history, the log never ends before a place that it has reached.
     if let Some((shard, _)) = end.as_ref().and_then(|end| {
         cursor.shards().find(|&(shard, index)| {
@@ -114,14 +116,14 @@ fn print(args: &Args) -> Result<()> {
         bail!(beyond_the_log(shard));
     }
     stop_on_signals();
-    let outcome = print_from(&mut source, &mut cursor, end, &args.cursor, &mut out);
+    let outcome = print_from(args, &mut cursor, end, &args.cursor, &mut out);
     let saved = out.finish().context(UNDELIVERED).and_then(|()| save(&args.cursor, &cursor));
     outcome.and(saved)
 }
 
 /// Invariant: `cursor` is just behind the last change that was written to `out`.
 fn print_from(
-    source: &mut Source,
+    args: &Args,
     cursor: &mut Cursor,
     end: Option<Cursor>,
     path: &Path,
@@ -134,11 +136,10 @@ fn print_from(
     // Where the last page with changes began, if the reader may still be at work on that.
     let mut in_hand = None;
     while !IS_TOLD_TO_STOP.load(Relaxed) {
-        let (next, lines) =
-            match source.keep_trying(|connection| connection.read_feed(cursor, &options)) {
-                Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
-                page => page?,
-            };
+        let (next, lines) = match args.ask(|connection| connection.read_feed(cursor, &options)) {
+            Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
+            page => page?,
+        };
         out.write_lines(&lines).context(UNDELIVERED)?;
         if !lines.is_empty() && out.has_reader() {
             in_hand = Some(cursor.clone());
@@ -169,45 +170,12 @@ fn print_from(
     Ok(())
 }
 
-/// Whichever of the nodes in `--at` works.
-struct Source<'a> {
-    args: &'a Args,
-    connection: Option<Connection>,
-    failures: usize,
-}
-
-impl Source<'_> {
-    fn connect(args: &Args) -> Result<Source<'_>> {
-        // A mistyped address is an error at once, unless the feed is to outlast outages anyway.
-        let connection = if args.follow { None } else { Some(args.target.connect()?) };
-        Ok(Source { args, connection, failures: 0 })
-    }
-
-    /// Rides out elections and restarts. After each failure it turns to the next node.
-    fn keep_trying<T>(&mut self, ask: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
-        let (began, mut notice) = (Instant::now(), Notice::default());
-        loop {
-            let connection = self
-                .connection
-                .take()
-                .map_or_else(|| self.args.target.connect_from(self.failures), Ok);
-            let error = match connection
-                .and_then(|mut connection| Ok((ask(&mut connection)?, connection)))
-            {
-                Ok((answer, connection)) => {
-                    self.connection = Some(connection);
-                    return Ok(answer);
-                }
-                Err(error) => error,
-            };
-            let is_late = !self.args.follow && began.elapsed() > KEEP_TRYING;
-            if error.is::<Rejection>() || is_late || IS_TOLD_TO_STOP.load(Relaxed) {
-                return Err(error);
-            }
-            notice.show(&error);
-            self.failures += 1;
-            std::thread::sleep(RETRY_AFTER);
-        }
+impl Args {
+    /// Rides out elections and restarts.
+    fn ask<T>(&self, request: impl FnMut(&mut Connection) -> Result<T>) -> Result<T> {
+        let is_early = for_up_to(KEEP_TRYING);
+        let may_go_on = || (self.follow || is_early()) && !IS_TOLD_TO_STOP.load(Relaxed);
+        self.target.keep_asking(may_go_on, request)
     }
 }
 
