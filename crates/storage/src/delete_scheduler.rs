@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::background::{BackgroundThread, Sleeper};
-use crate::folder;
+use crate::durable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STEP_BYTES: u64 = 1 << 20;
@@ -63,7 +63,7 @@ impl DeleteScheduler {
         let deleted: Vec<_> = gone.into_values().filter_map(is_deleted).collect();
         if !deleted.is_empty() {
             // Or a power cut could bring a name back on half a file, which would look like damage.
-            folder::sync_dir(dir)?;
+            durable::sync_dir(dir)?;
             self.deleted.extend(deleted);
         }
         Ok(())

@@ -1,10 +1,11 @@
 //! The two small files that say whether a data folder may be used.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::path::Path;
 
 use crate::StorageError;
+use crate::durable::{replace_file, sync_dir};
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
 pub const FORMAT_VERSION: u32 = 11;
@@ -56,7 +57,7 @@ pub fn mark_current(dir: &Path) -> Result<(), StorageError> {
     let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2);
     // The folder itself may be new.
     sync_dir(&dir.join(".."))
-        .and_then(|()| write_atomically(dir, FORMAT_FILE, &text))
+        .and_then(|()| replace_file(&dir.join(FORMAT_FILE), text.as_bytes()))
         .map_err(|error| StorageError::io("writing the format file", &error))
 }
 
@@ -64,7 +65,7 @@ pub fn mark_current(dir: &Path) -> Result<(), StorageError> {
 pub fn remember_if_damaged(dir: &Path, error: &StorageError) {
     if let StorageError::Corrupt(why) = error {
         // The caller is reporting the damage itself, which matters more than this failing too.
-        let _ = write_atomically(dir, DAMAGED_FILE, why);
+        let _ = replace_file(&dir.join(DAMAGED_FILE), why.as_bytes());
     }
 }
 
@@ -74,17 +75,4 @@ fn read(path: &Path) -> Result<Option<String>, StorageError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(StorageError::io(&format!("reading {}", path.display()), &error)),
     }
-}
-
-pub fn write_atomically(dir: &Path, name: &str, text: &str) -> io::Result<()> {
-    let draft = dir.join(format!("{name}.new"));
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(name))?;
-    sync_dir(dir)
-}
-
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }

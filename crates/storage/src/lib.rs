@@ -20,6 +20,7 @@ mod alarm;
 mod background;
 mod delete_scheduler;
 mod disk;
+pub mod durable;
 mod error;
 mod folder;
 mod log;

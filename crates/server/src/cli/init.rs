@@ -1,12 +1,13 @@
 //! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{self, DirBuilder, File};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use onetrip_storage::durable::{folder_of, replace_file};
 use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
@@ -300,21 +301,12 @@ impl Plan {
         files.push((PLAN_FILE.into(), toml::to_string(self)?.into()));
         for (name, bytes) in files {
             let path = dir.join(name);
-            let (folder, draft) = (path.parent().unwrap_or(dir), path.with_added_extension("new"));
+            let folder = folder_of(&path);
             let write = || {
                 DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                let mut file = OpenOptions::new()
-                    .write(true)
-                    .create(true)
-                    .truncate(true)
-                    .mode(0o600)
-                    .open(&draft)?;
-                file.write_all(&bytes)?;
-                file.sync_all()?;
-                fs::rename(&draft, &path)?;
                 // The folder may be new too. The one above it is not always ours to open.
                 File::open(folder.join("..")).map_or(Ok(()), |above| above.sync_all())?;
-                File::open(folder)?.sync_all()
+                replace_file(&path, &bytes)
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }

@@ -8,7 +8,7 @@
 //! ```
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -17,6 +17,7 @@ use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{Record, StopNote};
+use onetrip_storage::durable::{replace_file, sync_dir};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -160,9 +161,7 @@ impl DataFolder {
         let mut bytes = vec![NODE_FILE_VERSION];
         codec::encode_into(&(&self.identity, id, record), &mut bytes);
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        write_synced(&self.path.join(NODE_DRAFT), &bytes)?;
-        fs::rename(self.path.join(NODE_DRAFT), self.path.join(NODE_FILE))?;
-        self.handle.sync_all()
+        replace_file(&self.path.join(NODE_FILE), &bytes)
     }
 
     /// A note that is torn counts as none, so the stop counts as a crash.
@@ -180,8 +179,7 @@ impl DataFolder {
         let mut bytes = Vec::new();
         codec::encode_into(note, &mut bytes);
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        write_synced(&self.path.join(StopNote::FILE), &bytes)?;
-        self.handle.sync_all()
+        replace_file(&self.path.join(StopNote::FILE), &bytes)
     }
 
     pub fn drop_stop_note(&self) -> io::Result<()> {
@@ -199,7 +197,7 @@ impl DataFolder {
         fs::create_dir_all(self.next_aside())?;
         sync_dir(&self.path.join(SET_ASIDE))?;
         self.handle.sync_all()?;
-        Ok(write_synced(&self.next_aside().join("WHY"), format!("{why}\n").as_bytes())?)
+        Ok(replace_file(&self.next_aside().join("WHY"), format!("{why}\n").as_bytes())?)
     }
 
     /// Oldest first.
@@ -265,22 +263,12 @@ fn intact(bytes: &[u8]) -> Option<&[u8]> {
     (crc32fast::hash(body).to_le_bytes() == *sum).then_some(body)
 }
 
-fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_data()
-}
-
 /// Makes the folder and those above it, so that a power cut takes none of them back.
 fn create_synced(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|it| *it != Path::new("") && !it.exists());
     let missing: Vec<_> = missing.collect();
     fs::create_dir_all(path)?;
     missing.iter().try_for_each(|made| sync_dir(&made.join("..")))
-}
-
-fn sync_dir(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 #[cfg(test)]

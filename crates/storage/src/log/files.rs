@@ -25,7 +25,7 @@ use super::format::{self, FileName};
 use super::space::Space;
 use super::watermarks::LengthWatermarks;
 use crate::alarm::Alarm;
-use crate::{StorageError, folder};
+use crate::{StorageError, durable};
 
 pub struct Files {
     dir: PathBuf,
@@ -56,7 +56,7 @@ impl Files {
             posix_fadvise(file.as_raw_fd(), 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
         }
         let lengths = Arc::new(LengthWatermarks::open(dir)?);
-        folder::sync_dir(dir)?;
+        durable::sync_dir(dir)?;
         paths.iter().try_for_each(|path| lengths.check(path))?;
         paths.iter().try_for_each(|path| format::check_header(path))?;
         paths.iter().filter(|path| is_appended_to(path)).try_for_each(|path| read_ahead(path))?;
@@ -103,7 +103,7 @@ impl Files {
 
     /// raft-engine might carry on after this has failed, so the alarm is raised here.
     fn sync_folder(&self) -> io::Result<()> {
-        folder::sync_dir(&self.dir).inspect_err(|error| {
+        durable::sync_dir(&self.dir).inspect_err(|error| {
             self.alarm.raise(StorageError::io(&format!("fsync of {}", self.dir.display()), error));
         })
     }

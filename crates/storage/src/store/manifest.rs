@@ -13,7 +13,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use crate::{StorageError, folder};
+use crate::{StorageError, durable};
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// A checksum of four bytes, a length of two, and a type.
@@ -54,7 +54,8 @@ fn find(dir: &Path) -> Result<PathBuf, StorageError> {
         return Err(StorageError::Corrupt("the store's manifest is missing".into()));
     };
     if Some(found) != wanted {
-        folder::write_atomically(dir, "CURRENT", &format!("{name}\n")).map_err(failed)?;
+        durable::replace_file(&dir.join("CURRENT"), format!("{name}\n").as_bytes())
+            .map_err(failed)?;
     }
     Ok(dir.join(name))
 }
