@@ -86,7 +86,7 @@ impl Cluster {
     pub fn load(path: impl AsRef<Path>) -> Result<Cluster> {
         let path = path.as_ref();
         let read = || {
-            let cluster: Cluster = serde_json::from_slice(&std::fs::read(path)?)?;
+            let cluster: Cluster = serde_json::from_str(&onetrip_transport::read_text_file(path)?)?;
             ensure!(!cluster.nodes.is_empty(), "it lists no nodes");
             cluster.topology.validate()?;
             for node in &cluster.nodes {

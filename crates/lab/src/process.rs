@@ -51,7 +51,7 @@ pub fn spawn_tied(mut command: Command) -> io::Result<Child> {
 }
 
 /// Signals a child that has not been reaped, whose id therefore cannot have been reused.
-pub(crate) fn signal(child: &mut Child, signal: libc::c_int) {
+pub fn signal(child: &mut Child, signal: libc::c_int) {
     if matches!(child.try_wait(), Ok(None)) {
         // SAFETY: takes only integers.
         unsafe { libc::kill(child.id() as libc::pid_t, signal) };

@@ -34,7 +34,7 @@ impl Topology {
         let path = path.as_ref();
         let text = match BUILT_IN.iter().find(|(name, _)| path == Path::new(name)) {
             Some((_, text)) => text.to_string(),
-            None => std::fs::read_to_string(path).with_context(|| {
+            None => onetrip_transport::read_text_file(path).with_context(|| {
                 let names = BUILT_IN.map(|(name, _)| name).join(", ");
                 format!(
                     "cannot read the topology {}; give a file, or one of {names}",

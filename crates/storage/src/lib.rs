@@ -33,7 +33,7 @@ mod watchdog;
 pub use alarm::OnFailure;
 pub use disk::{Disk, NewReplica, SavedReplica};
 pub use error::StorageError;
-pub use folder::FORMAT_VERSION;
+pub use folder::{FORMAT_VERSION, format};
 pub use log::{Holds, LogPage, ShardSave};
 pub use settings::DiskSettings;
 pub use stats::DiskStats;

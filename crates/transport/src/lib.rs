@@ -36,6 +36,7 @@ mod pair;
 mod security;
 mod socket;
 mod stream;
+mod text;
 mod traffic;
 mod turns;
 mod unauthenticated;
@@ -61,5 +62,6 @@ pub use socket::{
     Socket, accept_next, host_warnings, prepare_listener, time_since_connected, tune,
 };
 pub use stream::Stream;
+pub use text::{read_text, read_text_file};
 pub use traffic::TrafficReport;
 pub use unauthenticated::{Unauthenticated, UnauthenticatedPermit};

@@ -7,10 +7,12 @@ mod collections;
 #[path = "../common/mod.rs"]
 mod common;
 mod dates;
+mod deployment;
 mod disks;
 mod everyday;
 mod failures;
 mod feed;
+mod files;
 mod flushing;
 mod gray_failures;
 mod harness;

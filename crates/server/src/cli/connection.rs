@@ -93,10 +93,8 @@ impl Target {
         let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
         let mut connection = Connection { address: at.into(), place, stream };
         if let Some(password) = self.password()? {
-            connection.call(
-                &["AUTH", &self.user, password.trim_end_matches(['\r', '\n'])],
-                POLL_WITHIN,
-            )?;
+            connection
+                .call(&["AUTH", &self.user, super::password::first_line(&password)], POLL_WITHIN)?;
         }
         Ok(connection)
     }
@@ -112,7 +110,7 @@ impl Target {
         let Some(path) = &self.password_file else {
             return Ok(std::env::var("ONETRIP_PASSWORD").ok());
         };
-        std::fs::read_to_string(path)
+        onetrip_transport::read_text_file(path)
             .map(Some)
             .with_context(|| format!("cannot read {}", path.display()))
     }

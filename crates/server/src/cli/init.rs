@@ -1,7 +1,8 @@
 //! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
 
+mod authority;
+
 use std::fs::{self, DirBuilder, File};
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -30,13 +31,17 @@ pub struct Args {
     #[arg(
         long,
         value_name = "REGION=HOST",
-        required_unless_present = "add",
+        required_unless_present_any = ["add", "rotate_ca"],
         conflicts_with = "add"
     )]
     node: Vec<String>,
     /// One more node, for the cluster that was made in this folder
     #[arg(long, value_name = "REGION=HOST")]
     add: Option<String>,
+    /// Takes one step of replacing the certificate authority of that cluster
+    #[arg(long, value_name = "STEP")]
+    #[arg(conflicts_with_all = ["node", "add", "shards", "data_dir", "port", "no_tls"])]
+    rotate_ca: Option<authority::Step>,
     /// Can never change, and is the most nodes that a region can use [default: 8 for each node of
     /// the largest region, and 32 at least]
     #[arg(long, conflicts_with = "add")]
@@ -80,6 +85,9 @@ struct Machine {
 type Files = Vec<(PathBuf, Vec<u8>)>;
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(step) = args.rotate_ca {
+        return authority::rotate(&args.dir, step);
+    }
     match &args.add {
         Some(node) => add(&args.dir, node),
         None => create(&args),
@@ -116,15 +124,17 @@ fn create(args: &Args) -> anyhow::Result<()> {
         .map(|(name, _, password)| (format!("{name}.password").into(), password.expose().into()))
         .collect();
     let authority = (!args.no_tls).then(Authority::generate).transpose()?;
-    if let Some(authority) = &authority {
+    let mut tls = None;
+    if let Some(authority) = authority {
         let own = authority.certificate()?;
         files.extend([
-            ("ca.pem".into(), own.pem.into()),
+            ("ca.pem".into(), own.pem.clone().into()),
             ("ca.key".into(), own.key.expose().into()),
         ]);
+        tls = Some((authority, own.pem));
     }
     for node in &plan.nodes {
-        files.extend(plan.files_of(node, authority.as_ref())?);
+        files.extend(plan.files_of(node, tls.as_ref())?);
     }
     plan.write(&args.dir, files)?;
 
@@ -147,23 +157,22 @@ fn create(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn read(dir: &Path, name: &str) -> anyhow::Result<String> {
+    let path = dir.join(name);
+    onetrip_transport::read_text_file(&path).with_context(|| {
+        format!("cannot read {}; --dir must be the folder that init made", path.display())
+    })
+}
+
 fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
-    let read = |name| {
-        let path = dir.join(name);
-        fs::read_to_string(&path).with_context(|| {
-            format!("cannot read {}; --add needs the folder that init made", path.display())
-        })
-    };
-    let mut plan: Plan = toml::from_str(&read(PLAN_FILE)?)
-        .ok()
-        .with_context(|| format!("{PLAN_FILE} is damaged"))?;
-    let authority = match plan.cluster_secret {
-        None => Some(Authority::from_key(&read("ca.key")?)?),
+    let mut plan = Plan::read(dir)?;
+    let tls = match plan.cluster_secret {
+        None => Some((Authority::from_key(&read(dir, "ca.key")?)?, read(dir, "ca.pem")?)),
         Some(_) => None,
     };
     plan.push(node)?;
     let node = &plan.nodes[plan.nodes.len() - 1];
-    plan.write(dir, plan.files_of(node, authority.as_ref())?)?;
+    plan.write(dir, plan.files_of(node, tls.as_ref())?)?;
     let Machine { name, region, .. } = node;
     println!(
         "Wrote {}/{name}. Copy it to its machine and start the node; then, as an admin, run:\n",
@@ -176,6 +185,13 @@ fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
 impl Machine {
     const HTTP: u16 = 1000;
     const PEER: u16 = 2000;
+
+    /// A new certificate, and its key.
+    fn credentials(&self, authority: &Authority) -> anyhow::Result<Files> {
+        let own = authority.issue(&self.name, &[&self.host, "localhost", "127.0.0.1"])?;
+        let path = |file| Path::new(&self.name).join(file);
+        Ok(vec![(path("node.key"), own.key.expose().into()), (path("node.pem"), own.pem.into())])
+    }
 
     fn address(&self, offset: u16) -> String {
         let port = self.redis_port + offset;
@@ -199,6 +215,11 @@ impl Machine {
 }
 
 impl Plan {
+    fn read(dir: &Path) -> anyhow::Result<Plan> {
+        let plan = toml::from_str(&read(dir, PLAN_FILE)?).ok();
+        plan.with_context(|| format!("{PLAN_FILE} is damaged"))
+    }
+
     fn push(&mut self, text: &str) -> anyhow::Result<()> {
         let is_host = |host: &str| {
             host.parse::<IpAddr>().is_ok()
@@ -222,23 +243,17 @@ impl Plan {
         Ok(())
     }
 
-    fn files_of(&self, node: &Machine, authority: Option<&Authority>) -> anyhow::Result<Files> {
+    /// `tls` has the authority that issues its certificate, and the PEM of those that it trusts.
+    fn files_of(&self, node: &Machine, tls: Option<&(Authority, String)>) -> anyhow::Result<Files> {
         let config = self.config_of(node)?;
         Config::parse(&config).context("these nodes do not make a cluster; nothing was written")?;
-        let mut files = vec![("onetrip.toml", config.into_bytes())];
-        if let Some(authority) = authority {
-            let own = authority.issue(&node.name, &[&node.host, "localhost", "127.0.0.1"])?;
-            let ca = authority.certificate()?.pem;
-            files.extend([
-                ("ca.pem", ca.into()),
-                ("node.pem", own.pem.into()),
-                ("node.key", own.key.expose().into()),
-            ]);
+        let path = |file| Path::new(&node.name).join(file);
+        let mut files = vec![(path("onetrip.toml"), config.into_bytes())];
+        if let Some((authority, trusted)) = tls {
+            files.push((path("ca.pem"), trusted.clone().into()));
+            files.extend(node.credentials(authority)?);
         }
-        Ok(files
-            .into_iter()
-            .map(|(name, bytes)| (Path::new(&node.name).join(name), bytes))
-            .collect())
+        Ok(files)
     }
 
     fn config_of(&self, node: &Machine) -> anyhow::Result<String> {
@@ -314,20 +329,6 @@ impl Plan {
     }
 }
 
-/// `onetrip password`: the `password_hash` of a user.
-pub fn hash_password() -> anyhow::Result<()> {
-    let mut line = String::new();
-    io::stdin().read_line(&mut line)?;
-    let password = line.trim_end_matches(['\r', '\n']);
-    ensure!(
-        !password.is_empty(),
-        "give the password on standard input, as in: onetrip password < FILE"
-    );
-    ensure!(PasswordHash::is_password(password.as_bytes()), "a password may not contain a NUL");
-    println!("{}", String::from(PasswordHash::of(password.as_bytes())));
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -341,6 +342,7 @@ mod tests {
             dir: dir.clone(),
             node,
             add: None,
+            rotate_ca: None,
             shards: None,
             data_dir,
             port: 1,

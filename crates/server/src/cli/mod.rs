@@ -14,6 +14,7 @@ mod feed;
 mod feed_json;
 mod init;
 mod node;
+mod password;
 mod progress;
 mod restore;
 mod starting;
@@ -41,12 +42,13 @@ enum Command {
     Init(init::Args),
     /// Reads a password from standard input, and prints its hash for a config's [[users]]
     Password,
-    /// Runs a node until SIGTERM or SIGINT
+    /// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again
     Serve {
         /// See docs/configuration.md
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Only checks the config
+        /// Only checks the config, its certificates, addresses and data folder, and changes
+        /// nothing. The node may be running
         #[arg(long)]
         check: bool,
     },
@@ -78,9 +80,9 @@ impl Cli {
         let on_error = if matches!(self.command, Command::Verify(_)) { 2 } else { 1 };
         let outcome = match self.command {
             Command::Init(args) => init::run(args).map(|()| 0),
-            Command::Password => init::hash_password().map(|()| 0),
+            Command::Password => password::run().map(|()| 0),
             Command::Serve { config, check: true } => {
-                Config::load(&config).and_then(|config| config.security()).map(|_| 0)
+                Config::load(&config).and_then(|config| crate::serve::check(&config)).map(|()| 0)
             }
             Command::Serve { config, .. } => {
                 Config::load(&config).and_then(crate::serve::run).map(|()| 0)

@@ -146,6 +146,15 @@ impl Config {
         self.shards.unwrap_or_else(|| default_shards(self.nodes.iter().map(|node| &*node.region)))
     }
 
+    /// Each with the key that sets it.
+    pub fn listen_addresses(&self) -> [(&'static str, SocketAddr); 3] {
+        [
+            ("resp_listen", self.resp_listen),
+            ("peer_listen", self.peer_listen),
+            ("http_listen", self.http_listen),
+        ]
+    }
+
     pub(super) fn region_named(&self, name: &str) -> Option<Region> {
         self.regions.iter().position(|region| region == name).map(|position| position as Region)
     }

@@ -25,7 +25,7 @@ const LONE_REGION: &str = "local";
 impl Config {
     /// Relative paths in the file are taken from the file's own folder.
     pub fn load(path: &Path) -> anyhow::Result<Config> {
-        let text = std::fs::read_to_string(path)
+        let text = onetrip_transport::read_text_file(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Config::parse(&text)
             .with_context(|| format!("{} is not a valid config", path.display()))?;

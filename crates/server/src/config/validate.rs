@@ -168,12 +168,7 @@ fn check_security(config: &Config) -> anyhow::Result<()> {
         "with [[users]], nodes need a way to know each other too: set the three `tls_` files, or \
          the same `cluster_secret` on every node"
     );
-    let ports = [
-        ("resp_listen", config.resp_listen),
-        ("peer_listen", config.peer_listen),
-        ("http_listen", config.http_listen),
-    ];
-    for (key, address) in ports {
+    for (key, address) in config.listen_addresses() {
         ensure!(
             address.ip().is_loopback() || !config.users.is_empty() || config.allow_no_password,
             "`{key}` is {address}, which other machines can reach, and there are no [[users]], \

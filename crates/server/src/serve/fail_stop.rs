@@ -94,6 +94,9 @@ fn start_again(command: &mut Command) -> std::io::Error {
         // SAFETY: the default action has no preconditions.
         unsafe { libc::signal(signal, libc::SIG_DFL) };
     }
+    // Only an ignored signal stays harmless until the new program has its handlers.
+    // SAFETY: ignoring a signal has no preconditions.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
     if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
         tracing::info!("stopped; the next start sets the data aside");
         exit_now(0);

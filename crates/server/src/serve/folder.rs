@@ -55,19 +55,29 @@ pub struct DataFolder {
 impl DataFolder {
     /// Locks the folder, and finishes setting its contents aside if that was begun.
     pub fn open(config: &Config) -> anyhow::Result<DataFolder> {
-        let path = config.data_dir.clone();
-        let handle = create_synced(&path)
-            .and_then(|()| File::open(&path))
-            .with_context(|| format!("cannot use {} as the data folder", path.display()))?;
-        match handle.try_lock() {
+        create_synced(&config.data_dir).with_context(|| unusable(config))?;
+        let folder = DataFolder::inspect(config)?;
+        match folder.handle.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                bail!(
-                    "{} is in use by another process; stop it, or change `data_dir`",
-                    path.display()
-                )
+                bail!("{folder} is in use by another process; stop it, or change `data_dir`")
             }
-            outcome => outcome.with_context(|| format!("cannot lock {}", path.display()))?,
+            outcome => outcome.with_context(|| format!("cannot lock {folder}"))?,
         }
+        folder.sync_aside().with_context(|| format!("cannot sync {SET_ASIDE}/ in {folder}"))?;
+        if folder.next_aside().try_exists().with_context(|| format!("cannot examine {folder}"))? {
+            folder
+                .move_aside()
+                .with_context(|| format!("cannot set aside the contents of {folder}"))?;
+        }
+        folder.check_contents()?;
+        folder.close_to_others();
+        Ok(folder)
+    }
+
+    /// Neither locks nor changes the folder, which must exist.
+    pub fn inspect(config: &Config) -> anyhow::Result<DataFolder> {
+        let path = config.data_dir.clone();
+        let handle = File::open(&path).with_context(|| unusable(config))?;
         let identity = Identity {
             name: config.name.clone(),
             region: config.region_name().into(),
@@ -79,23 +89,25 @@ impl DataFolder {
                 .map(|node| format!("{} in {}", node.name, node.region))
                 .collect(),
         };
-        let folder = DataFolder { path, identity, handle };
-        folder.sync_aside().with_context(|| format!("cannot sync {SET_ASIDE}/ in {folder}"))?;
-        if folder.next_aside().try_exists().with_context(|| format!("cannot examine {folder}"))? {
-            folder
-                .move_aside()
-                .with_context(|| format!("cannot set aside the contents of {folder}"))?;
-        }
-        let names = folder.contents()?;
+        Ok(DataFolder { path, identity, handle })
+    }
+
+    /// Whether another process has opened the folder.
+    pub fn is_in_use(&self) -> bool {
+        matches!(self.handle.try_lock_shared(), Err(TryLockError::WouldBlock))
+    }
+
+    /// Fails if the folder holds something other than a node's data.
+    pub fn check_contents(&self) -> anyhow::Result<()> {
+        let names = self.contents()?;
         let ours = [NODE_FILE, NODE_DRAFT, "FORMAT", "log", "store"];
         ensure!(
             names.is_empty()
                 || names.iter().any(|name| ours.iter().any(|ours| name == Path::new(ours))),
-            "{folder} holds other files and no Onetrip data; nothing was changed. Point \
+            "{self} holds other files and no Onetrip data; nothing was changed. Point \
              `data_dir` at an empty folder"
         );
-        folder.close_to_others();
-        Ok(folder)
+        Ok(())
     }
 
     /// For a folder that the operator made. This fails if it belongs to another user, as a
@@ -255,6 +267,10 @@ impl std::fmt::Display for DataFolder {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.path.display().fmt(f)
     }
+}
+
+fn unusable(config: &Config) -> String {
+    format!("cannot use {} as the data folder", config.data_dir.display())
 }
 
 /// What comes before the checksum, if that is right.

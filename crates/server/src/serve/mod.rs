@@ -8,6 +8,7 @@
 //! ```
 
 mod announce;
+mod check;
 mod dispatcher;
 mod drained;
 mod driver;
@@ -18,6 +19,7 @@ pub(crate) mod heap;
 pub mod joining;
 mod node_file;
 mod process;
+mod reload;
 mod sampler;
 mod shutdown;
 
@@ -65,6 +67,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     fail_stop::exit_now(0)
 }
 
+/// Fails if a start would, as far as that can be told without the node's peers.
+pub fn check(config: &Config) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    runtime.block_on(async { check::check(config) })
+}
+
 async fn serve(config: Config) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -86,7 +94,9 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
+    let hangups = signal(SignalKind::hangup())?;
     let security = config.security()?;
+    tokio::spawn(reload::reload_at_each(hangups, security.tls.clone()));
     let resp = listen("resp_listen", config.resp_listen)?;
     let resp_security =
         Security { tls: security.tls.clone().filter(|_| config.resp_tls), ..security.clone() };

@@ -18,8 +18,8 @@ impl<S: Read + Write> MaybeTls<S> {
     /// The handshake happens with the first read or write.
     pub fn new(stream: S, tls: Option<&ClientTls>) -> io::Result<MaybeTls<S>> {
         let Some(tls) = tls else { return Ok(MaybeTls::Plain(stream)) };
-        let connection = ClientConnection::new(tls.config.clone(), ClientTls::name())
-            .map_err(io::Error::other)?;
+        let connection =
+            ClientConnection::new(tls.config(), ClientTls::name()).map_err(io::Error::other)?;
         Ok(MaybeTls::Tls(Box::new(StreamOwned::new(connection, stream))))
     }
 

@@ -2,9 +2,10 @@
 //! node.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -14,19 +15,28 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::SecurityError;
-use crate::Socket;
+use crate::{Socket, read_text_file};
 
 /// How to dial a cluster's nodes.
 #[derive(Clone)]
 pub struct ClientTls {
-    pub(super) config: Arc<ClientConfig>,
+    /// Shared by clones, so that [`NodeTls::reload`] reaches every dialer.
+    config: Arc<RwLock<Arc<ClientConfig>>>,
 }
 
 impl ClientTls {
     /// Trusts the authority in the PEM file `ca`, and no other.
     pub fn load(ca: &Path) -> Result<ClientTls, SecurityError> {
         let config = client_config().with_root_certificates(roots(ca)?).with_no_client_auth();
-        Ok(ClientTls { config: Arc::new(config) })
+        Ok(ClientTls::new(config))
+    }
+
+    fn new(config: ClientConfig) -> ClientTls {
+        ClientTls { config: Arc::new(RwLock::new(Arc::new(config))) }
+    }
+
+    pub(super) fn config(&self) -> Arc<ClientConfig> {
+        self.config.read().clone()
     }
 
     pub(super) fn name() -> ServerName<'static> {
@@ -34,7 +44,7 @@ impl ClientTls {
     }
 
     pub(crate) async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
-        let connector = TlsConnector::from(self.config.clone());
+        let connector = TlsConnector::from(self.config());
         Ok(Socket::Tls(Box::new(connector.connect(ClientTls::name(), tcp).await?.into())))
     }
 }
@@ -43,6 +53,13 @@ impl ClientTls {
 #[derive(Clone)]
 pub struct NodeTls {
     pub(crate) dialing: ClientTls,
+    acceptors: Arc<RwLock<Acceptors>>,
+    /// The authority, the certificate and the key.
+    files: Arc<[PathBuf; 3]>,
+}
+
+#[derive(Clone)]
+struct Acceptors {
     peer_port: TlsAcceptor,
     redis_port: TlsAcceptor,
 }
@@ -57,8 +74,10 @@ impl NodeTls {
         fn mismatch(error: impl ToString) -> SecurityError {
             SecurityError::BadCertificates(error.to_string())
         }
+        let files = Arc::new([ca, certificate, key].map(PathBuf::from));
         let (roots, chain) = (roots(ca)?, certificates(certificate)?);
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
+        let key =
+            PrivateKeyDer::from_pem_slice(&read(key)?).map_err(|error| unreadable(key, error))?;
         // Native clients share the port and have no certificate; they are let in as users only.
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .allow_unauthenticated()
@@ -75,23 +94,41 @@ impl NodeTls {
             redis_port.with_single_cert(chain.clone(), key.clone_key()).map_err(mismatch)?;
         let dialing = client_config().with_root_certificates(roots);
         let dialing = dialing.with_client_auth_cert(chain, key).map_err(mismatch)?;
-        Ok(NodeTls {
-            dialing: ClientTls { config: Arc::new(dialing) },
+        let acceptors = Acceptors {
             peer_port: Arc::new(peer_port).into(),
             redis_port: Arc::new(redis_port).into(),
+        };
+        Ok(NodeTls {
+            dialing: ClientTls::new(dialing),
+            acceptors: Arc::new(acceptors.into()),
+            files,
         })
+    }
+
+    /// Reads the files again, for the handshakes of every clone from now on. If they cannot be
+    /// used, nothing changes.
+    pub fn reload(&self) -> Result<(), SecurityError> {
+        let [ca, certificate, key] = &*self.files;
+        let new = NodeTls::load(ca, certificate, key)?;
+        *self.dialing.config.write() = new.dialing.config();
+        *self.acceptors.write() = new.acceptors();
+        Ok(())
+    }
+
+    fn acceptors(&self) -> Acceptors {
+        self.acceptors.read().clone()
     }
 
     /// Also says whether the dialer showed a node's certificate.
     pub(crate) async fn accept_peer(&self, tcp: TcpStream) -> io::Result<(Socket, bool)> {
-        let tls = self.peer_port.accept(tcp).await?;
+        let tls = self.acceptors().peer_port.accept(tcp).await?;
         let certified = tls.get_ref().1.peer_certificates().is_some();
         Ok((Socket::Tls(Box::new(tls.into())), certified))
     }
 
     /// Does the handshake on the Redis port, which asks for no certificate.
     pub async fn accept_redis_client(&self, tcp: TcpStream) -> io::Result<Socket> {
-        Ok(Socket::Tls(Box::new(self.redis_port.accept(tcp).await?.into())))
+        Ok(Socket::Tls(Box::new(self.acceptors().redis_port.accept(tcp).await?.into())))
     }
 }
 
@@ -124,7 +161,7 @@ fn roots(ca: &Path) -> Result<Arc<RootCertStore>, SecurityError> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityError> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+    match CertificateDer::pem_slice_iter(&read(path)?).collect::<Result<Vec<_>, _>>() {
         Ok(certificates) if certificates.is_empty() => {
             Err(bad_file(path, "it holds no PEM certificate"))
         }
@@ -133,10 +170,13 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityErr
     }
 }
 
+fn read(path: &Path) -> Result<Vec<u8>, SecurityError> {
+    read_text_file(path).map(String::into_bytes).map_err(|error| bad_file(path, error))
+}
+
 /// The parser's own message quotes the line, which may be part of a key.
 fn unreadable(path: &Path, error: pem::Error) -> SecurityError {
     match error {
-        pem::Error::Io(error) => bad_file(path, error),
         pem::Error::NoItemsFound => bad_file(path, "it holds nothing of that kind in PEM form"),
         _ => bad_file(path, "it is not in PEM form"),
     }

@@ -1,0 +1,175 @@
+//! A cluster that is set up as the guide says, from the folder that `onetrip init` writes. It has
+//! TLS and users, and three regions with the nodes a-1, b-1 and c-1.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use onetrip_lab::cluster::last_lines;
+use onetrip_lab::process::{self, binary, spawn_tied};
+use tempfile::TempDir;
+
+use crate::harness::eventually;
+
+pub const FIRST_NODES: [&str; 3] = ["a-1", "b-1", "c-1"];
+
+pub struct Deployment {
+    running: BTreeMap<String, Child>,
+    hosts: BTreeMap<String, String>,
+    /// Its hosts are loopback addresses of its own, so that the usual ports are free on them.
+    first_host: u32,
+    root: TempDir,
+}
+
+impl Deployment {
+    /// Writes the folder, and starts nothing.
+    pub fn init() -> Deployment {
+        static MADE: AtomicU32 = AtomicU32::new(0);
+        let (running, hosts) = Default::default();
+        let first_host = 1 + 8 * MADE.fetch_add(1, Relaxed);
+        let mut it = Deployment { running, hosts, first_host, root: TempDir::new().unwrap() };
+        let nodes = FIRST_NODES.map(|name| format!("--node {}", it.place(name))).join(" ");
+        succeeds(it.offline(&format!("init --dir . --shards 2 --data-dir data {nodes}"), b""));
+        FIRST_NODES.iter().for_each(|name| it.make_small(name));
+        it
+    }
+
+    pub fn start() -> Deployment {
+        let mut deployment = Deployment::init();
+        deployment.bootstrap();
+        deployment
+    }
+
+    pub fn bootstrap(&mut self) {
+        FIRST_NODES.iter().for_each(|name| self.serve(name));
+        succeeds(self.tool("a-1", "bootstrap"));
+        self.wait_until_whole();
+    }
+
+    pub fn wait_until_whole(&self) {
+        succeeds(self.tool("a-1", "status --wait 120"));
+    }
+
+    /// Makes, starts and adds a node.
+    pub fn add(&mut self, name: &str) {
+        let place = self.place(name);
+        succeeds(self.offline(&format!("init --dir . --add {place}"), b""));
+        self.make_small(name);
+        self.serve(name);
+        let (region, peer) = (&name[..1], self.address(name, 9001));
+        succeeds(self.tool("a-1", &format!("node add {name} --region {region} --peer {peer}")));
+    }
+
+    fn place(&mut self, name: &str) -> String {
+        let (id, last) = (std::process::id(), self.first_host + self.hosts.len() as u32);
+        let host = format!("127.{}.{}.{last}", 1 + id / 250 % 250, id % 250);
+        self.hosts.insert(name.into(), host.clone());
+        format!("{}={host}", &name[..1])
+    }
+
+    fn make_small(&self, name: &str) {
+        self.edit(name, |config| format!("workers = 1\nio_threads = 1\nmemory_mb = 256\n{config}"));
+    }
+
+    pub fn address(&self, name: &str, port: u16) -> String {
+        format!("{}:{port}", self.hosts[name])
+    }
+
+    pub fn path(&self, file: &str) -> PathBuf {
+        self.root.path().join(file)
+    }
+
+    pub fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.path(file)).unwrap()
+    }
+
+    pub fn edit(&self, name: &str, change: impl FnOnce(String) -> String) {
+        let file = format!("{name}/onetrip.toml");
+        fs::write(self.path(&file), change(self.read(&file))).unwrap();
+    }
+
+    pub fn serve(&mut self, name: &str) {
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
+        let mut command = self.command(&format!("serve --config {name}/onetrip.toml"));
+        command.stderr(log.unwrap());
+        self.running.insert(name.into(), spawn_tied(command).unwrap());
+    }
+
+    pub fn signal(&mut self, name: &str, signal: libc::c_int) {
+        process::signal(self.running.get_mut(name).unwrap(), signal);
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        self.signal(name, libc::SIGKILL);
+        self.running.remove(name).unwrap().wait().unwrap();
+    }
+
+    pub fn logged(&self, name: &str, text: &str) -> usize {
+        self.read(&format!("{name}.log")).matches(text).count()
+    }
+
+    /// Sends SIGHUP, and waits for one more line with this text.
+    pub fn hang_up(&mut self, name: &str, text: &str) {
+        let before = self.logged(name, text);
+        self.signal(name, libc::SIGHUP);
+        eventually(text, || (self.logged(name, text) > before).then_some(()));
+    }
+
+    fn command(&self, args: &str) -> Command {
+        let mut command = Command::new(binary("onetrip").unwrap());
+        command.current_dir(self.root.path()).args(args.split(' '));
+        command
+    }
+
+    /// Runs `onetrip` in the folder, with this on its standard input.
+    pub fn offline(&self, args: &str, input: &[u8]) -> Output {
+        let mut command = self.command(args);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = spawn_tied(command).unwrap();
+        _ = child.stdin.take().unwrap().write_all(input);
+        child.wait_with_output().unwrap()
+    }
+
+    /// Runs the tool against a node as the admin.
+    pub fn tool(&self, node: &str, args: &str) -> Output {
+        self.tool_as("admin", node, args, b"")
+    }
+
+    /// The user's password is in the file of that name.
+    pub fn tool_as(&self, user: &str, node: &str, args: &str, input: &[u8]) -> Output {
+        let login = format!("--user {user} --password-file {user}.password --tls-ca ca.pem");
+        self.offline(&format!("{args} --at {} {login}", self.address(node, 7001)), input)
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        let mut ended = Vec::new();
+        for (name, mut node) in std::mem::take(&mut self.running) {
+            if std::thread::panicking() {
+                eprintln!("{name} ends:\n  {}", last_lines(&self.path(&format!("{name}.log"))));
+            }
+            ended.extend(node.try_wait().unwrap().map(|_| name));
+            _ = (node.kill(), node.wait());
+        }
+        assert!(ended.is_empty() || std::thread::panicking(), "{ended:?} ended unasked");
+    }
+}
+
+/// Returns all that it printed.
+#[track_caller]
+pub fn succeeds(output: Output) -> String {
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{said}");
+    said
+}
+
+#[track_caller]
+pub fn fails(output: Output, complaint: &str) {
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains(complaint), "not {complaint:?}: {said}");
+    assert!(!said.contains("panicked"), "{said}");
+}

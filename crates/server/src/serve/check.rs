@@ -1,0 +1,58 @@
+//! `onetrip serve --check`: what a start would refuse, found without changing anything.
+//!
+//! The node may be running meanwhile. It replaces each file that is read here in one step.
+
+use std::io::ErrorKind;
+
+use anyhow::{Context, bail, ensure};
+use nix::unistd::{AccessFlags, access};
+use onetrip_storage::StorageError;
+
+use super::folder::{DataFolder, Found};
+use crate::config::Config;
+
+/// Must be called within a runtime.
+pub(super) fn check(config: &Config) -> anyhow::Result<()> {
+    config.security()?;
+    let is_running = check_folder(config)?;
+    let is_taken = |error: &anyhow::Error| {
+        error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::AddrInUse)
+    };
+    for (key, address) in config.listen_addresses() {
+        match super::listen(key, address) {
+            Err(error) if !(is_running && is_taken(&error)) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// True if a process is running on the folder.
+fn check_folder(config: &Config) -> anyhow::Result<bool> {
+    let path = std::path::absolute(&config.data_dir)?;
+    let nearest = path.ancestors().find(|it| it.exists()).expect("the root exists");
+    let unusable = || format!("cannot use {} as the data folder", path.display());
+    ensure!(nearest.is_dir(), "{}: {} is not a folder", unusable(), nearest.display());
+    access(nearest, AccessFlags::W_OK | AccessFlags::X_OK).with_context(unusable)?;
+    if nearest != path {
+        return Ok(false);
+    }
+    let folder = DataFolder::inspect(config)?;
+    folder.check_contents()?;
+    let damage = match (folder.load()?, onetrip_storage::format(&path)) {
+        (Found::Damaged, _) => Some("the node file is damaged".into()),
+        (_, Err(damage @ StorageError::Corrupt(_))) => Some(damage.to_string()),
+        (_, format) => format.map(|_| None)?,
+    };
+    match damage {
+        Some(why) if config.regions.len() == 1 => bail!(
+            "{why}. With one region there is no other copy of {folder}; restore a backup into an \
+             empty folder"
+        ),
+        Some(why) => eprintln!(
+            "warning: {why}. The node will set {folder} aside, and catch up from the other regions"
+        ),
+        None => {}
+    }
+    Ok(folder.is_in_use())
+}
