@@ -1,8 +1,8 @@
 //! A wallet, an inventory, and a purchase that is safe to retry.
 //!
-//!     cargo run --release -p onetrip-client --example shop -- PEER_ADDRESS...
+//!     cargo run --release -p onetrip-client --example shop -- REDIS_ADDRESS...
 //!
-//! A lab cluster lists its nodes' peer addresses in `cluster.json`.
+//! A lab cluster lists its nodes' Redis addresses in `cluster.json`, as `resp`.
 
 use std::time::{Duration, Instant};
 

@@ -1,15 +1,14 @@
-//! The Rust client, which speaks to leaders and witnesses itself.
+//! The Rust client. It speaks to the nodes' Redis ports.
 //!
-//! A write goes to its shard's leader and to its witnesses at once, and is complete after one round
-//! trip to the nearest majority unless it conflicts with another. The client retries under the same
-//! request id until it is answered, so a failover never applies a command twice. Every node's Redis
-//! gateway is built on this library.
+//! A command goes to the node of this region that holds its key. Every write goes under a ONCE
+//! token, and the client repeats it, through another node if need be, until it is answered. So a
+//! failover never applies a command twice.
 //!
 //! ```no_run
 //! use onetrip_client::{Client, Options, Reply};
 //!
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(Options::new(["10.0.0.1:9001", "10.0.0.2:9001"])).await?;
+//! let client = Client::connect(Options::new(["10.0.0.1:7001", "10.0.0.2:7001"])).await?;
 //! let ada = client.pipeline();
 //!
 //! // Both are sent now, and take effect in this order.
@@ -25,14 +24,34 @@
 //!
 //! # When a command fails
 //!
+//! The error speaks of all the sends that the client has made for that one call.
+//!
 //! | [`Error`] | Applied? | What to do |
 //! |---|---|---|
 //! | `TryAgain` | No, and never will be | Send it again, after a pause |
-//! | `Unknown` | Perhaps, or perhaps later | Repeat it with the same [`Pipeline::once`] token |
+//! | `Unknown` | Perhaps | Repeat it with the same [`Pipeline::once`] token |
 //! | `Invalid` | No | Fix the command |
 //! | `Failed` | It ran, to an error such as `WRONGTYPE` | As with Redis |
 //!
 //! A client belongs to one cluster. If the nodes are wiped and a backup is restored, they are
 //! another, and every command is `Invalid` with a message that says so. Connect a new client then.
 
-pub use onetrip_driver::*;
+#![warn(missing_docs)]
+
+mod chain;
+mod client;
+mod connection;
+mod dialer;
+mod error;
+mod nodes;
+mod options;
+mod pipeline;
+mod request;
+mod router;
+
+pub use client::Client;
+pub use error::{ConnectError, Error};
+pub use onetrip_commands::Reply;
+pub use onetrip_transport::Secret;
+pub use options::{ClientSettings, Options};
+pub use pipeline::{Answer, Pipeline};

@@ -118,6 +118,13 @@ impl Command {
         Command::fetch(script_key(sha))
     }
 
+    /// Answers 1 if a request has run under the ONCE `token` on the tag of `key`, and else 0.
+    pub fn is_token_used(token: &[u8], key: &[u8]) -> Result<Command, Reply> {
+        limits::check("the key's size in bytes", key.len(), limits::KEY_BYTES)?;
+        let keys = vec![token_key(Key::user(key).tag(), token)?];
+        Ok(Command { keys, read_only: true, program: Bytes::from_static(&[kind::TOKEN_USED]) })
+    }
+
     /// Answers the value of one of the cluster's own keys, or nil.
     pub fn system_get(name: &str) -> Command {
         Command::fetch(system_key(name))
@@ -222,11 +229,10 @@ impl Command {
             ops.iter().flat_map(Op::keys).map(|name| Key::user(name)).collect();
         let mut token = None;
         if let Some(once) = once {
-            limits::check("the ONCE token's size in bytes", once.token.len(), limits::TOKEN_BYTES)?;
             // Watched keys have no say in where the token lives: a repeat may watch others, or
             // none.
             let tag = keys.iter().map(Key::tag).min().unwrap_or_default();
-            token = Some(Key::hidden(Space::Token, tag, &once.token));
+            token = Some(token_key(tag, &once.token)?);
         }
         let program = program::encode(kind, ops, watches, once, moment);
         limits::check("the request's size in bytes", program.len(), limits::REQUEST_BYTES)?;
@@ -239,6 +245,11 @@ impl Command {
         keys.extend(token);
         Ok(Command { keys, read_only, program: program.into() })
     }
+}
+
+fn token_key(tag: &[u8], token: &[u8]) -> Result<Key, Reply> {
+    limits::check("the ONCE token's size in bytes", token.len(), limits::TOKEN_BYTES)?;
+    Ok(Key::hidden(Space::Token, tag, token))
 }
 
 /// Scripts share 256 tags, which spreads them over the shards.

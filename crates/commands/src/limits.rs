@@ -66,6 +66,7 @@ pub(crate) fn exceeded(what: &str, limit: usize) -> Reply {
     Reply::error(format!("ERR {what} is over the limit of {limit}; nothing was changed"))
 }
 
-pub(crate) fn check(what: &str, size: usize, limit: usize) -> Result<(), Reply> {
+/// Fails with the error for a request that is over a limit.
+pub fn check(what: &str, size: usize, limit: usize) -> Result<(), Reply> {
     if size > limit { Err(exceeded(what, limit)) } else { Ok(()) }
 }

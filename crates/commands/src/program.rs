@@ -33,6 +33,8 @@ pub mod kind {
     pub const FLUSH: u8 = 10;
     /// Nothing. It asks whether a flush is under way.
     pub const FLUSH_PROGRESS: u8 = 11;
+    /// Nothing. It asks whether the command's one key, a token, has a reply.
+    pub const TOKEN_USED: u8 = 40;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].

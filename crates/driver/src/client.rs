@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use onetrip_commands::{Command, Placement};
 use onetrip_protocol::client::FIRST_READERS_STREAM;
@@ -10,10 +10,10 @@ use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_transport::Endpoint;
 
-use crate::shards::{Network, Shards};
+use crate::shards::Shards;
 use crate::{ClientSettings, Clock, Pending, Recipient, Stats};
 
-/// A connection to a whole cluster. Make one for each process, and clone it freely.
+/// A node's way to all shards. Clone it freely.
 #[derive(Clone)]
 pub struct Client {
     shards: Arc<Shards>,
@@ -42,19 +42,6 @@ impl StreamId {
 }
 
 impl Client {
-    pub(crate) fn start(
-        network: Network,
-        clock: Arc<Clock>,
-        map: Arc<ClusterMap>,
-        settings: &ClientSettings,
-    ) -> Client {
-        Client {
-            shards: Shards::start(network, clock, map, settings),
-            settings: Arc::new(settings.clone()),
-            fresh_stream: StreamId::fresh,
-        }
-    }
-
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
     /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current.
     pub fn embedded(
@@ -63,7 +50,11 @@ impl Client {
         map: Arc<ClusterMap>,
         settings: ClientSettings,
     ) -> Client {
-        Client::start(Network::Hosted(host.clone()), clock, map, &settings)
+        Client {
+            shards: Shards::start(host.clone(), clock, map, &settings),
+            settings: Arc::new(settings),
+            fresh_stream: StreamId::fresh,
+        }
     }
 
     /// The same client, but the commands that are given no stream are in
@@ -82,8 +73,7 @@ impl Client {
         self.shards.map()
     }
 
-    /// Takes a newer cluster map. A native client is sent them by the nodes, so only a node's own
-    /// client needs this.
+    /// Takes a newer cluster map.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         self.shards.set_map(map);
     }
@@ -96,12 +86,6 @@ impl Client {
     /// The cluster's date in milliseconds since 1970, or the best guess at it.
     pub fn date_ms(&self) -> u64 {
         self.shards.now().wall_ms
-    }
-
-    /// The cluster's `once_ttl_s`: for how long after its first send a command may be repeated
-    /// under its ONCE token.
-    pub fn once_ttl(&self) -> Duration {
-        Duration::from_millis(self.shards.once_ttl_ms())
     }
 
     /// How its commands have ended so far.

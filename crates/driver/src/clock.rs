@@ -3,11 +3,19 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use onetrip_commands::Moment;
 use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::ids::Now;
 
 /// A thread that is held up for longer between the two clocks reads them again.
 const READ_WITHIN: Duration = Duration::from_millis(10);
+
+/// The present by this machine's clock. A [`Client`](crate::Client) puts the cluster's date in its
+/// place.
+pub fn moment() -> Moment {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Moment { now_ms: now.as_millis() as u64, seed: rand::random() }
+}
 
 /// Any thread may read it without a lock. One thread at a time sets its calendar.
 #[derive(Debug)]

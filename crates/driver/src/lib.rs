@@ -9,21 +9,15 @@
 
 mod client;
 mod clock;
-mod connect;
 mod error;
 mod outcome;
-mod pipeline;
 mod shards;
 mod stats;
 
 pub use client::{Client, StreamId};
-pub use clock::Clock;
-pub use connect::Options;
-pub use error::{ConnectError, Error};
-pub use onetrip_commands::Reply;
+pub use clock::{Clock, moment};
+pub use error::Error;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
-pub use onetrip_transport::Secret;
 pub use outcome::{Outcome, Pending, Recipient};
-pub use pipeline::{Answer, Pipeline, moment};
 pub use stats::{Histogram, Stats};

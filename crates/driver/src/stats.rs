@@ -110,7 +110,6 @@ impl LiveStats {
             (Ok(Path::Ordered), true) => self.ordered_reads.record(took_us),
             (Err(Error::TryAgain(_)), _) => _ = self.try_again.fetch_add(1, Relaxed),
             (Err(Error::Unknown(_)), _) => _ = self.unknown.fetch_add(1, Relaxed),
-            (Err(Error::Invalid(_) | Error::Failed(_)), _) => {}
         }
     }
 

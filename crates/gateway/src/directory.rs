@@ -4,6 +4,7 @@
 //! the others of its region where it serves, again and again, and one that falls silent is left
 //! out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -23,7 +24,7 @@ pub struct RedisAddress {
     pub port: u16,
 }
 
-/// The Redis addresses of this node and of the others in its region.
+/// The Redis addresses of this node, of the others in its region, and of some elsewhere.
 pub struct Directory {
     own: NodeId,
     /// With when each was last announced. None once its node has hung up.
@@ -60,6 +61,24 @@ impl Directory {
 
     pub(crate) fn own(&self) -> NodeId {
         self.own
+    }
+
+    /// The addresses in each other region that were announced last, for a client to fall back on.
+    pub(crate) fn elsewhere(&self, map: &ClusterMap) -> Vec<String> {
+        const PER_REGION: usize = 2;
+        let own = map.node(self.own).map(|own| own.region);
+        let entries = self.entries.lock();
+        let mut heard: Vec<_> = (map.present().filter(|node| Some(node.region) != own))
+            .filter_map(|node| {
+                let (address, announced) = entries.get(&node.id)?;
+                Some((node.region, Reverse((*announced)?), address))
+            })
+            .collect();
+        heard.sort_by_key(|&(region, announced, _)| (region, announced));
+        (heard.chunk_by(|left, right| left.0 == right.0))
+            .flat_map(|region| region.iter().take(PER_REGION))
+            .map(|(.., address)| onetrip_resp::address(&address.host, address.port))
+            .collect()
     }
 
     /// Gives every slot to the node that holds this region's replica of its shard, or else to one

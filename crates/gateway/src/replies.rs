@@ -198,6 +198,11 @@ impl Replies {
         }
         let reply = match slot.state {
             State::UnderWay { .. } => unreachable!("it was not taken"),
+            State::Arrived(Ok(completion))
+                if slot.version == Version::Compact && matches!(slot.purpose, Purpose::Answer) =>
+            {
+                Reply::Bulk(completion.reply)
+            }
             State::Arrived(outcome) => reply_of(outcome),
             State::Made(reply) => reply,
         };

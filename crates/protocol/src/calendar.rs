@@ -1,8 +1,8 @@
 //! The cluster's date, as one host reads it from its own clocks.
 //!
 //! No one wall clock is trusted. Nodes work out what a majority's clocks say from their heartbeats
-//! (`node::dates`), and a native client asks the nodes. A host whose own wall clock agrees goes by
-//! that. One whose clock is wrong counts on from the cluster's date by its monotonic clock.
+//! (`node::dates`). A host whose own wall clock agrees goes by that. One whose clock is wrong
+//! counts on from the cluster's date by its monotonic clock.
 //!
 //! When a wall clock steps, the host cannot tell whether that clock is wrong or the monotonic one
 //! has stood still, as it does in a machine that is suspended. So it knows no date until it has
@@ -134,18 +134,6 @@ impl Calendar {
         }
         self.own_ms = own_ms;
     }
-
-    /// Takes a node's answer to a client that `asked` for the date. Both times are by the client's
-    /// own clocks.
-    pub fn hear(&mut self, asked: Now, date_ms: u64, clocks: Now) {
-        let [then_ms, own_ms] = [asked, clocks].map(|it| offset_ms(it.wall_ms, it.mono_us));
-        let round_trip_us = clocks.mono_us.saturating_sub(asked.mono_us);
-        if let Some(span) = Span::heard(date_ms, clocks.mono_us, round_trip_us)
-            && is_near(then_ms, own_ms)
-        {
-            self.confirm(own_ms, span);
-        }
-    }
 }
 
 /// Whether two clocks agree, or one has not stepped between two readings.
@@ -168,19 +156,10 @@ mod tests {
         for (error_ms, read_ms) in [(0, 0), (300, 300), (86_400_000, 40), (i64::MIN, 40)] {
             let mut calendar = Calendar::UNSET;
             assert_eq!(calendar.date_ms(at(0, error_ms)), None);
-            calendar.hear(at(0, error_ms), DATE_MS + 90, at(100, error_ms));
+            let heard = at(100, error_ms);
+            let span = Span::heard(DATE_MS + 90, heard.mono_us, 100_000).unwrap();
+            calendar.confirm(offset_ms(heard.wall_ms, heard.mono_us), span);
             assert_eq!(calendar.date_ms(at(400, error_ms)), Some(DATE_MS + 400 + read_ms));
         }
-    }
-
-    #[test]
-    fn after_a_step_only_a_prompt_answer_to_a_later_question_gives_the_date() {
-        let mut calendar = Calendar::UNSET;
-        calendar.hear(at(0, 0), DATE_MS, at(0, 0));
-        calendar.hear(at(10, 0), DATE_MS + 10, at(20, 5_000));
-        calendar.hear(at(30, 5_000), DATE_MS + 30, at(2_000, 5_000));
-        assert_eq!(calendar.date_ms(at(2_000, 5_000)), None);
-        calendar.hear(at(2_000, 5_000), DATE_MS + 2_000, at(2_000, 5_000));
-        assert_eq!(calendar.date_ms(at(3_000, 5_000)), Some(DATE_MS + 3_000));
     }
 }

@@ -16,8 +16,6 @@ use crate::{Access, Users};
 pub struct SocketLimits {
     /// Connections to the peer port that have yet to say who they are.
     pub handshakes: usize,
-    /// Clients of the peer port other than the cluster's own gateways.
-    pub native_clients: usize,
     /// Connections to the HTTP port.
     pub http: usize,
     /// Connections to the Redis port.
@@ -33,7 +31,6 @@ impl SocketLimits {
         let files = limit.min(1 << 30) as usize;
         SocketLimits {
             handshakes: (files / 16).min(1024),
-            native_clients: (files / 4).min(4096),
             http: (files / 64).min(256),
             redis: files - (files / 10).max(files.min(1024) / 2),
             redis_unauthenticated: (files / 2).min(files - files.min(1024) * 3 / 4),

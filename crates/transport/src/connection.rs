@@ -17,11 +17,10 @@ use onetrip_protocol::message::Lane;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
-use crate::budget::BufferBudget;
 use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
 use crate::turns::Flow;
-use crate::{Error, Frame, Link, Stream, Ticket, commands_since};
+use crate::{Error, Frame, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 2 << 10;
@@ -53,20 +52,8 @@ pub(crate) async fn run(
         is_timer_set: false,
     };
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
-    let (limiter, mut ticket) = (connection.stream.limiter.take(), Ticket::default());
     poll_fn(|cx| {
-        match &limiter {
-            None => connection.read(cx, &mut receive, || true)?,
-            Some(limiter) => {
-                if let allowed @ 1.. = limiter.enter(&mut ticket, cx.waker()) {
-                    let began = std::time::Instant::now();
-                    let read =
-                        connection.read(cx, &mut receive, || commands_since(began) < allowed);
-                    limiter.note_started(1 + commands_since(began));
-                    read?;
-                }
-            }
-        }
+        connection.read(cx, &mut receive)?;
         connection.watch_for_congestion(writer);
         if !connection.write(cx, writer)? {
             return Poll::Ready(Ok(()));
@@ -76,7 +63,6 @@ pub(crate) async fn run(
         if !connection.output.bytes.is_empty() && connection.looks_with_unsent == 0 {
             connection.note_look(writer, true);
         }
-        connection.account(&writer.link)?;
         Poll::Pending
     })
     .await
@@ -131,40 +117,27 @@ struct Connection {
 }
 
 impl Connection {
-    /// Takes what has arrived. It stops after a frame once there is no time left.
+    /// Takes what has arrived.
     fn read(
         &mut self,
         cx: &mut Context,
         receive: &mut impl FnMut(Frame) -> Result<(), Error>,
-        has_time: impl Fn() -> bool,
     ) -> Result<(), Error> {
-        let Stream { socket, input, limit, share, .. } = &mut self.stream;
+        let Stream { socket, input, limit, .. } = &mut self.stream;
         loop {
-            let (mut had_large_frame, mut is_turn_over) = (false, false);
-            while !is_turn_over && let Some(payload) = frame::take_payload(input, *limit)? {
+            let mut had_large_frame = false;
+            while let Some(payload) = frame::take_payload(input, *limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
                 if !payload.is_empty() {
                     self.owes_answer = true;
                     receive(Frame::parse(payload)?)?;
                 }
-                is_turn_over = !has_time();
             }
-            // What is left of a large frame's buffer would keep all of it alive, and no budget
-            // counts that.
+            // What is left of a large frame's buffer would keep all of it alive.
             if had_large_frame {
                 *input = BytesMut::from(&input[..]);
             }
-            if let Some(share) = share
-                && input.len() > share.charged_bytes()
-                && !share.hold(input.len())
-            {
-                return Err(Error::OverBudget);
-            }
             self.owes_answer |= !input.is_empty();
-            if is_turn_over {
-                cx.waker().wake_by_ref();
-                return Ok(());
-            }
             if input.capacity() - input.len() < self.read_bytes / 4 {
                 input.reserve(self.read_bytes);
             }
@@ -233,29 +206,6 @@ impl Connection {
         self.output.clear();
         self.written = 0;
         Ok(true)
-    }
-
-    /// Charges a user's link for its buffers. One that has gone quiet keeps none that are large.
-    fn account(&mut self, link: &Link) -> Result<(), Error> {
-        let Stream { input, share: Some(share), is_readers, .. } = &mut self.stream else {
-            return Ok(());
-        };
-        if *is_readers {
-            // Twice the length, so that a queue which is growing is not copied each time.
-            self.output.bytes.shrink_to(MIN_READ_BYTES.max(2 * self.output.bytes.len()));
-            link.shrink_to(MIN_READ_BYTES.max(2 * link.queued_bytes()));
-            if self.read_bytes > MIN_READ_BYTES && input.len() <= MAX_READ_BYTES {
-                (*input, self.read_bytes) = (BytesMut::from(&input[..]), MIN_READ_BYTES);
-            }
-        } else if !self.is_timer_set {
-            self.output.bytes.shrink_to(BufferBudget::FREE_BYTES);
-            link.shrink_to(BufferBudget::FREE_BYTES);
-            if input.is_empty() && self.read_bytes > BufferBudget::FREE_BYTES {
-                (*input, self.read_bytes) = (BytesMut::new(), MIN_READ_BYTES);
-            }
-        }
-        let held_bytes = input.len() + self.output.bytes.len() + link.queued_bytes();
-        if share.hold(held_bytes) { Ok(()) } else { Err(Error::OverBudget) }
     }
 
     fn keep_alive(&mut self, cx: &mut Context, mut timer: Pin<&mut Sleep>) -> Result<(), Error> {

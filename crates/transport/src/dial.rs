@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{NodeId, Region};
+use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -20,8 +20,8 @@ use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::link::Writer;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
-    ClientKey, ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Secret, Security, Socket,
-    Stream, WIRE_VERSION, Welcome, connection, socket,
+    ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Security, Socket, Stream,
+    WIRE_VERSION, Welcome, connection, socket,
 };
 
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
@@ -46,8 +46,6 @@ pub struct Dialer {
 pub trait LinkEvents: Send + Sync + 'static {
     /// The link is up, for the first time or again. What was sent before may have been lost.
     fn connected(&self, node: NodeId);
-    /// What the node said as it let the link in. A node's own client is not told.
-    fn welcomed(&self, _node: NodeId, _welcome: &Welcome) {}
     /// Only a node's own client is told of this.
     fn disconnected(&self, _node: NodeId) {}
     /// A frame has arrived from `node`.
@@ -73,7 +71,7 @@ impl Dialer {
         region: Region,
         security: &Security,
     ) -> Dialer {
-        let credentials = Credentials::Member { node, secret: security.cluster_secret.clone() };
+        let credentials = Credentials { node, secret: security.cluster_secret.clone() };
         Dialer {
             hello: Hello::new(cluster, credentials),
             region: Some(region),
@@ -91,21 +89,6 @@ impl Dialer {
         }
     }
 
-    /// A program outside the cluster, with a user's name and password if the cluster wants them.
-    pub fn user(login: Option<(String, Secret)>, tls: Option<ClientTls>) -> Dialer {
-        let credentials = login.map_or(Credentials::Anonymous, |(name, password)| {
-            Credentials::User { name, password }
-        });
-        let hello = Hello::new(None, credentials);
-        Dialer {
-            hello,
-            region: None,
-            tls,
-            traffic: Arc::default(),
-            queue_bytes: DEFAULT_QUEUE_BYTES,
-        }
-    }
-
     /// From now on dials only nodes of `cluster`, and from `region`.
     pub fn for_cluster(mut self, cluster: u64, region: Region) -> Dialer {
         (self.hello.cluster, self.region) = (Some(cluster), Some(region));
@@ -113,8 +96,8 @@ impl Dialer {
     }
 
     /// Needed for the client lane.
-    pub fn with_client_key(mut self, key: ClientKey) -> Dialer {
-        self.hello.client = Some(key);
+    pub(crate) fn with_client(mut self, client: ClientId) -> Dialer {
+        self.hello.client = Some(client);
         self
     }
 
@@ -169,21 +152,6 @@ impl Dialer {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    /// A link on the client lane that stays connected until it is closed.
-    pub fn client_link(
-        &self,
-        node: NodeId,
-        address: &str,
-        pool: &IoPool,
-        events: Arc<dyn LinkEvents>,
-    ) -> Link {
-        self.link(
-            Route { node, address: address.to_owned(), lane: Lane::Client, eager: true },
-            pool,
-            Some(events),
-        )
-    }
-
     pub(crate) fn link(
         &self,
         route: Route,
@@ -205,8 +173,7 @@ impl Dialer {
         let (link, mut backoff) = (&writer.link, Backoff::new());
         while !link.is_closed() && (eager || poll_fn(|cx| writer.poll_queued(cx)).await) {
             let outcome = async {
-                let (stream, welcome) = self.open(&address, Some(node), lane as u8).await?;
-                events.iter().for_each(|events| events.welcomed(node, &welcome));
+                let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
                 backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));

@@ -6,7 +6,6 @@
 //! [`Handler`].
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -18,8 +17,8 @@ use parking_lot::RwLock;
 
 use crate::dial::Route;
 use crate::{
-    Addressee, Batch, BufferBudgets, ClientKey, Dialer, Error, Frame, IoPool, Link, LinkEvents,
-    NODE_CHANNEL, NodeIdentity, Refusal, Security, Stream, TrafficReport,
+    Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NodeIdentity, Refusal, Security, Stream,
+    TrafficReport,
 };
 
 /// A future that a trait's method can return, and that can move to another thread.
@@ -33,9 +32,6 @@ const PEER_LANES: [Lane; 2 + LOG_STRIPES] = {
     (lanes[0], lanes[1]) = (Lane::Control, Lane::Recovery);
     lanes
 };
-
-/// Room for one client's largest request and largest reply, each twice over.
-const MIN_CLIENT_BUFFER_BYTES: usize = 64 << 20;
 
 /// Which of a lane's connections carries the shard's messages, and so keeps them in order.
 pub fn stripe(lane: Lane, shard: ShardId) -> usize {
@@ -61,7 +57,8 @@ pub trait Handler: Send + Sync + 'static {
     /// Messages from another node's replicas have arrived. The sender has been checked to be
     /// `from`.
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame);
-    /// An item that another node sent on [`NODE_CHANNEL`]. Frames arrive without these.
+    /// An item that another node sent on [`NODE_CHANNEL`](crate::NODE_CHANNEL). Frames arrive
+    /// without these.
     fn node_message(&self, _from: NodeId, _message: Bytes) {}
     /// The control link to `node` is up, for the first time or again.
     fn peer_connected(&self, _node: NodeId) {}
@@ -69,18 +66,14 @@ pub trait Handler: Send + Sync + 'static {
     fn peer_hung_up(&self, _node: NodeId) {}
     /// `node` has turned our control link away. The link keeps dialing.
     fn peer_refused(&self, _node: NodeId, _why: Refusal) {}
-    /// The sender has been checked to be `from`, and to be allowed everything in the frame. Only
-    /// the items for [`Addressee::Node`] are for the handler.
+    /// Messages from a node's client. Only the items for
+    /// [`Addressee::Node`](crate::Addressee::Node) are for the handler.
     fn client_frame(&self, from: ClientId, frame: Frame);
-    /// The same from a client that may not write.
-    fn reader_frame(&self, from: ClientId, frame: Frame) {
-        self.client_frame(from, frame);
-    }
     /// From now on [`Endpoint::send_to_client`] reaches it.
     fn client_connected(&self, client: ClientId);
     /// The other end of an [`Endpoint::open_stream`].
     fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()>;
-    /// Answers a call on the admin lane. Only nodes and admin users get this far.
+    /// Answers a call on the admin lane.
     fn call(&self, request: Bytes) -> BoxFuture<Bytes>;
 }
 
@@ -91,20 +84,14 @@ pub struct Endpoint(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     identity: NodeIdentity,
     cluster: OnceLock<u64>,
-    /// What a client is sent first.
-    map: RwLock<Batch>,
-    pub shards: AtomicU16,
-    pub regions: AtomicUsize,
-    pub once_ttl_ms: AtomicU64,
     refused: RwLock<Vec<(NodeId, u64)>>,
     pub security: Security,
     pub dialer: Dialer,
-    pub client_buffers: BufferBudgets,
     pub pool: IoPool,
     pub handler: OnceLock<Arc<dyn Handler>>,
     peers: RwLock<HashMap<NodeId, (Peer, [Link; PEER_LANES.len()])>>,
     pub clients: RwLock<ClientLinks>,
-    pub client_key: ClientKey,
+    pub client_id: ClientId,
     pub own_client: OnceLock<Arc<dyn LinkEvents>>,
 }
 
@@ -133,23 +120,17 @@ impl Endpoint {
         let NodeIdentity { cluster, node, region, boot } = identity;
         let mut dialer = Dialer::for_node(cluster, Some((node, boot)), region, &security);
         dialer.queue_bytes = queue_bytes;
-        let buffer_bytes = (4 * queue_bytes).max(MIN_CLIENT_BUFFER_BYTES);
         Endpoint(Arc::new(Shared {
             identity,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
-            map: RwLock::default(),
-            shards: AtomicU16::new(0),
-            regions: AtomicUsize::new(0),
-            once_ttl_ms: AtomicU64::new(0),
             refused: RwLock::default(),
             dialer,
-            client_buffers: BufferBudgets::new(&security.users, buffer_bytes, buffer_bytes),
             security,
             pool,
             handler: OnceLock::new(),
             peers: RwLock::default(),
             clients: RwLock::default(),
-            client_key: ClientKey::random(),
+            client_id: rand::random(),
             own_client: OnceLock::new(),
         }))
     }
@@ -157,11 +138,6 @@ impl Endpoint {
     /// Who this node is. Its cluster is known from the first map on.
     pub fn identity(&self) -> NodeIdentity {
         NodeIdentity { cluster: self.0.cluster.get().copied(), ..self.0.identity }
-    }
-
-    /// Sets the life of ONCE tokens that clients are told. Call it before serving.
-    pub fn set_once_ttl_ms(&self, once_ttl_ms: u64) {
-        self.0.once_ttl_ms.store(once_ttl_ms, Ordering::Relaxed);
     }
 
     /// The threads that run its connections.
@@ -177,7 +153,7 @@ impl Endpoint {
         }
     }
 
-    /// Takes the cluster's id and its nodes from `map`, and tells every client of it.
+    /// Takes the cluster's id and its nodes from `map`.
     pub fn set_map(&self, map: &ClusterMap, bootstrap_nodes: usize) {
         if self.0.cluster.set(map.cluster).is_ok() {
             // Links made without a cluster id may lead to another cluster. Dial again, and find
@@ -196,12 +172,6 @@ impl Endpoint {
             shares_shards: partners.contains(&member.id),
         };
         self.set_peers(&map.dialled(bootstrap_nodes).map(peer).collect::<Vec<_>>());
-        self.0.regions.store(map.regions.len(), Ordering::Relaxed);
-        self.0.shards.store(map.shards(), Ordering::Relaxed);
-        let mut announcement = Batch::default();
-        announcement.push_for(Addressee::Client, NODE_CHANNEL, map);
-        *self.0.map.write() = announcement.clone();
-        self.broadcast(&announcement);
     }
 
     /// Replaces the list of (node, boot) pairs from which only node messages are accepted.
@@ -260,11 +230,6 @@ impl Endpoint {
         }
     }
 
-    /// How many clients are connected, the nodes' own included.
-    pub fn client_count(&self) -> usize {
-        self.0.clients.read().by_client.len()
-    }
-
     /// A new connection on the snapshot lane.
     pub async fn open_stream(&self, to: NodeId) -> Result<Stream, Error> {
         Ok(self.dialer().open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
@@ -298,8 +263,7 @@ impl Endpoint {
     /// A client that dials again has given up on its old connection, so the new one takes its
     /// place.
     pub(crate) fn add_client(&self, client: ClientId, link: Link) {
-        let old = self.0.clients.write().by_client.insert(client, link.clone());
-        link.send(&self.0.map.read());
+        let old = self.0.clients.write().by_client.insert(client, link);
         old.iter().for_each(Link::close);
         if let Some(handler) = self.0.handler.get() {
             handler.client_connected(client);
@@ -318,6 +282,6 @@ impl Endpoint {
 #[derive(Default)]
 pub(crate) struct ClientLinks {
     pub by_client: HashMap<ClientId, Link>,
-    /// Those whose other end is a node, this one included.
+    /// The same by their nodes, this one included.
     pub by_node: HashMap<NodeId, (ClientId, Link)>,
 }

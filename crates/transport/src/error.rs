@@ -24,10 +24,6 @@ pub enum Error {
     BadChecksum,
     #[error(transparent)]
     Malformed(#[from] Malformed),
-    #[error("the client sent {0}")]
-    Forbidden(&'static str),
-    #[error("the client's buffers grew past its share of the node's memory")]
-    OverBudget,
     #[error("node {0} is not in the cluster map")]
     UnknownNode(NodeId),
 }
@@ -62,18 +58,12 @@ pub enum Refusal {
     OtherCluster { expected: u64, found: u64 },
     #[error("the address belongs to node {found}, not node {expected}")]
     OtherNode { expected: NodeId, found: NodeId },
-    #[error("wrong user name or password")]
-    BadPassword,
-    #[error("the cluster requires a user name and password")]
-    PasswordRequired,
     #[error(
         "the dialer is not one of this cluster's nodes; check its certificate and cluster secret"
     )]
     NotMember,
     #[error("the dialer may not use this lane")]
     WrongLane,
-    #[error("the node has as many clients as it allows; try again later")]
-    TooManyClients,
     #[error("the node has yet to find its cluster")]
     Starting,
 }

@@ -20,7 +20,6 @@ use crate::Error;
 pub const NODE_CHANNEL: ShardId = ShardId::MAX;
 
 pub(crate) const HEADER_BYTES: usize = 8;
-pub(crate) const MIN_ITEM_HEADER_BYTES: usize = 2;
 pub(crate) const MAX_FRAME_BYTES: usize = 128 << 20;
 
 /// Which part of the receiver an item is for, and so what kind of message it holds.

@@ -8,7 +8,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Error, Refusal, Secret};
+use crate::{Error, Refusal, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
 pub const WIRE_VERSION: u8 = 14;
@@ -51,27 +51,6 @@ impl Preamble {
     }
 }
 
-/// A client's proof that its id is its own.
-///
-/// The id is a hash of the key. Ids appear in the data (in WATCH versions, for one), and keys only
-/// in hellos, so knowing another client's id is not enough to take over its answers or its
-/// sessions.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ClientKey([u8; 16]);
-
-impl ClientKey {
-    /// A new key, and so a new id.
-    pub fn random() -> ClientKey {
-        ClientKey(rand::random())
-    }
-
-    /// The id that this key proves.
-    pub fn id(&self) -> ClientId {
-        let digest = ring::digest::digest(&ring::digest::SHA256, &self.0);
-        ClientId::from_le_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// `None` from a dialer that has yet to learn it.
@@ -79,8 +58,8 @@ pub(crate) struct Hello {
     /// The node that the dialer means to reach. Its address may since have gone to another.
     pub target: Option<NodeId>,
     pub credentials: Credentials,
-    /// Set on the client lane.
-    pub client: Option<ClientKey>,
+    /// On the client lane, the id of the dialer's own client.
+    pub client: Option<ClientId>,
     /// It is a further connection of a [pair](crate::pair), and does not replace the first.
     pub joins_pair: bool,
 }
@@ -91,19 +70,12 @@ impl Hello {
     }
 }
 
+/// With TLS, the dialer's certificate must vouch for it too.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Credentials {
-    /// A node, which has no id until it has joined. With TLS its certificate must vouch for it too.
-    Member {
-        /// Its id and boot id.
-        node: Option<(NodeId, u64)>,
-        secret: Option<Secret>,
-    },
-    User {
-        name: String,
-        password: Secret,
-    },
-    Anonymous,
+pub(crate) struct Credentials {
+    /// Its id and boot id. It has none until it has joined.
+    pub node: Option<(NodeId, u64)>,
+    pub secret: Option<Secret>,
 }
 
 pub(crate) type Answer = Result<Welcome, Refusal>;
@@ -113,12 +85,8 @@ pub(crate) type Answer = Result<Welcome, Refusal>;
 pub struct Welcome {
     /// Who the node is.
     pub from: NodeIdentity,
-    /// What the dialer may do.
-    pub access: Access,
     /// The id of the node's own client.
     pub client: ClientId,
-    /// For how long the node's config lets an application repeat a send under ONCE.
-    pub once_ttl_ms: u64,
 }
 
 /// Who a node is.

@@ -12,11 +12,11 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{Answer, Credentials, Hello};
+use crate::hello::{Answer, Hello};
 use crate::listen::{HANDSHAKE_TIMEOUT, greet};
 use crate::{
-    Access, Error, IoPool, Link, NODE_CHANNEL, NodeIdentity, Security, SocketLimits,
-    Unauthenticated, UnauthenticatedPermit, WIRE_VERSION, Welcome, accept_next, connection,
+    Error, IoPool, Link, NODE_CHANNEL, NodeIdentity, Security, SocketLimits, Unauthenticated,
+    UnauthenticatedPermit, WIRE_VERSION, Welcome, accept_next, connection,
 };
 
 /// Takes the control links of any member, for whichever node they are meant, and gives `receive`
@@ -57,23 +57,13 @@ async fn receive_control_link(
     {
         return Ok(());
     }
-    let node =
-        match codec::decode(&greeting.hello)? {
-            Hello {
-                target: Some(node), credentials: Credentials::Member { secret, .. }, ..
-            } if security.is_member(greeting.certified, secret.as_ref()) => node,
-            _ => return Ok(()),
-        };
+    let Hello { target, credentials, .. } = codec::decode(&greeting.hello)?;
+    let Some(node) = target.filter(|_| security.is_member(credentials.secret.as_ref())) else {
+        return Ok(());
+    };
     drop(permit);
     let from = NodeIdentity { cluster: None, node, region, boot: 0 };
-    stream
-        .send(&codec::encode(&Answer::Ok(Welcome {
-            from,
-            access: Access::Member,
-            client: 0,
-            once_ttl_ms: 0,
-        })))
-        .await?;
+    stream.send(&codec::encode(&Answer::Ok(Welcome { from, client: 0 }))).await?;
     stream.limit = MAX_FRAME_BYTES;
     let nothing_to_say = Link::new(0).add_writer(IoPool::current().pick().clone());
     connection::run(stream, Lane::Control, &nothing_to_say, |frame| {

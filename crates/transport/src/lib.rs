@@ -1,6 +1,7 @@
-//! Checksummed, batched links between nodes and clients.
+//! Checksummed, batched links between nodes.
 //!
-//! A node has one peer port. Every connection to it goes through the same steps:
+//! A node has one peer port, which only other nodes may use. Every connection to it goes through
+//! the same steps:
 //!
 //! 1. a plaintext [`Preamble`] that names the lane, so that a proxy can tell lanes apart;
 //! 2. TLS, if the cluster uses it;
@@ -14,8 +15,8 @@
 //! snapshots. Each has connections of its own, so that a heartbeat never waits behind a long log
 //! entry.
 //!
-//! A node uses all of this through an [`Endpoint`], and a program outside the cluster through a
-//! [`Dialer`]. The threads that do the work are an [`IoPool`].
+//! A node uses all of this through an [`Endpoint`], or before it has joined through a [`Dialer`].
+//! The threads that do the work are an [`IoPool`].
 
 #![warn(missing_docs)]
 
@@ -40,7 +41,6 @@ mod text;
 mod traffic;
 mod turns;
 mod unauthenticated;
-mod validate;
 
 pub use budget::{BufferBudgets, BufferShare, SocketLimits};
 pub use dial::{Dialer, LinkEvents};
@@ -48,7 +48,7 @@ pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};
 pub use fairness::{FairnessLimiter, Ticket, commands_since};
 pub use frame::{Addressee, Batch, Frame, Item, NODE_CHANNEL};
-pub use hello::{ClientKey, NodeIdentity, Preamble, WIRE_VERSION, Welcome};
+pub use hello::{NodeIdentity, Preamble, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;

@@ -205,15 +205,6 @@ impl Link {
         queue.turns.wake_all();
     }
 
-    pub(crate) fn queued_bytes(&self) -> usize {
-        self.0.queue.lock().frames.bytes.len()
-    }
-
-    /// Gives back the room that a burst left in the queue.
-    pub(crate) fn shrink_to(&self, bytes: usize) {
-        self.0.queue.lock().frames.bytes.shrink_to(bytes);
-    }
-
     pub(crate) fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
     }

@@ -1,52 +1,40 @@
-//! Accepting connections, and deciding what each dialer may do.
+//! Accepting connections, and letting in only the cluster's nodes.
 //!
 //! All checks of identity happen here, once for each connection: the wire version, the cluster, the
-//! node that was meant, the credentials, and whether those allow the lane.
+//! node that was meant, and the credentials. A node that has passed is believed.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
+use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES};
 use crate::traffic::{Traffic, TrafficCounter};
-use crate::validate::Validator;
 use crate::{
-    Access, Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL,
-    Preamble, Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION,
-    Welcome, accept_next, connection, prepare_listener,
+    Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL, Preamble,
+    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome,
+    accept_next, connection, prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_USER_FRAME_BYTES: usize = 16 << 20;
+/// For a Redis client that was given the wrong port.
+const NOT_FOR_CLIENTS: &[u8] = b"-ERR this is a node's peer port, which is only for other nodes; \
+                                 connect to its Redis port (`resp_listen`)\r\n";
 
 /// What an accepted dialer came for.
 enum Purpose {
     Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
     Snapshot { node: NodeId, boot: u64 },
     Pair { node: NodeId, client: ClientId, joins: bool },
-    Client { client: ClientId, access: Access, user: Option<usize> },
-    Call(Access),
-}
-
-impl Purpose {
-    fn access(&self) -> Access {
-        match *self {
-            Purpose::Peer { .. } | Purpose::Snapshot { .. } | Purpose::Pair { .. } => {
-                Access::Member
-            }
-            Purpose::Client { access, .. } | Purpose::Call(access) => access,
-        }
-    }
+    Call,
 }
 
 impl Endpoint {
@@ -65,43 +53,25 @@ impl Endpoint {
     }
 }
 
-/// Those of one network thread. Each kind of dialer queues among its own, and nodes' links in none.
-struct Limiters {
-    strangers: Arc<FairnessLimiter>,
-    readers: Arc<FairnessLimiter>,
-    writers: Arc<FairnessLimiter>,
-}
-
-impl Limiters {
-    fn start(thread: &IoThread) -> Arc<Limiters> {
-        let start = || FairnessLimiter::start(thread);
-        Arc::new(Limiters { strangers: start(), readers: start(), writers: start() })
-    }
-
-    fn of_user(&self, access: Access) -> Arc<FairnessLimiter> {
-        if access < Access::ReadWrite { &self.readers } else { &self.writers }.clone()
-    }
-}
-
 async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
     let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
     let pool = &endpoint.0.pool;
-    let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
+    let limiters: Vec<_> = pool.threads().iter().map(FairnessLimiter::start).collect();
     let warnings = Arc::new(LogLimiter::default());
     loop {
         let (tcp, address) = accept_next(&listener).await;
         let mut permit = handshakes.admit(address.ip()).await;
         let (endpoint, number) = (endpoint.clone(), pool.pick_number());
-        let (thread, limiters) = (pool.threads()[number].clone(), limiters[number].clone());
+        let (thread, limiter) = (pool.threads()[number].clone(), limiters[number].clone());
         let warnings = warnings.clone();
         thread.clone().spawn(async move {
             let outcome = async {
-                let handshake = limiters.strangers.in_turns(handshake(&endpoint, tcp));
+                let handshake = limiter.in_turns(handshake(&endpoint, tcp));
                 let handshake = permit.unless_evicted(timeout(HANDSHAKE_TIMEOUT, handshake));
                 let (stream, purpose) = handshake.await.ok_or(Error::TimedOut)???;
                 drop(permit);
-                serve(&endpoint, thread, &limiters, stream, purpose).await
+                serve(&endpoint, thread, stream, purpose).await
             };
             match outcome.await {
                 Ok(()) | Err(Error::Closed | Error::Refused(Refusal::Starting)) => {}
@@ -123,8 +93,6 @@ pub(crate) struct Greeting {
     pub preamble: Preamble,
     /// Not decoded, since it may be of another version.
     pub hello: Bytes,
-    /// Its certificate is a node's.
-    pub certified: bool,
 }
 
 pub(crate) async fn greet(
@@ -135,107 +103,67 @@ pub(crate) async fn greet(
     let mut tcp = TcpStream::from_std(tcp)?;
     let mut preamble = [0; Preamble::BYTES];
     tcp.read_exact(&mut preamble).await?;
-    let preamble = Preamble::decode(preamble)?;
-    let (socket, certified) = match &security.tls {
+    let Ok(preamble) = Preamble::decode(preamble) else {
+        tcp.write_all(NOT_FOR_CLIENTS).await?;
+        tcp.shutdown().await?;
+        // Closing with input unread would reset the connection, and might take the answer with it.
+        _ = tcp.read(&mut vec![0; MAX_HELLO_BYTES]).await;
+        return Err(Error::NotOnetrip);
+    };
+    let socket = match &security.tls {
         Some(tls) => tls.accept_peer(tcp).await?,
-        None => (Socket::Plain(tcp), false),
+        None => Socket::Plain(tcp),
     };
     let mut stream = Stream::new(
         socket,
         TrafficCounter { traffic, lane: preamble.lane, region: preamble.region },
     );
     let hello = stream.recv().await?;
-    Ok((stream, Greeting { preamble, hello, certified }))
+    Ok((stream, Greeting { preamble, hello }))
 }
 
 async fn handshake(
     endpoint: &Endpoint,
     tcp: std::net::TcpStream,
 ) -> Result<(Stream, Purpose), Error> {
-    let (mut stream, Greeting { preamble, hello, certified }) =
+    let (mut stream, Greeting { preamble, hello }) =
         greet(tcp, &endpoint.0.security, endpoint.dialer().traffic).await?;
     let purpose = match preamble.version {
-        WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?, certified).await,
+        WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?),
         offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
     };
     let answer: Answer = match &purpose {
-        Ok(purpose) => Ok(Welcome {
-            from: endpoint.identity(),
-            access: purpose.access(),
-            client: endpoint.client_id(),
-            once_ttl_ms: endpoint.0.once_ttl_ms.load(Ordering::Relaxed),
-        }),
+        Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id() }),
         Err(refusal) => Err(refusal.clone()),
     };
     stream.send(&codec::encode(&answer)).await?;
     Ok((stream, purpose?))
 }
 
-async fn admit(
-    endpoint: &Endpoint,
-    preamble: Preamble,
-    hello: Hello,
-    certified: bool,
-) -> Result<Purpose, Refusal> {
-    let (own, security) = (endpoint.identity(), &endpoint.0.security);
+fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpose, Refusal> {
+    let own = endpoint.identity();
     check_cluster(endpoint, hello.cluster)?;
     if let Some(expected) = hello.target.filter(|&node| node != own.node) {
         return Err(Refusal::OtherNode { expected, found: own.node });
     }
-    let user = match &hello.credentials {
-        Credentials::User { name, .. } => security.users.number_of(name.as_bytes()),
-        _ => None,
-    };
-    let (node, access) = match hello.credentials {
-        Credentials::Member { node, secret } if security.is_member(certified, secret.as_ref()) => {
-            (node, Access::Member)
-        }
-        Credentials::Member { .. } => return Err(Refusal::NotMember),
-        Credentials::User { name, password } => (
-            None,
-            security
-                .users
-                .login(name.as_bytes(), password.expose())
-                .await
-                .ok_or(Refusal::BadPassword)?,
-        ),
-        Credentials::Anonymous => {
-            (None, security.users.anonymous().ok_or(Refusal::PasswordRequired)?)
-        }
-    };
-    match (preamble.message_lane(), node, hello.client) {
-        (Some(Lane::Client), Some(_), Some(_)) if endpoint.0.own_client.get().is_none() => {
-            Err(Refusal::Starting)
-        }
+    if !endpoint.0.security.is_member(hello.credentials.secret.as_ref()) {
+        return Err(Refusal::NotMember);
+    }
+    match (preamble.message_lane(), hello.credentials.node, hello.client) {
         // The client may be of an earlier cluster at this address. It would judge our answers by
         // that cluster's terms and commit indexes.
         (Some(Lane::Client), ..) if own.cluster.is_none() => Err(Refusal::Starting),
-        (Some(Lane::Client), Some((node, _)), Some(key)) => {
-            Ok(Purpose::Pair { node, client: key.id(), joins: hello.joins_pair })
+        (Some(Lane::Client), ..) if endpoint.0.own_client.get().is_none() => Err(Refusal::Starting),
+        (Some(Lane::Client), Some((node, _)), Some(client)) => {
+            Ok(Purpose::Pair { node, client, joins: hello.joins_pair })
         }
-        (Some(Lane::Client), _, Some(_)) if endpoint.client_count() >= most_clients(access) => {
-            Err(Refusal::TooManyClients)
-        }
-        (Some(Lane::Client), _, Some(key)) => {
-            Ok(Purpose::Client { client: key.id(), access, user })
-        }
-        (Some(Lane::Client), _, None) => Err(Refusal::WrongLane),
+        (Some(Lane::Client), ..) => Err(Refusal::WrongLane),
         (Some(Lane::Snapshot), Some((node, boot)), _) => Ok(Purpose::Snapshot { node, boot }),
         (Some(lane), Some((node, boot)), _) => {
             Ok(Purpose::Peer { node, boot, cluster: hello.cluster, lane })
         }
-        _ if preamble.lane == ADMIN_LANE && access >= Access::Admin => Ok(Purpose::Call(access)),
+        _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call),
         _ => Err(Refusal::WrongLane),
-    }
-}
-
-/// With this many clients connected, a new one with this access is refused.
-fn most_clients(access: Access) -> usize {
-    let places = SocketLimits::of_this_process().native_clients;
-    match access {
-        Access::ReadOnly => SocketLimits::open_to_readers(places),
-        Access::ReadWrite | Access::Admin => places,
-        Access::Member => usize::MAX,
     }
 }
 
@@ -252,7 +180,6 @@ fn check_cluster(endpoint: &Endpoint, dialers: Option<u64>) -> Result<(), Refusa
 async fn serve(
     endpoint: &Endpoint,
     thread: IoThread,
-    limiters: &Limiters,
     mut stream: Stream,
     purpose: Purpose,
 ) -> Result<(), Error> {
@@ -295,49 +222,9 @@ async fn serve(
             };
             pair.run(thread, stream).await
         }
-        Purpose::Client { client, access, user } => {
-            if access < Access::Member {
-                stream.limit = MAX_USER_FRAME_BYTES;
-                stream.share = Some(endpoint.0.client_buffers.share(Some(access), user));
-                stream.limiter = Some(limiters.of_user(access));
-                stream.is_readers = access < Access::ReadWrite;
-            }
-            let link = Link::new(endpoint.0.dialer.queue_bound_bytes(Lane::Client));
-            endpoint.add_client(client, link.clone());
-            let outcome =
-                connection::run(stream, Lane::Client, &link.add_writer(thread), |frame| {
-                    if access < Access::Member {
-                        Validator {
-                            client,
-                            access,
-                            shards: endpoint.0.shards.load(Ordering::Relaxed),
-                            regions: endpoint.0.regions.load(Ordering::Relaxed),
-                        }
-                        .check(&frame)?;
-                    }
-                    match access < Access::ReadWrite {
-                        true => handler.reader_frame(client, frame),
-                        false => handler.client_frame(client, frame),
-                    }
-                    Ok(())
-                })
-                .await;
-            endpoint.remove_client(client, &link);
-            outcome
-        }
-        Purpose::Call(_) => loop {
+        Purpose::Call => loop {
             let request = stream.recv().await?;
             stream.send(&handler.call(request).await).await?;
         },
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn readers_leave_places_for_other_users_clients() {
-        assert!(most_clients(Access::ReadOnly) < most_clients(Access::ReadWrite));
     }
 }

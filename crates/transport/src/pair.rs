@@ -30,7 +30,7 @@ const CONNECTIONS_BETWEEN_REGIONS: usize = 4;
 impl Endpoint {
     /// The id of this node's own client. It differs each time the node starts.
     pub fn client_id(&self) -> ClientId {
-        self.0.client_key.id()
+        self.0.client_id
     }
 
     /// Gives `events` all that nodes send to this node's client. Until then they are turned away.
@@ -56,7 +56,7 @@ impl Endpoint {
         let dialing_thread = thread.clone();
         let dial = async move {
             let (dialer, mut backoff) =
-                (endpoint.dialer().with_client_key(endpoint.0.client_key), Backoff::new());
+                (endpoint.dialer().with_client(endpoint.client_id()), Backoff::new());
             loop {
                 let outcome = async {
                     let (stream, welcome) =

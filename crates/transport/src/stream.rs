@@ -1,6 +1,5 @@
 //! A connection that carries whole, checksummed chunks both ways and loses none.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -10,7 +9,7 @@ use tokio::time::timeout;
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
 use crate::traffic::TrafficCounter;
-use crate::{BufferShare, Error, FairnessLimiter, Socket};
+use crate::{Error, Socket};
 
 /// A stream that makes no progress for this long has failed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,18 +21,12 @@ pub struct Stream {
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
     pub(crate) counter: TrafficCounter,
-    /// Set for a user's link. The cluster's own are few, and have bounds of their own.
-    pub(crate) share: Option<BufferShare>,
-    /// A read-only user's link keeps no spare room in its buffers, which no budget would count.
-    pub(crate) is_readers: bool,
-    /// Set for a user's link, which is read only in its turns.
-    pub(crate) limiter: Option<Arc<FairnessLimiter>>,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream { socket, input, limit, counter, share: None, is_readers: false, limiter: None }
+        Stream { socket, input, limit, counter }
     }
 
     /// Sends one chunk, which the other side receives whole. It may be empty.

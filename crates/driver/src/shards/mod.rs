@@ -7,7 +7,6 @@
 
 mod dating;
 mod network;
-mod nodes;
 mod transactions;
 mod waiter;
 
@@ -19,19 +18,14 @@ use onetrip_commands::{Command, Key};
 use onetrip_protocol::client::{Failure, Outbox};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, Now, ShardId};
-use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
 use onetrip_protocol::transaction::{self, Coordinator, Host, Sessions, Token};
-use onetrip_transport::{
-    Access, Addressee, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity, Refusal, Welcome,
-};
+use onetrip_transport::{Addressee, Endpoint, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
 use parking_lot::Mutex;
 
 use self::dating::{Dating, Submission};
 use self::network::Links;
-pub(crate) use self::network::Network;
-use self::nodes::Nodes;
 use self::transactions::Transactions;
 use self::waiter::{Done, Waiter};
 use crate::stats::LiveStats;
@@ -39,8 +33,6 @@ use crate::{Clock, Completion, Error, Recipient, Stats};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
-/// A native client gives an address this long, if it knows another for the same node.
-const TICKS_PER_ADDRESS: u64 = 40;
 /// A node patrols the shards that it leads. This often it also looks at the others that it holds,
 /// in case it has missed the news that it leads one.
 const TICKS_PER_FULL_SCAN: u64 = 100;
@@ -50,7 +42,6 @@ pub(crate) struct Shards {
     transactions: Transactions,
     routing: Mutex<Routing>,
     links: Links,
-    nodes: Nodes,
     clock: Arc<Clock>,
     dating: Dating,
     stats: LiveStats,
@@ -71,30 +62,29 @@ struct Shard {
 
 impl Shards {
     pub fn start(
-        network: Network,
+        host: Endpoint,
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: &ClientSettings,
     ) -> Arc<Shards> {
-        let (id, region) = (network.client_id(), network.region());
+        let (id, region) = (host.client_id(), host.identity().region);
         let shard = |shard| {
             let machine =
                 Sessions::new(id, region, shard, map.owners(shard).to_vec(), settings.clone());
             Mutex::new(Shard { machine, out: Outbox::default(), latest_us: 0 })
         };
         let shards = (0..map.shards()).map(shard).collect();
-        let shards = Arc::new_cyclic(|weak| Shards {
+        let shards = Arc::new(Shards {
             shards,
             transactions: Transactions::new(id, map.shards(), settings),
             routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
-            links: Links::new(network, Arc::new(Events(weak.clone()))),
-            nodes: Nodes::new(settings.once_ttl_ms),
+            links: Links::new(host),
             clock,
             dating: Dating::new(settings),
             stats: LiveStats::default(),
         });
-        shards.links.start(&map);
-        shards.links.network.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
+        shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
+        shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
         shards
     }
 
@@ -102,22 +92,15 @@ impl Shards {
         self.shards.len() as u16
     }
 
-    pub fn once_ttl_ms(&self) -> u64 {
-        self.nodes.once_ttl_ms()
-    }
-
     pub fn map(&self) -> Arc<ClusterMap> {
         self.routing.lock().map.clone()
     }
 
-    /// Ignores a map that is no newer. A host's own is taken as it is, since its addresses may
-    /// differ.
+    /// Takes the host's map as it is, since its addresses may differ in the same version.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         let mut routing = self.routing.lock();
         let current = &mut routing.map;
-        let is_news =
-            map.version > current.version || self.links.network.host().is_some() && map != *current;
-        if !is_news || (map.cluster, map.shards()) != (current.cluster, current.shards()) {
+        if map == *current || (map.cluster, map.shards()) != (current.cluster, current.shards()) {
             return;
         }
         self.links.follow(&map);
@@ -141,7 +124,7 @@ impl Shards {
     /// `lost` is a node whose connection has ended. It may have a new one already, but what was
     /// sent on the old one must be taken back.
     fn choose_owners(&self, lost: Option<NodeId>) {
-        let Some(host) = self.links.network.host() else { return };
+        let host = &self.links.host;
         let NodeIdentity { node: own, region, .. } = host.identity();
         let (now, mut done) = (self.now(), Done::new());
         // Held throughout, or two threads could each apply half of an older choice.
@@ -174,22 +157,6 @@ impl Shards {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
-        // The nodes would hang up on us, and we would send it again for ever.
-        let network = &self.links.network;
-        if let Err(what) = network.access().allows(network.client_id(), &command) {
-            return recipient
-                .complete(ticket, Err(Error::Invalid(format!("NOPERM this is {what}"))));
-        }
-        if shard.is_none() && self.links.network.access() < Access::ReadWrite {
-            let why = "NOPERM reading several shards at once takes locks, so a read-only \
-                       user must go through a gateway";
-            return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
-        }
-        if self.nodes.is_replaced() {
-            let why = "ERR the nodes now belong to another cluster, as after a restore; nothing \
-                       was sent. Connect a new client";
-            return recipient.complete(ticket, Err(Error::Invalid(why.to_owned())));
-        }
         let clocks = self.clock.read();
         let waiter =
             Waiter { recipient, ticket, began_us: clocks.mono_us, read_only: command.read_only };
@@ -294,19 +261,11 @@ impl Shards {
         let (now, mut done) = (self.now(), Done::new());
         for Item { to, shard, message } in frame.addressed() {
             let handled = match (to, shard) {
-                (Addressee::Node, _) => Ok(()),
-                (_, NODE_CHANNEL) if self.links.network.host().is_some() => Ok(()),
-                (_, NODE_CHANNEL) => codec::decode(message).map(|map: Arc<ClusterMap>| {
-                    self.links.note_map(node, map.clone());
-                    self.set_map(map);
-                }),
-                (Addressee::Client, _) => codec::decode(message).map(|message| match message {
-                    ToClient { body: ClientBody::Date { asked, date_ms }, .. } => {
-                        self.hear_date(asked, date_ms)
-                    }
-                    message => self.step(shard, now, &mut done, |machine, now, out| {
+                (Addressee::Node, _) | (_, NODE_CHANNEL) => Ok(()),
+                (Addressee::Client, _) => codec::decode(message).map(|message| {
+                    self.step(shard, now, &mut done, |machine, now, out| {
                         machine.handle(now, message, out)
-                    }),
+                    })
                 }),
                 (Addressee::Forwarding, _) => codec::decode(message).map(|message| {
                     self.step(shard, now, &mut done, |machine, now, out| {
@@ -328,31 +287,8 @@ struct Events(Weak<Shards>);
 impl LinkEvents for Events {
     fn connected(&self, node: NodeId) {
         if let Some(shards) = self.0.upgrade() {
-            let is_native = shards.links.network.host().is_none();
-            shards.step_all(|machine, now, out| {
-                // It may have outlived all the nodes. If their disks have gone back to earlier
-                // copies, the term that it knows can come again with a shorter log.
-                if is_native {
-                    machine.forget_progress();
-                }
-                machine.handle_reconnect(now, node, out)
-            });
+            shards.step_all(|machine, now, out| machine.handle_reconnect(now, node, out));
             shards.choose_owners(None);
-        }
-    }
-
-    fn welcomed(&self, node: NodeId, welcome: &Welcome) {
-        if let Some(shards) = self.0.upgrade() {
-            let map = shards.map();
-            shards.nodes.note_stranger(&map, node, false);
-            shards.nodes.note_once_ttl(&map, node, welcome.once_ttl_ms);
-        }
-    }
-
-    fn refused(&self, node: NodeId, why: &Refusal) {
-        if let Some(shards) = self.0.upgrade().filter(|it| it.links.network.host().is_none()) {
-            let is_stranger = matches!(why, Refusal::OtherCluster { .. });
-            shards.nodes.note_stranger(&shards.map(), node, is_stranger);
         }
     }
 
@@ -375,12 +311,9 @@ async fn keep_ticking(shards: Weak<Shards>) {
         let Some(shards) = shards.upgrade() else { return };
         shards.step_all(|machine, now, out| machine.tick(now, out));
         shards.tick_transactions(ticks);
-        shards.tick_dating(ticks);
-        if ticks.is_multiple_of(TICKS_PER_ADDRESS) && shards.links.network.host().is_none() {
-            shards.links.try_other_addresses();
-        }
+        shards.tick_dating();
         if ticks.is_multiple_of(TICKS_PER_PING) {
-            shards.links.network.host().inspect(|host| host.ping_pairs());
+            shards.links.host.ping_pairs();
         }
     }
 }
@@ -428,13 +361,11 @@ impl Shards {
 
     fn tick_transactions(&self, ticks: u64) {
         let (now, mut done) = (self.now(), Done::new());
-        let node = self.links.network.host().map(|host| host.identity().node);
+        let node = self.links.host.identity().node;
         let map = ticks.is_multiple_of(TICKS_PER_FULL_SCAN).then(|| self.map());
         let resolves = |shard: ShardId| {
-            node.is_some_and(|node| {
-                self.shards[usize::from(shard)].lock().machine.leader() == Some(node)
-                    || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
-            })
+            self.shards[usize::from(shard)].lock().machine.leader() == Some(node)
+                || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
         };
         self.coordinate(now, &mut done, |coordinator, now, host| {
             coordinator.tick(now, &resolves, host)

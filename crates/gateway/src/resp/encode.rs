@@ -4,8 +4,18 @@ use onetrip_commands::Reply;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Version {
-    Resp2 = 2,
-    Resp3 = 3,
+    Resp2,
+    Resp3,
+    /// RESP2, but whatever has run in a shard answers with its encoded [`Reply`] in a bulk string.
+    /// The Rust client asks for this, to get each reply's exact type, and to tell a node's errors
+    /// from a script's.
+    Compact,
+}
+
+impl Version {
+    pub fn number(self) -> u8 {
+        if self == Version::Resp3 { 3 } else { 2 }
+    }
 }
 
 /// Recursion is safe here: a reply's depth is bounded where it is decoded.

@@ -1,7 +1,7 @@
 //! COMMAND.
 
 use bytes::Bytes;
-use onetrip_commands::{COMMANDS, Op, Reply, Spec};
+use onetrip_commands::{COMMANDS, Op, Reply, Spec, is_option};
 
 use super::verbs::{VERBS, Verb, unknown_subcommand};
 
@@ -37,6 +37,7 @@ pub fn command(args: &[Bytes]) -> Result<Reply, Reply> {
 /// to send a trade between players in different slots, which any node can run.
 fn keys_of(words: &[Bytes]) -> Reply {
     let (words, most) = match Verb::named(&words[0]) {
+        Some(Verb::Once) if words.len() > 4 && is_option(&words[2], "px") => (&words[4..], 1),
         Some(Verb::Once) if words.len() > 2 => (&words[2..], 1),
         _ => (words, usize::MAX),
     };

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Reply, parse_integer};
+use onetrip_commands::{Reply, is_option, parse_integer};
 use onetrip_transport::Access;
 
 use super::describe::REDIS_VERSION;
@@ -88,6 +88,7 @@ impl Session {
             Some(Some(2)) => Version::Resp2,
             Some(Some(3)) => Version::Resp3,
             Some(Some(_)) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+            Some(None) if is_option(&args[0], "compact") => Version::Compact,
             Some(None) => {
                 return Err(Reply::error("ERR Protocol version is not an integer or out of range"));
             }
@@ -121,7 +122,7 @@ impl Session {
         let fields = [
             ("server", Reply::bulk("redis")),
             ("version", Reply::bulk(REDIS_VERSION)),
-            ("proto", Reply::Int(self.version as i64)),
+            ("proto", Reply::Int(self.version.number().into())),
             ("id", Reply::Int(self.id as i64)),
             ("mode", Reply::bulk("standalone")),
             ("role", Reply::bulk("master")),
@@ -147,7 +148,8 @@ impl Session {
                 let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
                 Reply::bulk(format!(
                     "id={} name={name} db=0 resp={}\n",
-                    self.id, self.version as u8
+                    self.id,
+                    self.version.number()
                 ))
             }
             (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {

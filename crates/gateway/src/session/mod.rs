@@ -20,7 +20,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Once, Op, Reply, words_memory_bytes};
+use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes};
 use onetrip_transport::Access;
 use tokio::time::timeout;
 
@@ -155,6 +155,10 @@ impl Session {
             Verb::Auth => return self.auth(args),
             Verb::Hello => return self.hello(args),
             Verb::Once => return self.once(args),
+            Verb::OnceUsed => {
+                self.submit(Command::is_token_used(&args[0], &args[1])?, Purpose::Answer);
+                return Ok(());
+            }
             Verb::Exec => return self.exec(None),
             Verb::Watch => return self.watch(args),
             Verb::Script => return self.script(args),
@@ -206,7 +210,16 @@ impl Session {
     }
 
     fn once(&mut self, mut args: Vec<Bytes>) -> Handled {
-        let once = Once::with_life(args.remove(0), self.shared.client.settings().once_ttl_ms);
+        let mut life_ms = self.shared.client.settings().once_ttl_ms;
+        if let [_, option, given_ms, _, ..] = &args[..]
+            && is_option(option, "px")
+        {
+            life_ms = parse_integer(given_ms)
+                .and_then(|ms| u64::try_from(ms).ok())
+                .ok_or_else(|| Reply::error("ERR PX must be a whole number of milliseconds"))?;
+            args.drain(1..3);
+        }
+        let once = Once::with_life(args.remove(0), life_ms);
         match Verb::named(&args[0]) {
             Some(Verb::Exec) if args.len() == 1 => self.exec(Some(once)),
             _ if self.block.is_some() => Err(Reply::error(

@@ -4,18 +4,14 @@ use std::io::{ErrorKind::WouldBlock, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use onetrip_client::{Client, Options, Secret};
 use onetrip_commands::limits;
 use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::encode;
 use onetrip_lab::{Fault, UpOptions};
 use onetrip_transport::PasswordHash;
-use tokio::runtime::Handle;
-use tokio::task::block_in_place;
 
 use crate::Cluster;
 use crate::budgets::process_counter;
-use crate::monitoring::get;
 use crate::wire::Wire;
 
 fn small_node() -> Cluster {
@@ -298,68 +294,6 @@ fn readers_who_ask_for_many_scripts_have_no_writer_refused() {
     };
     let is_full = || Ok(has_refused().then_some(()));
     assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
-}
-
-/// Such a client passes no gateway, so it is the leader's room for waiting requests that it fills.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_read_only_rust_client_has_no_writer_refused() {
-    let cluster = Cluster::start("single-node", |options| {
-        with_readers(
-            options.set("memory_mb", 128).set("shards", 1).set("request_timeout_ms", 60_000),
-        )
-    });
-    let mut options = Options::new([&cluster.node(0).peer]);
-    options.login = Some(("reader".into(), Secret::new("reads")));
-    options.settings.give_up_after_us = 600_000_000;
-    let (reader, padding) = (Client::connect(options).await.unwrap(), "x".repeat(1000));
-    let script = |key: usize| {
-        reader.pipeline().call(&["EVAL_RO", "while true do end", "1", &key.to_string(), &padding])
-    };
-    let mut waiting = Vec::new();
-    let is_full = || {
-        // A few at a time, since a burst would be dropped before it reached the leader.
-        waiting.extend((waiting.len()..waiting.len() + 50).map(script));
-        let behind_them = reader.pipeline().call(&["GET", "other"]);
-        _ = block_in_place(|| Handle::current().block_on(behind_them));
-        let page = get(&cluster, "/metrics");
-        let mut refused = page.lines().filter(|it| it.starts_with("onetrip_refused_requests"));
-        Ok(refused.any(|line| !line.ends_with(" 0")).then_some(()))
-    };
-    assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
-    // A long script has to wait its turn, which must not come after all of those.
-    let mut writer = Wire::open(&cluster.node(0).resp);
-    let script = "EVAL \"for i = 1, 100000 do end return redis.call('INCR', KEYS[1])\" 1 n";
-    writer.expect(&[("AUTH secret", "+OK")]);
-    for count in [1, 3, 5] {
-        writer.expect(&[(script, &format!(":{count}")), ("INCR n", &format!(":{}", count + 1))]);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn read_only_rust_clients_keep_no_room_from_their_long_replies() {
-    let cluster = Cluster::start("single-node", |options| {
-        with_readers(
-            options.set("memory_mb", 256).set("shards", 1).set("request_timeout_ms", 50_000),
-        )
-    });
-    let mut writer = Wire::open(&cluster.node(0).resp);
-    writer.expect(&[("AUTH secret", "+OK")]);
-    assert_eq!(writer.call(&["SET", "save", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
-    let (mut talkers, before_mb) = (tokio::task::JoinSet::new(), peak_mb(&cluster));
-    for _ in 0..150 {
-        let mut options = Options::new([&cluster.node(0).peer]);
-        options.login = Some(("reader".into(), Secret::new("reads")));
-        options.settings.give_up_after_us = 600_000_000;
-        let reader = Client::connect(options).await.unwrap();
-        reader.pipeline().call(&["GET", "save"]).await.unwrap();
-        talkers.spawn(async move {
-            while reader.pipeline().call(&["GET", "n"]).await.is_ok() {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        });
-    }
-    let grown_mb = peak_mb(&cluster) - before_mb;
-    assert!(grown_mb < 25, "the node took {grown_mb} MB more");
 }
 
 #[test]

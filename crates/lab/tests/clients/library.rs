@@ -3,13 +3,11 @@
 use std::time::{Duration, Instant};
 
 use onetrip_client::{Client, Error, Options, Pipeline, Reply};
-use onetrip_commands::Key;
-use onetrip_lab::Fault;
 use onetrip_lab::check::health::PATIENCE;
-use onetrip_protocol::message::Lane;
-use onetrip_transport::{ClientKey, Dialer, Refusal};
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::Cluster;
+use crate::wire::Wire;
 
 const NODES: [&str; 3] = ["us-east-1", "us-west-1", "eu-1"];
 
@@ -25,7 +23,7 @@ async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) ->
 }
 
 async fn connect(cluster: &Cluster, seed: usize) -> Client {
-    let options = Options::new([cluster.node(seed).peer]);
+    let options = Options::new([cluster.node(seed).resp]);
     eventually("the seed answers", async || Client::connect(options.clone()).await.ok()).await
 }
 
@@ -41,22 +39,10 @@ async fn insist(store: &Pipeline, token: &str, words: &[&str]) -> Result<Reply, 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_outlives_its_cluster_stays_out_of_the_next_and_says_so() {
     let cluster = Cluster::start("three-regions", |options| options);
-    let client = connect(&cluster, 0).await;
-    let old = client.pipeline();
+    let old = connect(&cluster, 0).await.pipeline();
     assert_eq!(insist(&old, "first", &["SET", "gold", "100"]).await, Ok(Reply::OK));
     cluster.fault(Fault::wipe(NODES)).unwrap();
     cluster.fault(Fault::start(NODES)).unwrap();
-
-    let dialer = Dialer::user(None, None).with_client_key(ClientKey::random());
-    let (dialer, peer) = (dialer.for_cluster(client.map().cluster, 0), cluster.node(0).peer);
-    let refusal = eventually("the empty node answers", async || {
-        match dialer.open(&peer, Some(0), Lane::Client as u8).await {
-            Ok(_) => Some(None),
-            Err(onetrip_transport::Error::Refused(why)) => Some(Some(why)),
-            Err(_) => None,
-        }
-    });
-    assert_eq!(refusal.await, Some(Refusal::Starting));
 
     let bootstrap = async || cluster.onetrip(NODES[0], &["bootstrap"]).unwrap().status.success();
     eventually("the next cluster exists", async || bootstrap().await.then_some(())).await;
@@ -96,32 +82,6 @@ async fn noscript_does_not_spend_a_clients_token() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_client_follows_a_node_to_its_new_address() {
-    let cluster =
-        Cluster::start("three-regions", |options| options.set("leader_regions", "us-east"));
-    let store = connect(&cluster, 1).await.pipeline();
-    assert_eq!(insist(&store, "first", &["SET", "gold", "100"]).await, Ok(Reply::OK));
-
-    // The lab holds the node's port, so the same one on another loopback address is free.
-    let (old, file) = (cluster.node(0).peer, |name| cluster.dir().join(format!("{name}.toml")));
-    let port = |address: &str| address.trim_end_matches('"').rsplit_once(':').unwrap().1.to_owned();
-    let config = std::fs::read_to_string(file(NODES[0])).unwrap();
-    let listen = config.lines().find(|line| line.starts_with("peer_listen")).unwrap();
-    let new = format!("127.0.0.2:{}", port(listen));
-    for name in NODES {
-        let config = std::fs::read_to_string(file(name)).unwrap();
-        let config =
-            config.replace(listen, &format!("peer_listen = \"{new}\"")).replace(&old, &new);
-        cluster.fault(Fault::term([name])).unwrap();
-        std::fs::write(file(name), config).unwrap();
-        cluster.fault(Fault::start([name])).unwrap();
-    }
-    let leads_all = || cluster.status(NODES[0]).is_ok_and(|it| it["nodes"][0]["leads"] == 4);
-    eventually("the node that moved leads again", async || leads_all().then_some(())).await;
-    assert_eq!(insist(&store, "second", &["DECRBY", "gold", "30"]).await, Ok(Reply::Int(70)));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn an_answer_comes_though_its_client_was_dropped() {
     let cluster = Cluster::start("single-node", |options| options);
     let store = connect(&cluster, 0).await.pipeline();
@@ -134,34 +94,15 @@ async fn an_answer_comes_though_its_client_was_dropped() {
     assert!(matches!(answer, Ok(Reply::Int(1)) | Err(Error::TryAgain(_) | Error::Unknown(_))));
 }
 
-/// On one thread, the client's timer cannot run between the commands.
-#[tokio::test]
-async fn a_new_client_takes_as_many_commands_at_once_as_an_old_one() {
-    let cluster = Cluster::start("single-node", |options| options.set("shards", 4));
-    let mut options = Options::new([cluster.node(0).peer]);
-    options.settings.max_pending = 2;
-    let is_in = |shard, key: &String| Key::user(key.as_bytes()).shard(4) == shard;
-    let key_in = |shard| (0..).map(|number| format!("k{number}")).find(|key| is_in(shard, key));
-    eventually("none of the first commands is refused", async || {
-        let store = Client::connect(options.clone()).await.ok()?.pipeline();
-        let reads = (0..4).map(|shard| store.call(&["GET", &key_in(shard).unwrap()]));
-        for read in reads.collect::<Vec<_>>() {
-            read.await.ok()?;
-        }
-        Some(())
-    })
-    .await;
-}
-
 #[tokio::test]
 async fn the_largest_timeouts_and_bounds_mean_never() {
     let cluster = Cluster::start("single-node", |options| options.set("shards", 4));
     let name = &cluster.node(0).name;
     let waited = cluster.onetrip(name, &["bootstrap", "--wait", &u64::MAX.to_string()]).unwrap();
     assert!(waited.status.success());
-    let mut options = Options::new([cluster.node(0).peer]);
+    let mut options = Options::new([cluster.node(0).resp]);
     let settings = &mut options.settings;
-    (settings.give_up_after_us, settings.rotate_idle_us) = (u64::MAX, u64::MAX);
+    (settings.give_up_after_us, settings.retry_after_us) = (u64::MAX, u64::MAX);
     (settings.max_pending, settings.max_pending_bytes) = (usize::MAX, usize::MAX);
     let connect = async || Client::connect(options.clone()).await.ok();
     let store = eventually("the seed answers", connect).await.pipeline();
@@ -173,4 +114,162 @@ async fn the_largest_timeouts_and_bounds_mean_never() {
     }
     let read = eventually("it is read", async || store.call(&["GET", "a"]).await.ok()).await;
     assert_eq!(read, Reply::bulk("second"));
+}
+
+/// Pipelines increments of one counter, lets `fault` happen among them, and expects each to count
+/// once and in its turn.
+async fn count_through(store: &Pipeline, key: &str, fault: impl FnOnce()) {
+    let increment = |number: i64| match number % 2 {
+        0 => store.call(&["INCR", key]),
+        _ => store.once(format!("{key}-{number}"), &["INCR", key]),
+    };
+    let mut increments = Vec::from_iter((0..500).map(increment));
+    // Some are then applied and unanswered, as a rule, and some have yet to arrive.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    fault();
+    increments.extend((500..600).map(increment));
+    for (number, increment) in (1..).zip(increments) {
+        assert_eq!(increment.await, Ok(Reply::Int(number)));
+    }
+    assert_eq!(store.call(&["GET", key]).await, Ok(Reply::bulk("600")));
+}
+
+/// A client that has had time to hear of the other regions, and that never gives up.
+async fn patient_client(cluster: &Cluster) -> Pipeline {
+    let seed = cluster.node(0).resp;
+    let knows_others = async || {
+        let info = Wire::open(&seed).call(&["INFO", "onetrip"]).text;
+        (1..3).all(|other| info.contains(&cluster.node(other).resp)).then_some(())
+    };
+    eventually("the seed has heard of the others", knows_others).await;
+    let mut options = Options::new(["127.0.0.1:1", &seed]);
+    options.settings.give_up_after_us = u64::MAX;
+    let store = Client::connect(options).await.unwrap().pipeline();
+    assert_eq!(store.call(&["GET", "n"]).await, Ok(Reply::Nil));
+    store
+}
+
+fn three_regions(options: UpOptions) -> UpOptions {
+    options.set("leader_regions", "us-east").set("request_timeout_ms", 4000)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_library_outlives_its_seed_and_applies_each_write_once_and_in_order() {
+    let cluster = Cluster::start("three-regions", three_regions);
+    let store = patient_client(&cluster).await;
+    count_through(&store, "n", || cluster.fault(Fault::kill([NODES[0]])).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_library_leaves_a_frozen_node_whose_sends_then_change_nothing() {
+    let cluster = Cluster::start("three-regions", three_regions);
+    let store = patient_client(&cluster).await;
+    count_through(&store, "n", || cluster.fault(Fault::pause([NODES[0]])).unwrap()).await;
+    cluster.fault(Fault::resume([NODES[0]])).unwrap();
+    let thawed = connect(&cluster, 0).await.pipeline();
+    assert_eq!(insist(&thawed, "last", &["INCR", "n"]).await, Ok(Reply::Int(601)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_library_routes_by_slot_and_goes_on_through_a_restart() {
+    let cluster = Cluster::start("single-node", |options| UpOptions {
+        nodes_per_region: Some(2),
+        ..options.set("request_timeout_ms", 4000)
+    });
+    let store = connect(&cluster, 0).await.pipeline();
+    let writes_through = |node| {
+        let info = Wire::open(&cluster.node(node).resp).call(&["INFO", "onetrip"]).text;
+        let counts = info.lines().filter_map(|line| line.split_once("_writes:"));
+        counts.map(|(_, count)| count.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    eventually("each node takes the writes to its own keys", async || {
+        let before = [0, 1].map(writes_through);
+        for write in Vec::from_iter((0..200).map(|key| store.call(&["INCR", &key.to_string()]))) {
+            write.await.ok()?;
+        }
+        (0..2).all(|node| (70..=130).contains(&(writes_through(node) - before[node]))).then_some(())
+    })
+    .await;
+    let names = [0, 1].map(|node| cluster.node(node).name);
+    count_through(&store, "n", || {
+        cluster
+            .fault(Fault::term(&names))
+            .and_then(|()| cluster.fault(Fault::start(&names)))
+            .unwrap()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_and_errors_keep_their_kinds() {
+    let cluster = Cluster::start("single-node", |options| options.set("shards", 4));
+    let store = connect(&cluster, 0).await.pipeline();
+    let block = store.atomically(Some(b"t"), &[&["SET", "{a}n", "0"], &["HSET", "{a}h", "f", "v"]]);
+    assert_eq!(block.await, Ok(Reply::Array(vec![Reply::OK, Reply::Int(1)])));
+    assert!(matches!(store.call(&["INCR", "{a}h"]).await, Err(Error::Failed(_))));
+    let (long, huge) = ("x".repeat(257), "x".repeat(5 << 20));
+    for invalid in [
+        store.call(&["NOSUCH"]),
+        store.call(&[""; 0]),
+        store.call(&["SET", "k", &huge]),
+        store.once(&long, &["INCR", "n"]),
+        store.atomically(None, &[&["INCR", "n"], &["GET"]]),
+    ] {
+        assert!(matches!(invalid.await, Err(Error::Invalid(_))));
+    }
+    let script = "redis.call('INCR', KEYS[1]) return redis.error_reply('TRYAGAIN says I')";
+    let own = store.call(&["EVAL", script, "1", "n"]).await;
+    assert_eq!(own, Err(Error::Failed("TRYAGAIN says I".into())));
+    assert_eq!(store.call(&["GET", "n"]).await, Ok(Reply::bulk("1")));
+
+    _ = store.call(&["ZADD", "z", "1.5", "ada"]);
+    let pair = (Reply::bulk("ada"), Reply::Double("1.5".into()));
+    let range = store.call(&["ZRANGE", "z", "0", "-1", "WITHSCORES"]);
+    assert_eq!(range.await, Ok(Reply::Pairs(vec![pair])));
+
+    let firsts = ["a", "b", "c"].map(|key| store.call(&["SET", key, "0"]));
+    let across = store.once("t2", &["MSET", "a", "1", "b", "2", "c", "3"]);
+    let last = store.call(&["INCR", "c"]);
+    assert_eq!(last.await, Ok(Reply::Int(4)));
+    assert_eq!(across.await, Ok(Reply::OK));
+    drop(firsts);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_is_kept_for_as_long_as_its_pipeline_says() {
+    let cluster = Cluster::start("single-node", |options| options.set("once_ttl_s", 1));
+    let brief = connect(&cluster, 0).await.pipeline();
+    let lasting = brief.clone().keeping_tokens_for(Duration::from_secs(3600));
+    assert_eq!(insist(&lasting, "t", &["INCR", "{a}kept"]).await, Ok(Reply::Int(1)));
+    assert_eq!(insist(&brief, "u", &["INCR", "{a}n"]).await, Ok(Reply::Int(1)));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let has_gone = async || (wire.call(&["ONCEUSED", "u", "{a}"]).text == ":0").then_some(());
+    eventually("the brief token has gone", has_gone).await;
+    assert_eq!(insist(&lasting, "t", &["INCR", "{a}kept"]).await, Ok(Reply::Int(1)));
+    wire.expect(&[
+        ("ONCEUSED t a", ":1"),
+        ("ONCEUSED t b", ":0"),
+        ("ONCE v PX -1 INCR n", "-ERR PX"),
+        ("ONCE v PX 5", "-ERR"),
+    ]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_a_node_has_taken_is_unknown_and_one_that_none_has_is_not() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut options = Options::new([cluster.node(0).resp]);
+    options.settings.give_up_after_us = 2_000_000;
+    let store = Client::connect(options).await.unwrap().pipeline();
+    insist(&store, "t", &["INCR", "n"]).await.unwrap();
+    cluster.fault(Fault::pause([cluster.node(0).name])).unwrap();
+    assert!(matches!(store.call(&["INCR", "n"]).await, Err(Error::Unknown(_))));
+    cluster.fault(Fault::kill([cluster.node(0).name])).unwrap();
+    assert!(matches!(store.call(&["INCR", "other"]).await, Err(Error::TryAgain(_))));
+}
+
+#[tokio::test]
+async fn the_peer_port_says_that_it_is_not_for_clients() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let error = Client::connect(Options::new([cluster.node(0).peer])).await.err().unwrap();
+    assert!(error.to_string().contains("peer port, which is only for other nodes"), "{error}");
 }

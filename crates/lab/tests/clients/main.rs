@@ -1,4 +1,4 @@
-//! What clients see of a running cluster, on the Redis port and on the native one.
+//! What clients see of a running cluster.
 
 mod budgets;
 mod buffers;
@@ -8,7 +8,6 @@ mod differential;
 mod gateway;
 mod library;
 mod monitoring;
-mod native;
 mod security;
 mod slots;
 mod starvation;

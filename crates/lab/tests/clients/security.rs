@@ -143,22 +143,21 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
 
     let connect = |password: String, ca: &str| {
         let (login, tls_ca) = (Some(("reader".into(), Secret::new(password))), Some(dir.join(ca)));
-        Client::connect(Options { login, tls_ca, ..Options::new([format!("{}:9001", host(1))]) })
+        Client::connect(Options { login, tls_ca, ..Options::new([&at]) })
     };
+    let tls_ca = Some(dir.join("ca.pem"));
+    let at_peer_port = Options { tls_ca, ..Options::new([format!("{}:9001", host(1))]) };
+    let refusal = Client::connect(at_peer_port).await.err().unwrap().to_string();
+    assert!(refusal.contains("not the peer port"), "{refusal}");
     assert!(connect(password("admin"), "ca.pem").await.is_err());
     assert!(connect(password("reader"), "../theirs/ca.pem").await.is_err());
     let reader = connect(password("reader"), "ca.pem").await.unwrap();
     let deleted = reader.pipeline().call(&["DEL", "k"]).await;
     assert!(matches!(deleted, Err(Error::Invalid(why)) if why.starts_with("NOPERM")));
-    let mut lie =
-        onetrip_commands::Command::parse(&["DEL", "k"], onetrip_client::moment()).unwrap();
-    lie.read_only = true;
-    let lied = reader.submit(lie).await;
-    assert!(matches!(lied, Err(Error::Invalid(why)) if why.starts_with("NOPERM")));
     assert_eq!(reader.pipeline().call(&["GET", "k"]).await, Ok(Reply::bulk("v")));
 
     let log = std::fs::read_to_string(dir.join("a-1.log")).unwrap();
-    assert!(log.contains("wrong user name or password"));
+    assert!(log.contains("turned a dialer away"));
     assert!(["admin", "default", "reader"].iter().all(|user| !log.contains(&password(user))));
 }
 

@@ -16,7 +16,6 @@ mod files;
 mod flushing;
 mod gray_failures;
 mod harness;
-mod hostile;
 mod lab;
 mod load;
 mod membership;

@@ -91,17 +91,12 @@ impl<T> ShardClient<T> {
                 self.progress.by_leader = self.progress.by_leader.max(index);
                 self.complete_ordered(out);
             }
-            ClientBody::Committed { .. } | ClientBody::Date { .. } => {}
+            ClientBody::Committed { .. } => {}
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
             ClientBody::Age(age_ms) => self.age.hear(now, age_ms),
         }
-    }
-
-    /// Forgets how far the log has got. That can only delay requests, until it is heard again.
-    pub fn forget_progress(&mut self) {
-        self.progress = Progress::default();
     }
 
     fn term(&self) -> Term {

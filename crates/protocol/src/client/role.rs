@@ -36,7 +36,6 @@ impl Role {
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
-            | ClientBody::Date { .. }
             | ClientBody::Full => None,
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{View, ViewVersion};
-use crate::ids::{Index, Now, OwnWrite, Regions, ReplicaId, Seq, Term};
+use crate::ids::{Index, OwnWrite, Regions, ReplicaId, Seq, Term};
 
 /// From a replica to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,13 +80,6 @@ pub enum ClientBody {
     View(Arc<View>),
     /// From the leader: it had no room for a request. Send less, and that one again later.
     Full,
-    /// From any replica: the cluster's date. It is for the client's host, not for one session.
-    Date {
-        /// As in the question.
-        asked: Now,
-        /// Milliseconds since 1970.
-        date_ms: u64,
-    },
     /// From the leader: the last age of the shard that is committed, in milliseconds.
     Age(u64),
 }

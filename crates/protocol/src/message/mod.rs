@@ -34,7 +34,7 @@ pub use self::peers::{
 };
 use crate::client::Role;
 use crate::codec;
-use crate::ids::{Index, Now, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::state::IncomingVoter;
 
 /// A write. Its bytes never change on a retry.
@@ -194,11 +194,6 @@ pub enum ToReplica<B = Bytes> {
     },
     /// Asks who leads. The leader also says how far it has committed.
     AskView,
-    /// Asks for the cluster's date. A replica whose node does not know it stays silent.
-    AskDate {
-        /// The client's own clocks, which come back in the answer.
-        asked: Now,
-    },
     /// Asks the leader for the shard's age.
     AskAge,
     /// A `Write` for the leader that logs a read of a user who may not write.

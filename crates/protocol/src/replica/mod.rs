@@ -289,10 +289,6 @@ impl Replica {
             ToReplica::Probe { ticket } => {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
             }
-            ToReplica::AskDate { asked } if cx.now.knows_date() => {
-                core.tell_client(cx, from, ClientBody::Date { asked, date_ms: cx.now.wall_ms });
-            }
-            ToReplica::AskDate { .. } => {}
             ToReplica::AskView => {
                 if let Some(leader) = &self.leader {
                     leader.handle_ask_view(core, cx, from);

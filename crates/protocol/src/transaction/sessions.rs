@@ -206,12 +206,6 @@ impl<T> Sessions<T> {
         self.steps.handle_reconnect(now, node, out);
     }
 
-    /// See [`ShardClient::forget_progress`].
-    pub fn forget_progress(&mut self) {
-        self.plain.forget_progress();
-        self.steps.forget_progress();
-    }
-
     /// Call this every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         self.plain.tick(now, out);

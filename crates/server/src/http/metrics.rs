@@ -279,7 +279,7 @@ impl Reading {
         let help = "How far back the log is kept for the change feed; 0 while nobody uses it.";
         out.gauge("feed_retained_seconds", help, self.feed_reach.as_secs_f64())?;
         let sent = TrafficReport::LANE_NAMES.into_iter().zip(traffic.sent_by_lane);
-        out.counters("sent_bytes", "Bytes sent between nodes and native clients.", "lane", sent)?;
+        out.counters("sent_bytes", "Bytes sent between nodes.", "lane", sent)?;
         let dropped = [
             ("client", self.shards.dropped_client_batches),
             ("peer", self.shards.dropped_peer_batches),

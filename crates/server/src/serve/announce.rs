@@ -1,10 +1,11 @@
-//! Telling the nodes of this region where this one serves Redis clients, for their slot maps.
+//! Telling other nodes where this one serves Redis clients, so that they can tell their own.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use onetrip_gateway::Directory;
 use onetrip_protocol::node::Phase;
+use rand::seq::IteratorRandom;
 
 use crate::node::{NodeMessage, Server};
 
@@ -31,5 +32,10 @@ pub fn announce(server: &Server) {
     let message = NodeMessage::Serving(address);
     for neighbour in map.present().filter(|node| node.region == own.region && node.id != own.id) {
         server.send(neighbour.id, &message);
+    }
+    // Clients need only a few addresses in other regions, so one shard's nodes are told each time.
+    if let Some(shard) = map.shards_of(own.id).choose(&mut rand::rng()) {
+        let partners = map.owners(shard).iter().filter(|&&node| node != own.id);
+        partners.for_each(|&node| server.send(node, &message));
     }
 }

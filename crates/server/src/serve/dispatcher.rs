@@ -82,10 +82,6 @@ impl Handler for Dispatcher {
         self.server.shards.client_frame(from, frame);
     }
 
-    fn reader_frame(&self, from: ClientId, frame: Frame) {
-        self.server.shards.reader_frame(from, frame);
-    }
-
     fn client_connected(&self, client: ClientId) {
         self.server.shards.client_connected(client);
     }

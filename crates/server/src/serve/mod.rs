@@ -178,7 +178,6 @@ async fn start_node(
         NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
     let endpoint = Endpoint::new(identity, security.clone(), pool, resources.link_bytes);
-    endpoint.set_once_ttl_ms(config.once_ttl_s * 1000);
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
         endpoint.set_map(&map, config.nodes.len());

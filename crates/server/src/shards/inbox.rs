@@ -1,9 +1,8 @@
 //! What waits for one worker.
 //!
-//! Messages wait undecoded, in four queues with a bound each. A worker takes all the control
+//! Messages wait undecoded, in three queues with a bound each. A worker takes all the control
 //! traffic in every round but only a portion of the rest, so a flood of requests can neither push
-//! out a heartbeat nor delay it by more than a round. Rust clients that may not write have a queue
-//! apart, so that theirs cannot push out a write.
+//! out a heartbeat nor delay it by more than a round.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,8 +10,8 @@ use std::thread::{self, Thread};
 use std::time::Instant;
 
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
-use onetrip_protocol::message::{Class, Lane};
-use onetrip_transport::{Addressee, Batch, Frame};
+use onetrip_protocol::message::Lane;
+use onetrip_transport::{Addressee, Frame};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::event::Event;
@@ -31,7 +30,7 @@ const OVERHEAD_BYTES: usize = 64;
 #[derive(Clone, Copy)]
 pub enum Source {
     Peer(NodeId, Lane),
-    Client(ClientId, Class),
+    Client(ClientId),
 }
 
 /// A frame with at least one message for this worker. Other workers may hold it too.
@@ -94,7 +93,6 @@ struct Waiting {
     control: Queue,
     log: Queue,
     clients: Queue,
-    readers: Queue,
     /// The worker's thread, if it has found nothing to do.
     sleeper: Option<Thread>,
 }
@@ -102,8 +100,7 @@ struct Waiting {
 impl Waiting {
     fn has_nothing_for(&self, round: &RoundInput) -> bool {
         let log_bytes = if round.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
-        let client_bytes = self.clients.bytes + self.readers.bytes;
-        let data_bytes = if round.is_control_only { 0 } else { log_bytes + client_bytes };
+        let data_bytes = if round.is_control_only { 0 } else { log_bytes + self.clients.bytes };
         self.events.is_empty() && self.control.bytes + data_bytes == 0
     }
 }
@@ -116,9 +113,9 @@ impl Inbox {
     pub fn new(bound_bytes: usize) -> Inbox {
         // Clients let a queue of over a second build up before they refuse, and a dropped request
         // costs more.
-        let [control, log, clients, readers] =
-            [1, 5, 6, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
-        let waiting = Waiting { events: Vec::new(), control, log, clients, readers, sleeper: None };
+        let [control, log, clients] =
+            [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
+        let waiting = Waiting { events: Vec::new(), control, log, clients, sleeper: None };
         Inbox { waiting: Mutex::new(waiting) }
     }
 
@@ -133,8 +130,7 @@ impl Inbox {
         match arrival.source {
             Source::Peer(_, Lane::Control) => waiting.control.push(arrival),
             Source::Peer(..) => waiting.log.push(arrival),
-            Source::Client(_, Class::Plain) => waiting.clients.push(arrival),
-            Source::Client(_, Class::Readers) => waiting.readers.push(arrival),
+            Source::Client(_) => waiting.clients.push(arrival),
         }
         wake(waiting);
     }
@@ -158,13 +154,12 @@ impl Inbox {
         waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(round.log_bytes), &mut round.arrivals);
         round.log_bytes += log_bytes - waiting.log.bytes;
         waiting.clients.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
-        waiting.readers.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
         !waiting.has_nothing_for(round)
     }
 
     pub fn count_drops(&self, stats: &mut ShardsStats) {
         let waiting = self.waiting.lock();
-        stats.dropped_client_batches += waiting.clients.dropped + waiting.readers.dropped;
+        stats.dropped_client_batches += waiting.clients.dropped;
         stats.dropped_peer_batches += waiting.control.dropped + waiting.log.dropped;
     }
 }
@@ -182,9 +177,6 @@ pub fn deliver(
     source: Source,
     frame: &Frame,
 ) {
-    if let Source::Client(_, Class::Readers) = source {
-        return deliver_in_pieces(inboxes, worker_of, source, frame);
-    }
     let mut shares = [0; MAX_WORKERS];
     for (shard, message) in frame.slices_for(Addressee::Node) {
         shares[worker_of(shard)] += message.len() + OVERHEAD_BYTES;
@@ -195,40 +187,17 @@ pub fn deliver(
     }
 }
 
-/// A worker takes a frame whole, and keeps all of it alive until then. So the messages of a client
-/// that is not trusted to be modest are copied into frames of one round's size.
-fn deliver_in_pieces(
-    inboxes: &[Arc<Inbox>],
-    worker_of: impl Fn(ShardId) -> usize,
-    source: Source,
-    frame: &Frame,
-) {
-    let (mut pieces, at) = (vec![(Batch::default(), 0); inboxes.len()], Instant::now());
-    let push = |worker: usize, (batch, bytes): (Batch, usize)| {
-        inboxes[worker].push(Arrival { source, frame: batch.into(), at, bytes })
-    };
-    for (shard, message) in frame.slices_for(Addressee::Node) {
-        let worker = worker_of(shard);
-        let (batch, bytes) = &mut pieces[worker];
-        batch.push_encoded(shard, message);
-        *bytes += message.len() + OVERHEAD_BYTES;
-        if *bytes >= CLIENT_BYTES_A_ROUND {
-            push(worker, std::mem::take(&mut pieces[worker]));
-        }
-    }
-    let rest = pieces.into_iter().enumerate().filter(|(_, (_, bytes))| *bytes > 0);
-    rest.for_each(|(worker, piece)| push(worker, piece));
-}
-
 #[cfg(test)]
 mod tests {
+    use onetrip_transport::Batch;
+
     use super::*;
 
     #[test]
     fn a_flood_of_requests_neither_drops_nor_delays_a_heartbeat() {
         let inboxes = [Arc::new(Inbox::new(2 << 20))];
         let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
-        (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7, Class::Plain), &request));
+        (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7), &request));
         deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
 
         let (mut round, mut stats) = (RoundInput::default(), ShardsStats::default());
@@ -238,36 +207,5 @@ mod tests {
         inboxes[0].count_drops(&mut stats);
         assert!(stats.dropped_client_batches > 3900);
         assert_eq!(stats.dropped_peer_batches, 0);
-    }
-
-    #[test]
-    fn a_readers_flood_neither_drops_nor_delays_a_write() {
-        let inboxes = [Arc::new(Inbox::new(2 << 20))];
-        let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
-        let send = |class| deliver(&inboxes, |_| 0, Source::Client(7, class), &request);
-        (0..5000).for_each(|_| send(Class::Readers));
-        send(Class::Plain);
-
-        let mut round = RoundInput::default();
-        inboxes[0].take(&mut round);
-        assert!(matches!(round.arrivals[0].source, Source::Client(_, Class::Plain)));
-    }
-
-    #[test]
-    fn a_readers_frame_is_spread_over_rounds_and_keeps_only_what_is_charged() {
-        let (inboxes, mut batch) = ([Arc::new(Inbox::new(16 << 20))], Batch::default());
-        (0..60_000).for_each(|_| batch.push(0, &0u8));
-        batch.push_for(Addressee::Client, 0, &vec![0u8; 1 << 20]);
-        deliver(&inboxes, |_| 0, Source::Client(7, Class::Readers), &batch.into());
-
-        let (mut messages, mut is_behind) = (0, true);
-        while is_behind {
-            let mut round = RoundInput::default();
-            is_behind = inboxes[0].take(&mut round);
-            let frames = || round.arrivals.iter().map(|arrival| &arrival.frame);
-            assert!(frames().map(Frame::size_bytes).sum::<usize>() < 20_000);
-            messages += frames().flat_map(Frame::slices).count();
-        }
-        assert_eq!(messages, 60_000);
     }
 }

@@ -57,7 +57,7 @@ use onetrip_driver::Clock;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
-use onetrip_protocol::message::{Class, Lane};
+use onetrip_protocol::message::Lane;
 use onetrip_protocol::replica::Replica;
 use onetrip_protocol::{codec, state::State};
 use onetrip_storage::{Disk, NewReplica, StorageError};
@@ -284,11 +284,7 @@ impl Shards {
     }
 
     pub fn client_frame(&self, from: ClientId, frame: Frame) {
-        self.host.deliver(Source::Client(from, Class::Plain), &frame);
-    }
-
-    pub fn reader_frame(&self, from: ClientId, frame: Frame) {
-        self.host.deliver(Source::Client(from, Class::Readers), &frame);
+        self.host.deliver(Source::Client(from), &frame);
     }
 
     /// Tells the client which shards this node leads.

@@ -11,7 +11,7 @@ use std::time::Instant;
 use onetrip_commands::Executor;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
-use onetrip_protocol::message::{Class, ClientBody, PeerMessage, ToClient, ToReplica};
+use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::{Site, Surroundings};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_transport::Addressee;
@@ -221,7 +221,7 @@ impl Worker {
     }
 
     fn handle_arrival(&mut self, arrival: &Arrival, began: Instant, executor: &mut Executor) {
-        if let Source::Client(_, Class::Plain) = arrival.source {
+        if let Source::Client(_) = arrival.source {
             let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
             self.queue_delay_us = self.queue_delay_us.max(waited_us);
         }
@@ -235,11 +235,11 @@ impl Worker {
                 continue;
             }
             let handled = match arrival.source {
-                Source::Client(client, class) => {
+                Source::Client(client) => {
                     let Some(hosted) = hosted else { continue };
                     codec::decode::<ToReplica<&[u8]>>(bytes).ok().map(|message| {
                         hosted.step(&mut step, |replica, cx| {
-                            replica.handle_client(cx, client, message.in_class(class))
+                            replica.handle_client(cx, client, message)
                         })
                     })
                 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use onetrip_commands::{Command, Key, Placement};
-use onetrip_protocol::calendar::Calendar;
+use onetrip_protocol::calendar::{Calendar, Span, offset_ms};
 use onetrip_protocol::client::{self, Completion, Failure, Path};
 use onetrip_protocol::forwarding::Forwarding;
 use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
@@ -124,7 +124,10 @@ impl Gateway {
     /// Takes the date from a node, without delay, as the gateway inside a node does.
     pub fn hear_date(&mut self, now_us: u64, date_ms: Option<u64>) {
         let clocks = self.clock.read(now_us);
-        date_ms.inspect(|&date_ms| self.calendar.hear(clocks, date_ms, clocks));
+        let offset_of = |date_ms| offset_ms(date_ms, clocks.mono_us);
+        if let Some(date_ms) = date_ms {
+            self.calendar.confirm(offset_of(clocks.wall_ms), Span::exact(offset_of(date_ms)));
+        }
     }
 
     fn now(&self, true_us: u64) -> Now {

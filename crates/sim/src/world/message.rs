@@ -91,8 +91,8 @@ kinds! {
     NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp Call Welcome Resume
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
-    Connect Execute Record Read Probe AskView AskDate AskAge
-    Executed ReadValue Recorded Matched Committed Probed View Full Date Age
+    Connect Execute Record Read Probe AskView AskAge
+    Executed ReadValue Recorded Matched Committed Probed View Full Age
     Forward Ended Check Working
     PreVoted RealVote RealVoted
 }
@@ -174,7 +174,6 @@ impl Message {
                 ToReplica::Read { .. } | ToReplica::ReadersRead { .. } => Kind::Read,
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
-                ToReplica::AskDate { .. } => Kind::AskDate,
                 ToReplica::AskAge => Kind::AskAge,
             },
             Message::Forwarding(_, _, message) => match message {
@@ -192,7 +191,6 @@ impl Message {
                 ClientBody::Probed { .. } => Kind::Probed,
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full => Kind::Full,
-                ClientBody::Date { .. } => Kind::Date,
                 ClientBody::Age(_) => Kind::Age,
             },
         }

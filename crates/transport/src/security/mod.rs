@@ -30,14 +30,9 @@ pub struct Security {
 }
 
 impl Security {
-    /// Whether a dialer has passed every test of membership that this cluster has. If it has none,
-    /// then anyone is a member, unless that would be a way round the users' passwords.
-    pub(crate) fn is_member(&self, certified: bool, secret: Option<&Secret>) -> bool {
-        match (&self.tls, &self.cluster_secret) {
-            (None, None) => self.users.anonymous().is_some(),
-            (tls, expected) => {
-                (tls.is_none() || certified) && (expected.is_none() || expected.as_ref() == secret)
-            }
-        }
+    /// Whether a dialer with this secret is one of the nodes. With TLS, it has shown a node's
+    /// certificate already. A cluster that has neither has no users, and is open to all.
+    pub(crate) fn is_member(&self, secret: Option<&Secret>) -> bool {
+        self.cluster_secret.is_none() || self.cluster_secret.as_ref() == secret
     }
 }

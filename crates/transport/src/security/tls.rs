@@ -43,7 +43,8 @@ impl ClientTls {
         ServerName::try_from(NodeTls::NODE_NAME).expect("a valid DNS name")
     }
 
-    pub(crate) async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
+    /// Does the handshake with a node.
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
         let connector = TlsConnector::from(self.config());
         Ok(Socket::Tls(Box::new(connector.connect(ClientTls::name(), tcp).await?.into())))
     }
@@ -78,10 +79,8 @@ impl NodeTls {
         let (roots, chain) = (roots(ca)?, certificates(certificate)?);
         let key =
             PrivateKeyDer::from_pem_slice(&read(key)?).map_err(|error| unreadable(key, error))?;
-        // Native clients share the port and have no certificate; they are let in as users only.
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
-            .allow_unauthenticated()
-            .build();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build();
         let verifier = verifier.map_err(mismatch)?;
         verifier
             .verify_client_cert(&chain[0], &chain[1..], rustls::pki_types::UnixTime::now())
@@ -119,11 +118,9 @@ impl NodeTls {
         self.acceptors.read().clone()
     }
 
-    /// Also says whether the dialer showed a node's certificate.
-    pub(crate) async fn accept_peer(&self, tcp: TcpStream) -> io::Result<(Socket, bool)> {
-        let tls = self.acceptors().peer_port.accept(tcp).await?;
-        let certified = tls.get_ref().1.peer_certificates().is_some();
-        Ok((Socket::Tls(Box::new(tls.into())), certified))
+    /// Fails unless the dialer shows a node's certificate.
+    pub(crate) async fn accept_peer(&self, tcp: TcpStream) -> io::Result<Socket> {
+        Ok(Socket::Tls(Box::new(self.acceptors().peer_port.accept(tcp).await?.into())))
     }
 
     /// Does the handshake on the Redis port, which asks for no certificate.

@@ -1,9 +1,8 @@
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onetrip_protocol::message::Lane;
 use onetrip_transport::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -149,48 +148,4 @@ async fn a_link_that_goes_silent_is_dialed_again() {
         }
     });
     assert_eq!(a.next().await, Heard::Peer(1, Lane::Control, 0, "after".into()));
-}
-
-#[tokio::test]
-async fn a_link_is_congested_while_its_bytes_wait_and_only_then() {
-    struct Ignored;
-    impl LinkEvents for Ignored {
-        fn connected(&self, _: u16) {}
-        fn frame(&self, _: u16, _: Frame) {}
-    }
-    let (a, b) = (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
-    let (proxy, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), a.address.clone());
-    let address = proxy.local_addr().unwrap().to_string();
-    let (narrow, is_narrow) = watch::channel(false);
-    tokio::spawn(async move {
-        let (near, far) =
-            (proxy.accept().await.unwrap().0, TcpStream::connect(&target).await.unwrap());
-        let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
-            (near.into_split(), far.into_split());
-        tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_near).await });
-        let mut buffer = vec![0; 16 << 10];
-        while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
-            to_far.write_all(&buffer[..length]).await.unwrap();
-            if *is_narrow.borrow() {
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        }
-    });
-    let dialer = Dialer::member(Some(CLUSTER), None, 0, &Security::default())
-        .with_client_key(ClientKey::random());
-    let link = dialer.client_link(0, &address, b.endpoint.pool(), Arc::new(Ignored));
-    let send_until = async |message: &str, is_done: fn(&Link) -> bool| {
-        let began = Instant::now();
-        while !is_done(&link) {
-            assert!(began.elapsed() < Duration::from_secs(60), "the link never changed its state");
-            link.send_one(Addressee::Node, 0, &message);
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    send_until("short", Link::is_connected).await;
-    assert!(!link.is_congested());
-    narrow.send(true).unwrap();
-    send_until(&"long".repeat(8 << 10), Link::is_congested).await;
-    narrow.send(false).unwrap();
-    send_until("short", |link| !link.is_congested()).await;
 }

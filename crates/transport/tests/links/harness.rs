@@ -19,8 +19,7 @@ pub enum Heard {
     Client(ClientId, u16),
 }
 
-/// With how long it takes over a client's frame.
-struct Recorder(UnboundedSender<Heard>, Duration);
+struct Recorder(UnboundedSender<Heard>);
 
 impl Handler for Recorder {
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
@@ -34,7 +33,6 @@ impl Handler for Recorder {
     }
 
     fn client_frame(&self, from: ClientId, frame: Frame) {
-        std::thread::sleep(self.1);
         frame.items().for_each(|(shard, _)| _ = self.0.send(Heard::Client(from, shard)));
     }
 
@@ -63,22 +61,12 @@ pub struct TestNode {
 impl TestNode {
     pub fn start(node: NodeId, security: Security) -> TestNode {
         let pool = IoPool::start(1, Duration::from_micros(200)).unwrap();
-        TestNode::start_on(pool, Duration::ZERO, node, security)
-    }
-
-    /// Each frame of a client holds its thread for `frame_time`.
-    pub fn start_on(
-        pool: IoPool,
-        frame_time: Duration,
-        node: NodeId,
-        security: Security,
-    ) -> TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let identity = NodeIdentity { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
         let endpoint = Endpoint::new(identity, security, pool, 64 << 20);
         let (sender, heard) = unbounded_channel();
-        endpoint.serve(listener, Arc::new(Recorder(sender, frame_time))).unwrap();
+        endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
         endpoint.set_map(&map(&address), 1);
         TestNode { endpoint, address, heard }
     }

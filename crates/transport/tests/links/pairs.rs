@@ -153,3 +153,18 @@ async fn the_link_ends_at_both_nodes_when_any_of_its_connections_does() {
         eventually(|| paired.hang_ups.iter().all(|count| count.0.load(Relaxed) > cut)).await;
     }
 }
+
+#[tokio::test]
+async fn a_link_is_congested_while_its_bytes_wait_and_only_then() {
+    let paired = Paired::start().await;
+    let wires = paired.next_link().await;
+    let is_congested_after = |message: &str| {
+        paired.send(message);
+        paired.nodes[0].endpoint.pairs().to_node(1).unwrap().is_congested()
+    };
+    assert!(!is_congested_after("short"));
+    wires.iter().for_each(|wire| wire.is_narrow.store(true, Relaxed));
+    eventually(|| is_congested_after(&"long".repeat(32 << 10))).await;
+    wires.iter().for_each(|wire| wire.is_narrow.store(false, Relaxed));
+    eventually(|| !is_congested_after("short")).await;
+}

@@ -1,0 +1,261 @@
+//! Keeps a pipeline's commands in their order while some are repeated. It does no IO.
+//!
+//! A *chain* holds the unanswered commands of one pipeline that are linked by their tags. It sends
+//! them in *rounds*. A round uses one connection, so the node keeps its order, and it stays open to
+//! new commands until one fails. What is hard is the round after a failure:
+//!
+//! - A command that a later write has overtaken must not be repeated, since it would take effect
+//!   after that write. Its caller gets the error.
+//! - A send that has ended in doubt may still take effect, until the cluster's request timeout has
+//!   passed. If it is the first of its chain, it is repeated alone, and its token makes the old
+//!   send harmless.
+//! - If a later write is in doubt, nobody can tell whether the earlier commands were overtaken. So
+//!   the chain waits out the timeout, and then asks which of the tokens are used.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use onetrip_commands::Reply;
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::connection::{Message, Outcome};
+use crate::request::{Fate, Request};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy)]
+pub struct Timing {
+    /// For how long after we have given it up a send may still take effect.
+    pub doubt: Duration,
+    pub longest_pause: Duration,
+}
+
+#[derive(Default)]
+pub struct Chain {
+    /// In the order of the calls.
+    requests: VecDeque<Request>,
+    round: Round,
+    /// How many of the round's messages have no outcome yet.
+    under_way: usize,
+    /// How many requests at the front the round has been through without settling them.
+    passed: usize,
+    /// No round begins before this.
+    resume_at: Option<Instant>,
+    failed_rounds: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Round {
+    /// New commands are sent at once, until a command fails.
+    #[default]
+    Open,
+    /// New commands wait for the next round.
+    Closed,
+    /// It asks about the tokens of the writes that are in doubt.
+    Checking,
+}
+
+impl Chain {
+    pub fn push(&mut self, request: Request) {
+        self.requests.push_back(request);
+    }
+
+    /// Whether the next message must go on the connection of the last one.
+    pub fn is_in_round(&self) -> bool {
+        self.under_way > 0
+    }
+
+    /// How many rounds in a row have failed.
+    pub fn failed_rounds(&self) -> u32 {
+        self.failed_rounds
+    }
+
+    /// Whether nothing of it can take effect any more.
+    pub fn is_over(&self, now: Instant) -> bool {
+        self.requests.is_empty() && self.resume_at.is_none_or(|at| at <= now)
+    }
+
+    /// Whether [`Chain::send`] may have something to send.
+    pub fn is_ready(&self, now: Instant) -> bool {
+        match self.is_in_round() {
+            true => self.round == Round::Open && self.under_way < self.requests.len(),
+            false => !self.requests.is_empty() && self.resume_at.is_none_or(|at| at <= now),
+        }
+    }
+
+    /// Gives `send` the messages that are due. The chain must [be ready](Self::is_ready).
+    pub fn send(&mut self, now: Instant, mut send: impl FnMut(Message)) {
+        let count = if self.is_in_round() { self.requests.len() } else { self.plan_round(now) };
+        for request in self.requests.range(self.under_way..count) {
+            match (self.round, request.fate) {
+                (Round::Checking, Fate::InDoubt(_)) => send(request.check()),
+                (Round::Checking, _) => continue,
+                _ => send(request.message.clone()),
+            }
+            self.under_way += 1;
+        }
+    }
+
+    /// Returns how many requests at the front are in the round.
+    fn plan_round(&mut self, now: Instant) -> usize {
+        self.drop_expired(now);
+        let fates = || self.requests.iter().map(|request| request.fate);
+        let doubt_ends_at = fates().filter_map(Fate::doubt_ends_at).max();
+        let last_applied = fates().rposition(|fate| fate == Fate::Applied);
+        let may_be_overtaken = fates().skip(1).any(|fate| fate != Fate::Unapplied);
+        let (round, count) = match (doubt_ends_at, last_applied) {
+            _ if !self.is_ready(now) => (Round::Closed, 0),
+            (Some(_), _) if !may_be_overtaken => (Round::Closed, 1),
+            (Some(at), _) if now < at => {
+                self.resume_at = Some(at);
+                (Round::Closed, 0)
+            }
+            (Some(_), _) => (Round::Checking, self.requests.len()),
+            (None, Some(last)) => {
+                let mut applied = 0;
+                for _ in 0..=last {
+                    match self.requests[applied].fate {
+                        Fate::Applied => applied += 1,
+                        _ => self.remove(applied).fail(),
+                    }
+                }
+                (Round::Closed, applied)
+            }
+            (None, None) => (Round::Open, self.requests.len()),
+        };
+        self.round = round;
+        count
+    }
+
+    /// Takes the outcome of the oldest message that is under way.
+    pub fn handle(&mut self, now: Instant, timing: Timing, outcome: Outcome) {
+        self.under_way -= 1;
+        let is_settled = match self.round {
+            Round::Checking => self.handle_check(outcome),
+            _ => self.handle_send(now + timing.doubt, outcome),
+        };
+        if !is_settled && self.round == Round::Open {
+            self.round = Round::Closed;
+        }
+        if self.is_in_round() {
+            return;
+        }
+        let has_failed = match self.round {
+            Round::Checking => self.requests.iter().any(|it| it.fate.doubt_ends_at().is_some()),
+            _ => self.passed > 0,
+        };
+        self.passed = 0;
+        if has_failed {
+            let pause = FIRST_PAUSE * (1 << self.failed_rounds.min(16));
+            self.wait_until(now + pause.min(timing.longest_pause));
+        }
+        self.failed_rounds = if has_failed { self.failed_rounds.saturating_add(1) } else { 0 };
+    }
+
+    fn handle_check(&mut self, outcome: Outcome) -> bool {
+        while self.requests[self.passed].fate.doubt_ends_at().is_none() {
+            self.passed += 1;
+        }
+        let request = &mut self.requests[self.passed];
+        self.passed += 1;
+        match outcome {
+            Ok(Reply::Int(0)) => request.fate = Fate::Unapplied,
+            Ok(Reply::Int(_)) => request.fate = Fate::Applied,
+            _ => return false,
+        }
+        true
+    }
+
+    fn handle_send(&mut self, doubt_ends_at: Instant, outcome: Outcome) -> bool {
+        let request = &mut self.requests[self.passed];
+        let is_write = request.token.is_some();
+        match outcome {
+            Err(Error::TryAgain(why)) => request.why = why,
+            Err(Error::Unknown(why)) => {
+                request.why = why;
+                if is_write && request.fate != Fate::Applied {
+                    request.fate = Fate::InDoubt(doubt_ends_at);
+                }
+            }
+            // That says nothing of the earlier send.
+            Err(Error::Invalid(_)) if request.fate != Fate::Unapplied => request.fail(),
+            // The read has missed what failed before it, and goes again behind that.
+            Ok(_) | Err(Error::Failed(_)) if !is_write && self.passed > 0 => {
+                request.why = "an earlier command of its pipeline has failed"
+            }
+            _ => {
+                let has_run_now =
+                    request.fate != Fate::Applied && !matches!(outcome, Err(Error::Invalid(_)));
+                self.remove(self.passed).tell(outcome);
+                if has_run_now {
+                    let overtaken = std::mem::take(&mut self.passed);
+                    self.fail_front(overtaken);
+                }
+                return true;
+            }
+        }
+        self.passed += 1;
+        false
+    }
+
+    /// Tells the callers who have waited too long.
+    pub fn give_up(&mut self, now: Instant) {
+        let sent = match self.round {
+            Round::Checking => 0..0,
+            _ => self.passed..self.passed + self.under_way,
+        };
+        let overdue = self.requests.iter_mut().take_while(|request| request.give_up_at <= now);
+        for (position, request) in overdue.enumerate() {
+            if sent.contains(&position) && request.token.is_some() {
+                request.tell(Err(Error::Unknown("the write was not confirmed in time")));
+            }
+            request.fail();
+        }
+        if !self.is_in_round() {
+            self.drop_expired(now);
+        }
+    }
+
+    /// Ends all its requests, since the nodes turn this client away. No round may be under way.
+    pub fn reject(&mut self, why: &str) {
+        for request in self.requests.iter_mut().filter(|it| it.fate == Fate::Unapplied) {
+            request.tell(Err(Error::Invalid(why.into())));
+        }
+        self.fail_front(self.requests.len());
+    }
+
+    /// Ends the requests that may not be sent again, and those that one of them may have overtaken.
+    fn drop_expired(&mut self, now: Instant) {
+        let is_expired = |it: &Request| it.caller.is_none() || it.message.send_by <= now;
+        let last =
+            self.requests.iter().rposition(|it| is_expired(it) && it.fate != Fate::Unapplied);
+        self.fail_front(last.map_or(0, |last| last + 1));
+        self.requests.retain_mut(|request| {
+            if is_expired(request) {
+                request.fail();
+            }
+            request.caller.is_some()
+        });
+    }
+
+    /// A write that is given up in doubt holds the chain back until it can no longer take effect.
+    fn fail_front(&mut self, count: usize) {
+        for _ in 0..count {
+            let mut request = self.remove(0);
+            request.fail();
+            request.fate.doubt_ends_at().into_iter().for_each(|at| self.wait_until(at));
+        }
+    }
+
+    fn remove(&mut self, position: usize) -> Request {
+        self.requests.remove(position).expect("it is in the chain")
+    }
+
+    fn wait_until(&mut self, at: Instant) {
+        self.resume_at = self.resume_at.max(Some(at));
+    }
+}
