@@ -8,7 +8,7 @@ pub const KEY_BYTES: usize = 4 << 10;
 pub const FIELD_BYTES: usize = 4 << 10;
 /// A member of a set or sorted set.
 pub const MEMBER_BYTES: usize = 4 << 10;
-/// A string, or the value of one hash field.
+/// A string, the value of one hash field, or an element of a list.
 pub const VALUE_BYTES: usize = 1 << 20;
 pub const TOKEN_BYTES: usize = 256;
 
@@ -35,8 +35,13 @@ pub const HASH_FIELDS: usize = 100_000;
 /// The sum, over a hash's fields, of the field's name and the key.
 pub const HASH_NAME_BYTES: usize = 6 << 20;
 
-/// The members of one set or sorted set. Their counts are read as 32 bits.
+/// The members of one set or sorted set, whose counts are read as 32 bits, or a list's elements.
 pub const MEMBERS: usize = u32::MAX as usize;
+/// The elements of a list that one command may give out or search. So many short ones fit in
+/// [`STEPS`].
+pub const ELEMENTS_READ: usize = 100_000;
+/// Those that one LINSERT or LREM may move, and those that one LREM may take out of the middle.
+pub const ELEMENTS_MOVED: usize = 16_000;
 
 pub const SCRIPT_BYTES: usize = 256 << 10;
 /// What a script may allocate in total. Nothing is collected while it runs.

@@ -21,6 +21,7 @@ enum Keys {
     FirstTwo,
     All,
     AllButFirst,
+    AllButLast,
     /// Keys alternate with values.
     Paired,
     /// As many as the second argument says.
@@ -29,6 +30,10 @@ enum Keys {
     Listed,
     /// The first argument, and then as many as the second says.
     StoredListed,
+    /// As many as the second argument says. The first is a timeout.
+    TimedListed,
+    /// The first argument, and the one after the option STORE.
+    Sorted,
 }
 
 macro_rules! commands {
@@ -173,6 +178,33 @@ commands! {
     ZScan "zscan" -3 false First;
     HScan "hscan" -3 false First;
     HRandField "hrandfield" -2 false First;
+    LPush "lpush" -3 true First;
+    RPush "rpush" -3 true First;
+    LPushX "lpushx" -3 true First;
+    RPushX "rpushx" -3 true First;
+    LPop "lpop" -2 true First;
+    RPop "rpop" -2 true First;
+    LLen "llen" 2 false First;
+    LRange "lrange" 4 false First;
+    LIndex "lindex" 3 false First;
+    LSet "lset" 4 true First;
+    LInsert "linsert" 5 true First;
+    LRem "lrem" 4 true First;
+    LTrim "ltrim" 4 true First;
+    LPos "lpos" -3 false First;
+    LMove "lmove" 5 true FirstTwo;
+    RPopLPush "rpoplpush" 3 true FirstTwo;
+    LMPop "lmpop" -4 true Listed;
+    Sort "sort" -2 true Sorted;
+    SortRo "sort_ro" -2 false First;
+    BLPop "blpop" -3 true AllButLast;
+    BRPop "brpop" -3 true AllButLast;
+    BLMove "blmove" 6 true FirstTwo;
+    BRPopLPush "brpoplpush" 4 true FirstTwo;
+    BLMPop "blmpop" -5 true TimedListed;
+    BZPopMin "bzpopmin" -3 true AllButLast;
+    BZPopMax "bzpopmax" -3 true AllButLast;
+    BZMPop "bzmpop" -5 true TimedListed;
 }
 
 impl Verb {
@@ -194,11 +226,12 @@ impl Spec {
     /// The first key, the last key and the step between keys, as COMMAND gives them.
     pub fn key_positions(&self) -> (i64, i64, i64) {
         match self.keys {
-            Keys::None | Keys::Counted | Keys::Listed => (0, 0, 0),
-            Keys::First | Keys::StoredListed => (1, 1, 1),
+            Keys::None | Keys::Counted | Keys::Listed | Keys::TimedListed => (0, 0, 0),
+            Keys::First | Keys::StoredListed | Keys::Sorted => (1, 1, 1),
             Keys::FirstTwo => (1, 2, 1),
             Keys::All => (1, -1, 1),
             Keys::AllButFirst => (2, -1, 1),
+            Keys::AllButLast => (1, -2, 1),
             Keys::Paired => (1, -1, 2),
         }
     }
@@ -208,7 +241,9 @@ impl Spec {
             (Keys::None, _) => &["fast"],
             (Keys::Counted, true) => &["noscript", "movablekeys"],
             (Keys::Counted, false) => &["readonly", "noscript", "movablekeys"],
-            (Keys::Listed | Keys::StoredListed, true) => &["write", "movablekeys"],
+            (Keys::Listed | Keys::StoredListed | Keys::Sorted, true) => &["write", "movablekeys"],
+            (Keys::TimedListed, _) => &["write", "blocking", "movablekeys"],
+            _ if self.blocks() => &["write", "blocking"],
             (Keys::Listed, false) => &["readonly", "movablekeys"],
             (_, true) => &["write"],
             (_, false) => &["readonly"],
@@ -219,7 +254,7 @@ impl Spec {
     pub fn key_count_position(&self) -> Option<i64> {
         match self.keys {
             Keys::Listed => Some(1),
-            Keys::Counted | Keys::StoredListed => Some(2),
+            Keys::Counted | Keys::StoredListed | Keys::TimedListed => Some(2),
             _ => None,
         }
     }
@@ -237,10 +272,19 @@ impl Spec {
         )
     }
 
-    /// Whether its only key is a set or a sorted set.
+    /// Whether its only key is a set, a sorted set or a list.
     pub(crate) fn is_for_one_collection(&self) -> bool {
         self.keys == Keys::First
-            && (Verb::SAdd as u8..=Verb::ZScan as u8).contains(&(self.verb as u8))
+            && (self.is_among(Verb::SAdd, Verb::ZScan) || self.is_among(Verb::LPush, Verb::LPos))
+    }
+
+    /// Whether Redis would wait for an element, outside a block or a script.
+    pub(crate) fn blocks(&self) -> bool {
+        self.is_among(Verb::BLPop, Verb::BZMPop)
+    }
+
+    fn is_among(&self, first: Verb, last: Verb) -> bool {
+        (first as u8..=last as u8).contains(&(self.verb as u8))
     }
 
     pub(crate) fn is_script(&self) -> bool {
@@ -272,9 +316,15 @@ impl Spec {
             Keys::FirstTwo => from(0, 2),
             Keys::All => from(0, args.len()),
             Keys::AllButFirst => from(1, args.len() - 1),
+            Keys::AllButLast => from(0, args.len() - 1),
             Keys::Paired => KeyIndexes { step: 2, ..from(0, args.len().div_ceil(2)) },
             Keys::Listed => from(1, listed(0)),
             Keys::StoredListed => KeyIndexes { gap: 1, ..from(0, 1 + listed(1)) },
+            Keys::TimedListed => from(2, listed(1)),
+            Keys::Sorted => match sort_destination(args) {
+                Some(index) => KeyIndexes { gap: index - 1, ..from(0, 2) },
+                None => from(0, 1),
+            },
             Keys::Counted => match usize::try_from(text::integer(args[1].as_ref())?) {
                 Ok(count) if count <= args.len() - 2 => from(2, count),
                 Ok(_) => {
@@ -294,6 +344,17 @@ impl Spec {
         }
         Ok(indexes)
     }
+}
+
+/// The position among SORT's arguments of the key after its last STORE.
+fn sort_destination(args: &[impl AsRef<[u8]>]) -> Option<usize> {
+    let (mut at, mut destination) = (1, None);
+    while at + 1 < args.len() {
+        let is = |name| text::is(args[at].as_ref(), name);
+        destination = is("STORE").then_some(at + 1).or(destination);
+        at += if is("LIMIT") { 3 } else { 1 + usize::from(is("STORE") || is("BY") || is("GET")) };
+    }
+    destination
 }
 
 /// The positions of a command's keys among its arguments.

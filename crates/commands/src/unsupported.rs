@@ -5,11 +5,6 @@ use crate::Reply;
 /// What Onetrip lacks altogether, each with its commands.
 const FEATURES: &[(&str, &str)] = &[
     (
-        "lists",
-        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush \
-         lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
-    ),
-    (
         "pub/sub",
         "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe \
          unsubscribe",
@@ -19,7 +14,6 @@ const FEATURES: &[(&str, &str)] = &[
         "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
          xrevrange xsetid xtrim",
     ),
-    ("blocking commands", "bzmpop bzpopmax bzpopmin"),
     ("HyperLogLogs", "pfadd pfcount pfmerge"),
     (
         "geospatial indexes",
@@ -68,7 +62,17 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
     Reply::error(format!("{start}, with args beginning with: {args}"))
 }
 
-/// The same for `redis.call`. Redis's own errors do not say which command they mean.
+/// The answer to a blocking command outside a block or a script. It is the same whether or not
+/// there is an element to take, so that a program does not work only until its queue is empty.
+pub fn would_block(name: &str) -> Reply {
+    Reply::error(format!(
+        "ERR Onetrip does not support waiting in '{name}': poll with '{}' instead. In MULTI or a \
+         script it works, and does not wait",
+        &name[1..]
+    ))
+}
+
+/// As [`unknown_command`], for `redis.call`. Redis's own errors do not say which command they mean.
 pub fn unknown_in_script(name: &[u8]) -> Reply {
     let quoted = quote(name, QUOTED_BYTES);
     if is_among(GATEWAY_COMMANDS, name) {

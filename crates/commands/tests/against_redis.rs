@@ -40,7 +40,10 @@ fn random_commands_agree() {
     let unforeseeable =
         ["time", "spop", "srandmember", "zrandmember", "sscan", "zscan", "hrandfield", "hscan"];
     let is_compared = |name: &str| !unforeseeable.contains(&name) && !name.starts_with("eval");
-    let specs: Vec<_> = COMMANDS.iter().filter(|spec| is_compared(spec.name)).collect();
+    let specs: Vec<_> = COMMANDS
+        .iter()
+        .filter(|spec| is_compared(spec.name) && !spec.flags().contains(&"blocking"))
+        .collect();
     // No time is near enough to come during the test.
     let words = "a b c a b c 0 -1 -7 50000000 7000000000000 9223372036854775807 \
         -9223372036854775808 007 1.5 +1  NX XX GT LT GET EX px EXAT PXAT KEEPTTL PERSIST";
@@ -131,10 +134,7 @@ fn errors_for_missing_commands_start_as_in_redis_and_name_the_command() {
     ] {
         common::assert_error(shard.eval(script), part);
     }
-    common::assert_error(
-        shard.run("LPUSH k 1"),
-        "unknown command 'LPUSH': Onetrip does not support lists",
-    );
+    common::assert_error(shard.run("BLPOP k 1"), "waiting in 'blpop': poll with 'lpop'");
     common::assert_error(
         shard.run("xadd k * a b"),
         "unknown command 'xadd': Onetrip does not support streams",

@@ -52,6 +52,27 @@ fn each_write_shows_as_what_it_changed() {
 }
 
 #[test]
+fn a_list_shows_as_elements_with_ids_that_rise_from_its_head() {
+    let mut shard = Shard::default();
+    let steps: &[(&str, &[&str])] = &[
+        ("RPUSH k a b c", &["k lset 0 a", "k lset 1 b", "k lset 2 c"]),
+        ("LPUSH k z", &["k lset -1 z"]),
+        ("LSET k 0 y", &["k lset -1 y"]),
+        ("LREM k 1 b", &["k lrem 1"]),
+        ("LINSERT k AFTER a x", &["k lset 1 x"]),
+        ("LINSERT k AFTER y w", &["k lset -2 y", "k lset -1 w"]),
+        ("LMOVE k k LEFT RIGHT", &["k lset 3 y", "k lrem -2"]),
+        ("LTRIM k 0 -1", &[]),
+        ("PEXPIRE k 50", &["k expire 50"]),
+    ];
+    expect(&mut shard, steps);
+    shard.run(&format!("RPUSH k{}", " v".repeat(1_000)));
+    let steps: &[(&str, &[&str])] =
+        &[("LTRIM k 1 2", &["k ltrim 0 1"]), ("RPOP k", &["k lrem 1"]), ("RPOP k", &["k del"])];
+    expect(&mut shard, steps);
+}
+
+#[test]
 fn a_long_string_shows_whole_with_its_time_to_live() {
     let (mut shard, [a, b]) = (Shard::default(), ["a", "b"].map(|letter| letter.repeat(2000)));
     expect(&mut shard, &[("HSET k f v", &["k hset f v"])]);

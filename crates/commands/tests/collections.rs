@@ -7,24 +7,10 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use common::{Shard, assert_error, ops};
-use onetrip_commands::{Cells, Command, Key, Moment, Outcome, Postponed, Reply, Version, limits};
+use common::{Counted, Shard, assert_error, ops};
+use onetrip_commands::{Command, Key, Moment, Outcome, Postponed, Reply, Version, limits};
 
 const MEMBERS: usize = 100_000;
-
-/// Counts the cells that are read by name, and allows no walk.
-struct Counted<'a>(&'a dyn Cells, Cell<usize>);
-
-impl Cells for Counted<'_> {
-    fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        self.1.set(self.1.get() + 1);
-        self.0.get(cell)
-    }
-
-    fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        panic!("a collection was walked");
-    }
-}
 
 fn command(line: &str) -> Command {
     Command::single(&ops(&[line])[0], None, Moment::default()).unwrap()

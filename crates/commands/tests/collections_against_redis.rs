@@ -1,6 +1,6 @@
-//! Random commands on sets and sorted sets must get the same replies here as from a real
-//! redis-server 7.0: alone, in blocks and in scripts, on one shard and across two, and with trees
-//! from one leaf to several levels.
+//! Random commands on sets, sorted sets and lists must get the same replies here as from a real
+//! redis-server 7.0: alone, in blocks and in scripts, on one shard and across two, with trees from
+//! one leaf to several levels, and with lists from one run of ids to the most.
 
 mod common;
 
@@ -38,6 +38,20 @@ const UNFORESEEABLE: &str =
 /// These put another type under a key, or take the key away.
 const UPSETS: &str =
     "DEL k|SET k m|HSET k m m|RENAME k k|SUNIONSTORE z s|ZUNIONSTORE s 1 z|SADD z m|ZADD s f m";
+/// `q` is a list's key, `e` an end of a list, and `t` a timeout.
+const LIST_TEMPLATES: &str = "LPUSH/RPUSH q m ? m m|LPUSHX/RPUSHX q m ? m|LPOP/RPOP q ? n|LLEN q|\
+    LRANGE q i i|LRANGE q 0 -1|LINDEX q i|LSET q i m|LINSERT q BEFORE/AFTER m m|\
+    LINSERT q BEFORE/AFTER m m|LREM q 0/1/-1/2/-3 m|LREM q 0/1/-1/2/-3 m|LREM q i m|LTRIM q i i|\
+    LTRIM q n -1/-2/-200|LPOS q m ? RANK -2/-1/1/2/0 ? COUNT n ? MAXLEN i|LPOS q m COUNT 0|\
+    LMOVE q q e e|RPOPLPUSH q q|LMPOP 2 q q e ? COUNT n|SORT/SORT_RO q ? ALPHA ? DESC ? LIMIT i i|\
+    SORT q/s/z ALPHA/ASC/DESC ? LIMIT i i ? GET #/none GET # ? STORE q|\
+    SORT q/z BY none ASC/DESC ? LIMIT i i ? STORE q|TYPE/PERSIST/EXISTS q|EXPIRE q 5000000|TTL q|\
+    COPY/RENAMENX q q|COPY q q REPLACE";
+/// Only for blocks, where they do not wait. The rest put another type under a key.
+const LIST_UPSETS: &str = "BLPOP/BRPOP q q t|BLMOVE q q e e t|BRPOPLPUSH q q t|\
+    BLMPOP t 2 q q e ? COUNT n|BZPOPMIN/BZPOPMAX z z/q t|BZMPOP t 2 z z MIN/MAX ? COUNT n|DEL q|\
+    SET q m|HSET q m m|RENAME q/z q|LPUSH z m|SADD s m m m|ZADD z n m n m|DEL z s";
+const TIMEOUTS: &str = "0 0 0 0 0 0 1 0.5 -1 -0.001 -0.0011 x inf 1e400 9223372036854775";
 const ODD_WORDS: &str = "0 1 2 -1 3 9223372036854775807 -9223372036854775808 4611686018427387904 x \
     1.5 nan  ( [ 1e400 1e-400 0x1p3 WITHSCORES LIMIT REV BYSCORE WEIGHTS AGGREGATE COUNT MIN NX XX \
     GT LT INCR s1 z1";
@@ -52,6 +66,8 @@ struct Generator {
     members: usize,
     /// Pads members, so that few fit a node and trees are deep.
     padding: usize,
+    templates: &'static str,
+    upsets: &'static str,
 }
 
 impl Generator {
@@ -74,8 +90,10 @@ impl Generator {
     fn word(&mut self, word: &str) -> String {
         let (number, size) = (self.random.random_range(0..self.members), self.members as i64);
         match word {
-            "s" | "z" => format!("{word}{}", self.random.random_range(0..3)),
+            "s" | "z" | "q" => format!("{word}{}", self.random.random_range(0..3)),
             "l" => "lex".into(),
+            "e" => self.pick("LEFT RIGHT", ' '),
+            "t" => self.pick(TIMEOUTS, ' '),
             "k" => self.pick("s0 s1 s2 z0 z1 z2 z0 z1 z2 none", ' '),
             "m" if number == 0 => String::new(),
             "m" => format!("{}{number}", "p".repeat(number % 3 * self.padding)),
@@ -87,16 +105,30 @@ impl Generator {
             "b" => self.pick("(|", '|') + &self.word("f"),
             "x" if self.random.random_ratio(1, 4) => self.pick("- +", ' '),
             "x" => self.pick("( [", ' ') + &self.word("m"),
-            _ => self.pick(word, '/'),
+            _ => match &*self.pick(word, '/') {
+                key @ ("s" | "z" | "q") => self.word(key),
+                picked => picked.into(),
+            },
         }
     }
 
     /// Now and then with a word changed, added or left out. Ranges by bytes keep to their one key.
     fn sloppy_command(&mut self) -> Vec<String> {
-        let templates = if self.random.random_ratio(1, 40) { UPSETS } else { TEMPLATES };
+        let templates = if self.random.random_ratio(1, 40) { self.upsets } else { self.templates };
         let mut words = self.command(templates);
+        // Outside a block, Redis would wait.
+        while words[0].starts_with('B') {
+            words = self.command(templates);
+        }
         let (at, odd) = (self.random.random_range(1..words.len()), self.pick(ODD_WORDS, ' '));
+        // Once Redis 7.0 has met a number that is out of range, its SORT takes all for such. Its
+        // LPOS overflows on the lowest rank, and it promises no order for a set that is not sorted.
+        let upsets_redis = odd.ends_with("400")
+            || odd == "s1"
+            || words[0] == "SADD"
+            || words[0] == "LPOS" && odd.ends_with("808");
         if ["COPY", "EXPIRE", "SET"].contains(&&*words[0])
+            || self.templates == LIST_TEMPLATES && upsets_redis
             || words[1] == "lex" && words[0] == "ZADD"
         {
             return words;
@@ -168,7 +200,8 @@ impl Twins {
         if !self.is_across {
             return self.shard.submit(&command);
         }
-        let near = Key::user(self.generator.word("k").as_bytes());
+        let letter = if self.generator.templates == TEMPLATES { "k" } else { "q/z" };
+        let near = Key::user(self.generator.word(letter).as_bytes());
         self.shard.submit_across(&command, |key| *key != near).0
     }
 
@@ -187,19 +220,21 @@ impl Twins {
     }
 
     fn compare_script(&mut self) {
-        let words = self.generator.command(TEMPLATES);
-        let keys = ["s0", "s1", "s2", "z0", "z1", "z2", "lex", "none"];
-        self.compare(&words[0], &[&["EVAL", CALL, "8"][..], &keys, &strs(&words)].concat());
+        let words = self.generator.command(self.generator.templates);
+        let keys = ["s0", "s1", "s2", "z0", "z1", "z2", "q0", "q1", "q2", "lex", "none"];
+        self.compare(&words[0], &[&["EVAL", CALL, "11"][..], &keys, &strs(&words)].concat());
     }
 
     fn compare_block(&mut self) {
-        let mut command = |at| self.generator.command(if at == 2 { UPSETS } else { TEMPLATES });
+        let Generator { templates, upsets, .. } = self.generator;
+        let mut command = |at| self.generator.command(if at == 2 { upsets } else { templates });
         let block: Vec<_> = (0..6).map(&mut command).collect();
         let block = &block[..self
             .generator
             .random
             .random_range(1..=6usize)
             .min(self.generator.random.random_range(1..=6))];
+        self.names_seen.extend(block.iter().map(|words| words[0].to_lowercase()));
         self.redis.call(&["MULTI"]);
         block.iter().for_each(|words| drop(self.redis.call(&strs(words))));
         let (ops, moment): (Vec<_>, _) =
@@ -271,28 +306,64 @@ impl Twins {
     }
 
     /// Ranges and stores shrink collections faster than single additions grow them.
-    fn refill(&mut self) {
-        let template = self.generator.pick("SADD s:m|ZADD z:f m|ZADD z:f m|ZADD l:5 m", '|');
+    fn refill(&mut self, templates: &str) {
+        let template = self.generator.pick(templates, '|');
         let (start, each) = template.split_once(':').unwrap();
         let mut words = self.generator.command(start);
-        let kind = if words[0] == "SADD" { "set" } else { "zset" };
+        let kind = match &*words[0] {
+            "SADD" => "set",
+            "ZADD" => "zset",
+            _ => "list",
+        };
         if self.redis.call(&["TYPE", &words[1]]) != Reply::Status(kind.into()) {
             self.compare("DEL", &["DEL", &words[1]]);
         }
         (0..self.generator.members / 2).for_each(|_| words.extend(self.generator.command(each)));
         self.compare(&words[0], &strs(&words));
     }
+
+    fn compare_sloppy(&mut self) {
+        let words = self.generator.sloppy_command();
+        self.compare(&words[0], &strs(&words));
+    }
+
+    fn new(
+        members: usize,
+        padding: usize,
+        is_across: bool,
+        [templates, upsets]: [&'static str; 2],
+    ) -> Twins {
+        let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+        let random = SmallRng::seed_from_u64(seed);
+        let generator = Generator { random, members, padding, templates, upsets };
+        let shard = Shard { now_ms: 1 << 40, ..Shard::default() };
+        Twins { redis: Redis::start(), shard, generator, is_across, names_seen: BTreeSet::new() }
+    }
+
+    /// All of `names` have been tried, and no cell is left behind, however values grew and shrank.
+    fn finish(mut self, names: impl Iterator<Item = &'static str>) {
+        for name in names {
+            assert!(self.names_seen.contains(name), "{name} was never tried");
+        }
+        for key in items(self.redis.call(&["KEYS", "*"])) {
+            let Reply::Bulk(key) = key else { panic!("a key is a string") };
+            self.shard.call(&["DEL", str::from_utf8(&key).unwrap()]);
+        }
+        self.shard.sweep();
+        assert_eq!(self.shard.cells.keys().find(|cell| cell[0] == 0x10), None);
+    }
+}
+
+/// The names of the commands in the table, from `first` on.
+fn names_from(first: &str) -> impl Iterator<Item = &'static str> {
+    COMMANDS.iter().map(|spec| spec.name).skip_while(move |&name| name != first)
 }
 
 fn compare(members: usize, padding: usize, is_across: bool, rounds: usize) {
-    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-    let generator = Generator { random: SmallRng::seed_from_u64(seed), members, padding };
-    let shard = Shard { now_ms: 1 << 40, ..Shard::default() };
-    let mut twins =
-        Twins { redis: Redis::start(), shard, generator, is_across, names_seen: BTreeSet::new() };
+    let mut twins = Twins::new(members, padding, is_across, [TEMPLATES, UPSETS]);
     for _ in 0..rounds {
         match twins.generator.random.random_range(0..100) {
-            0..6 => twins.refill(),
+            0..6 => twins.refill("SADD s:m|ZADD z:f m|ZADD z:f m|ZADD l:5 m"),
             6..14 => twins.compare_script(),
             14..22 => twins.compare_block(),
             22..30 => match &strs(&twins.generator.command(UNFORESEEABLE))[..] {
@@ -300,23 +371,24 @@ fn compare(members: usize, padding: usize, is_across: bool, rounds: usize) {
                 words => twins.compare_random(words),
             },
             30 => _ = twins.shard.sweep(),
-            _ => {
-                let words = twins.generator.sloppy_command();
-                twins.compare(&words[0], &strs(&words));
-            }
+            _ => twins.compare_sloppy(),
         }
     }
-    let names = COMMANDS.iter().map(|spec| spec.name).skip_while(|&name| name != "sadd");
-    for name in names.filter(|name| name.starts_with(['s', 'z'])) {
-        assert!(twins.names_seen.contains(name), "{name} was never tried");
+    twins.finish(names_from("sadd").take_while(|&name| name != "hscan"));
+}
+
+fn compare_lists(elements: usize, is_across: bool, rounds: usize) {
+    let mut twins = Twins::new(elements, 0, is_across, [LIST_TEMPLATES, LIST_UPSETS]);
+    for _ in 0..rounds {
+        match twins.generator.random.random_range(0..100) {
+            0..6 => twins.refill("LPUSH q:m|RPUSH q:m|RPUSH q:n"),
+            6..12 => twins.compare_script(),
+            12..40 => twins.compare_block(),
+            40 => _ = twins.shard.sweep(),
+            _ => twins.compare_sloppy(),
+        }
     }
-    // No node is left behind, however the trees grew and shrank.
-    for key in items(twins.redis.call(&["KEYS", "*"])) {
-        let Reply::Bulk(key) = key else { panic!("a key is a string") };
-        twins.shard.call(&["DEL", str::from_utf8(&key).unwrap()]);
-    }
-    twins.shard.sweep();
-    assert_eq!(twins.shard.cells.keys().find(|cell| cell[0] == 0x10), None);
+    twins.finish(names_from("lpush").filter(|name| elements < 100 || !name.starts_with('b')));
 }
 
 #[test]
@@ -347,4 +419,24 @@ fn large_collections_agree_across_shards() {
 #[test]
 fn deep_trees_agree_across_shards() {
     compare(400, 300, true, 3_000);
+}
+
+#[test]
+fn short_lists_agree() {
+    compare_lists(8, false, 40_000);
+}
+
+#[test]
+fn long_lists_agree() {
+    compare_lists(1_000, false, 6_000);
+}
+
+#[test]
+fn short_lists_agree_across_shards() {
+    compare_lists(8, true, 20_000);
+}
+
+#[test]
+fn long_lists_agree_across_shards() {
+    compare_lists(1_000, true, 4_000);
 }

@@ -317,7 +317,9 @@ fn a_mangled_command_gets_an_answer() {
             _ => program[at] = random.random::<u8>() >> random.random_range(0..8),
         }
         command.program = Bytes::from(program);
-        shard.submit(&command);
+        // The executor turns a panic into this reply.
+        let reply = format!("{:?}", shard.submit(&command));
+        assert!(!reply.contains("ERR internal error"), "{command:?} was answered {reply}");
     }
 }
 

@@ -45,6 +45,9 @@ struct Arguments {
     /// Sends commands of many shapes under jumping dates, in place of the usual workload.
     #[arg(long, global = true, conflicts_with = "flushes")]
     assorted: bool,
+    /// Adds lists to those commands, and queues that must neither lose nor double a job.
+    #[arg(long, global = true, requires = "assorted")]
+    lists: bool,
 }
 
 #[derive(Subcommand)]
@@ -100,8 +103,9 @@ fn main() -> ExitCode {
     let threads = arguments
         .threads
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let Arguments { hostile, restless, harsh, flushes, forgetful, meddling, assorted, .. } =
-        arguments;
+    let Arguments {
+        hostile, restless, harsh, flushes, forgetful, meddling, assorted, lists, ..
+    } = arguments;
     let options = Options {
         hostile,
         restless,
@@ -110,6 +114,7 @@ fn main() -> ExitCode {
         forgetful,
         meddling,
         assorted,
+        lists,
         ..Options::default()
     };
     let passed = match arguments.command {

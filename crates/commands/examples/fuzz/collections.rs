@@ -1,4 +1,4 @@
-//! Random commands on sets and sorted sets that are well enough formed to reach their trees.
+//! Random commands on sets, sorted sets and lists that are well enough formed to reach their cells.
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Moment, limits};
@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 use crate::requests::word;
 use crate::scripts::pick;
 
-/// `s` is a set's key, `z` a sorted set's, `m` a member, `f` a score, `n` a number, `x` a bound by
-/// bytes, and `w` any word. What follows `*` is repeated, up to thousands of times.
+/// `s` is a set's key, `z` a sorted set's, `l` a list's, `m` a member, `f` a score, `n` a number,
+/// `x` a bound by bytes, and `w` any word. What follows `*` is repeated, up to thousands of times.
 const TEMPLATES: &str = "SADD s * m|SREM s * m|SMISMEMBER s * m|SPOP s n|SRANDMEMBER s n|\
     SMEMBERS s|SMOVE s s m|SSCAN s n COUNT n MATCH w|SUNION * s|SINTER * s|SDIFFSTORE s * s|\
     SUNIONSTORE s s s|SINTERCARD 2 s s LIMIT n|ZADD z * f m|ZADD z GT CH * f m|ZINCRBY z f m|\
@@ -19,6 +19,11 @@ const TEMPLATES: &str = "SADD s * m|SREM s * m|SMISMEMBER s * m|SPOP s n|SRANDME
     ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z f f|ZREMRANGEBYLEX z x x|ZMPOP 2 z z MIN COUNT n|\
     ZSCAN z n COUNT n|ZRANDMEMBER z n WITHSCORES|ZUNION 3 z s z WEIGHTS f f f WITHSCORES|\
     ZINTERSTORE z 2 z s|ZDIFF 2 z z|DEL s z|RENAME z h|COPY s z REPLACE|PEXPIRE z n|SET s w|\
+    LPUSH l * m|RPUSH l * n|LPOP l n|RPOP l|LRANGE l n n|LINDEX l n|LSET l n w|LTRIM l n n|\
+    LINSERT l AFTER n m|LREM l n n|LPOS l n RANK n COUNT n|LMOVE l l LEFT RIGHT|RENAME l z|\
+    LMPOP 2 l l RIGHT COUNT n|COPY l l REPLACE|SORT l ALPHA STORE l|SORT z LIMIT n n|DEL l|\
+    EVAL for/i=1,ARGV[1]+0/do/redis.call('LREM',KEYS[1],-1,i)/end 1 l n|\
+    EVAL for/i=1,ARGV[1]+0/do/redis.call('BRPOPLPUSH',KEYS[1],KEYS[1],0)/end 1 l n|\
     EVAL for/i=1,ARGV[1]+0/do/redis.call('ZINCRBY',KEYS[1],i,i%999)/end 1 z n|\
     EVAL for/i=1,ARGV[1]+0/do/redis.call('SADD',KEYS[1],redis.call('SPOP',KEYS[1])..'')/end 1 s n|\
     EVAL for/i=1,ARGV[1]+0/do/redis.call('ZRANGE',KEYS[1],i,2*i,'WITHSCORES')/end 1 z n";
@@ -27,6 +32,7 @@ fn fill(random: &mut StdRng, letter: &str, padding: usize) -> Bytes {
     match letter {
         "s" => pick(random, "set set set {a}set").into(),
         "z" => pick(random, "board board board {a}board").into(),
+        "l" => pick(random, "mail mail mail {a}mail").into(),
         "m" => format!("{}{}", "x".repeat(padding), random.random_range(0..20_000)).into(),
         "f" if random.random_ratio(1, 8) => pick(random, "inf -inf 0 -0 1e308 5e-324 0.1").into(),
         "f" => random.random_range(-1000..9000).to_string().into(),
@@ -60,7 +66,9 @@ pub fn command(random: &mut StdRng) -> Vec<Bytes> {
 /// chance.
 pub fn stock(random: &mut StdRng) -> Vec<Command> {
     let (commands, members) = (random.random_range(0..10), 1 << random.random_range(0..12));
-    let stock = |at: usize| expand(random, ["ZADD z * f m", "SADD s * m"][at % 2], members);
+    let stock = |at: usize| {
+        expand(random, ["ZADD z * f m", "SADD s * m", "RPUSH l * n m"][at % 3], members)
+    };
     (0..commands)
         .map(stock)
         .filter_map(|words| Command::parse(&words, Moment::default()).ok())

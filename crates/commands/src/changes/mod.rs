@@ -23,7 +23,7 @@ pub use stored::StoredKeys;
 
 use crate::Key;
 use crate::keyspace::collection::{Record, member_of};
-use crate::keyspace::{Header, Value, layout};
+use crate::keyspace::{Header, Value, layout, list};
 
 /// One change of one key. Times are in milliseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,6 +60,20 @@ pub enum Change<'a> {
     },
     RemoveScored {
         member: &'a [u8],
+    },
+    /// A list is its elements in the order of their ids. The one with this id is new, or has
+    /// another value.
+    SetElement {
+        id: i64,
+        value: &'a [u8],
+    },
+    RemoveElement {
+        id: i64,
+    },
+    /// All the elements with ids below `first` or above `last` are removed.
+    KeepElements {
+        first: i64,
+        last: i64,
     },
 }
 
@@ -133,7 +147,7 @@ fn read_noted(note: Note, effects: &[Effect], visit: Visit) {
             visit(Change::Set { value, expires_ms: header.expire_at_ms });
         }
         Note::Expiry => visit(expiry(&header)),
-        Note::Fields { kind, is_replaced, has_new_expiry } => {
+        Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed } => {
             if is_replaced {
                 visit(Change::Delete);
             }
@@ -145,6 +159,10 @@ fn read_noted(note: Note, effects: &[Effect], visit: Visit) {
                 .into_iter()
                 .filter_map(|(field, value)| kind.change(field, value))
                 .for_each(&mut visit);
+            if let (true, Value::List(ids)) = (is_trimmed, &header.value) {
+                let bounds = ids.bounds();
+                visit(Change::KeepElements { first: bounds.start, last: bounds.end - 1 });
+            }
             if has_new_expiry {
                 visit(expiry(&header));
             }
@@ -168,6 +186,8 @@ impl Kind {
                 Change::SetScore { member: member_of(field)?, score: Record::decode(record)?.score }
             }
             (Kind::Sorted, None) => Change::RemoveScored { member: member_of(field)? },
+            (Kind::List, Some(value)) => Change::SetElement { id: list::id_of(field)?, value },
+            (Kind::List, None) => Change::RemoveElement { id: list::id_of(field)? },
         })
     }
 }

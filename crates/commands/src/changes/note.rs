@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::Cell;
 use crate::keyspace::layout::NOTES;
 use crate::keyspace::string::STRING_FIELD;
-use crate::keyspace::{Fields, Header, Value, collection};
+use crate::keyspace::{Fields, Header, Value, collection, list};
 
 /// What the effects of one slot, which follow, have done to its key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +28,8 @@ pub enum Note {
         /// The key existed, and nothing of its old value is left.
         is_replaced: bool,
         has_new_expiry: bool,
+        /// A list has lost elements beyond its ends, whose cells are not among the effects.
+        is_trimmed: bool,
     },
     /// Stands alone, before the cells of a backup.
     Restore,
@@ -39,16 +41,18 @@ pub enum Kind {
     Hash,
     Set,
     Sorted,
+    List,
 }
 
 impl Kind {
-    const ALL: [Kind; 3] = [Kind::Hash, Kind::Set, Kind::Sorted];
+    const ALL: [Kind; 4] = [Kind::Hash, Kind::Set, Kind::Sorted, Kind::List];
 
     pub fn of(value: &Value) -> Option<Kind> {
         match value {
             Value::Hash(_) => Some(Kind::Hash),
             Value::Collection(summary) if summary.kind == collection::Kind::Set => Some(Kind::Set),
             Value::Collection(_) => Some(Kind::Sorted),
+            Value::List(_) => Some(Kind::List),
             Value::Absent | Value::String(_) | Value::LongString { .. } => None,
         }
     }
@@ -81,11 +85,10 @@ impl Note {
                 && (Kind::of(&before.value) != Some(kind) || before.generation != after.generation);
             let has_new_expiry = after.expire_at_ms != old_expiry.filter(|_| !is_replaced);
             let are_edits_plain = edits.values().all(|value| kind == Kind::Hash && value.is_some());
-            return (is_replaced || has_new_expiry || !are_edits_plain).then_some(Note::Fields {
-                kind,
-                is_replaced,
-                has_new_expiry,
-            });
+            let is_trimmed = list::trimmed(before, after, edits).is_some();
+            let note = Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed };
+            return (is_replaced || has_new_expiry || is_trimmed || !are_edits_plain)
+                .then_some(note);
         }
         match &after.value {
             Value::Absent => existed.then_some(Note::Deleted),
@@ -99,8 +102,11 @@ impl Note {
 
     pub fn effect(self) -> (Cell, Option<Bytes>) {
         let cell = match self {
-            Note::Fields { kind, is_replaced, has_new_expiry } => {
-                vec![NOTES, kind as u8, u8::from(is_replaced) | u8::from(has_new_expiry) << 1]
+            Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed } => {
+                let flags = u8::from(is_replaced)
+                    | u8::from(has_new_expiry) << 1
+                    | u8::from(is_trimmed) << 2;
+                vec![NOTES, kind as u8, flags]
             }
             simple => {
                 vec![
@@ -119,6 +125,7 @@ impl Note {
                 kind: *Kind::ALL.get(usize::from(kind))?,
                 is_replaced: flags & 1 != 0,
                 has_new_expiry: flags & 2 != 0,
+                is_trimmed: flags & 4 != 0,
             }),
             _ => None,
         }

@@ -35,6 +35,13 @@ impl StoredKeys {
                 let Some(change) = kind.and_then(|kind| kind.change(field, Some(value))) else {
                     return;
                 };
+                // Elements that were trimmed away keep their cells until the sweep comes.
+                if let (Value::List(ids), Change::SetElement { id, .. }) =
+                    (&self.header.value, change)
+                    && !ids.contains(id)
+                {
+                    return;
+                }
                 visit(change);
                 // Only a key that exists can be given a time to live.
                 if let Some(expires_ms) = self.header.expire_at_ms.take() {

@@ -41,7 +41,7 @@ impl Slot<'_> {
         match self.header.value {
             Value::Absent => Ok(None),
             Value::Hash(census) => Ok(Some(census)),
-            Value::String(_) | Value::LongString { .. } | Value::Collection(_) => Err(wrong_type()),
+            _ => Err(wrong_type()),
         }
     }
 
@@ -196,12 +196,24 @@ impl Slot<'_> {
         Ok(())
     }
 
-    pub(super) fn edit(
+    /// Sets or deletes a cell of a list or a collection.
+    pub(super) fn put_cell(
         &mut self,
         field: Bytes,
         value: Option<Bytes>,
         meter: &Meter,
     ) -> Result<(), Reply> {
+        // Only the last of several values is written, and a block may change one cell thousands of
+        // times.
+        let size = |value: &Option<Bytes>| {
+            self.cell.len() + field.len() + value.as_ref().map_or(0, Bytes::len)
+        };
+        meter.charge_write(size(&value).saturating_sub(self.edits.get(&field).map_or(0, size)))?;
+        meter.charge_store(cost::reading(self.cell.len() + field.len()))?;
+        self.edit(field, value, meter)
+    }
+
+    fn edit(&mut self, field: Bytes, value: Option<Bytes>, meter: &Meter) -> Result<(), Reply> {
         meter.charge_store(cost::FIELD_WRITE)?;
         let is_first = self.edits.insert(field, value).is_none();
         if is_first { meter.count_field() } else { Ok(()) }
@@ -248,7 +260,7 @@ impl Slot<'_> {
         if self.header.value.is_long_string() {
             self.delete_long_string();
         }
-        if !self.header.value.is_hash() && !self.header.value.is_collection() {
+        if self.header.value.is_long_string() || !self.header.value.has_cells() {
             return Ok(());
         }
         self.edits.clear();
@@ -259,6 +271,11 @@ impl Slot<'_> {
         }
         if self.has_stored_collection() {
             return self.delete_stored_collection(meter);
+        }
+        if let Value::List(ids) = &self.stored.value
+            && self.header.generation == self.stored.generation
+        {
+            return self.delete_stored_list(&ids.clone(), meter);
         }
         if !self.has_stored_fields() {
             return Ok(());

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::collection::{Kind, Summary};
+use super::list::Ids;
 use super::timer::Timer;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
@@ -73,6 +74,8 @@ pub enum Value {
     },
     /// A [set or sorted set](super::collection).
     Collection(Summary),
+    /// A [list](super::list), which is never empty.
+    List(Ids),
 }
 
 /// What a header knows of its hash's size.
@@ -101,6 +104,7 @@ const TIMED: u8 = 1 << 7;
 const LONG_STRING: u8 = u8::MAX;
 const SET: u8 = u8::MAX - 1;
 const SORTED_SET: u8 = u8::MAX - 2;
+const LIST: u8 = u8::MAX - 3;
 /// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
 /// timed hash.
 const GENERATION: u8 = u8::MAX;
@@ -166,6 +170,11 @@ impl Header {
                 out.put_number(*members as u64);
                 out.put_number(*last_number);
             }
+            Value::List(ids) => {
+                out[0] |= 2;
+                out.push(LIST);
+                ids.encode(&mut out);
+            }
             Value::Hash(Census::Sampled { additions }) => {
                 out[0] |= 2;
                 out.push(*additions);
@@ -221,6 +230,7 @@ impl Header {
                     members: size(&mut reader)?,
                     last_number: reader.number()?,
                 }),
+                LIST => Value::List(Ids::decode(&mut reader)?),
                 additions => Value::Hash(Census::Sampled { additions }),
             },
             _ => Value::Hash(Census::Exact {
@@ -246,6 +256,7 @@ impl Value {
             Value::Hash(_) => "hash",
             Value::Collection(Summary { kind: Kind::Set, .. }) => "set",
             Value::Collection(Summary { kind: Kind::Sorted, .. }) => "zset",
+            Value::List(_) => "list",
         }
     }
 
@@ -257,13 +268,17 @@ impl Value {
         matches!(self, Value::Collection(_))
     }
 
+    pub fn is_list(&self) -> bool {
+        matches!(self, Value::List(_))
+    }
+
     pub fn is_long_string(&self) -> bool {
         matches!(self, Value::LongString { .. })
     }
 
     /// Whether it is kept in field cells, whose names depend on the header's generation.
     pub fn has_cells(&self) -> bool {
-        self.is_hash() || self.is_long_string() || self.is_collection()
+        self.is_hash() || self.is_long_string() || self.is_collection() || self.is_list()
     }
 
     /// Whether it is no longer a string than a user may store.

@@ -6,7 +6,7 @@
 //!                             and a string's value
 //! 0x10 tag key gen field      one field of a hash; `gen` is 0x01 unless a large hash was
 //!                             deleted there;
-//!                             sets and sorted sets are [kept in fields](collection) too
+//!                             [sets, sorted sets](collection) and [lists](list) use fields too
 //! 0x20 time key               the expiry index
 //! 0x21 bucket                 the ledger of unfinished transactions
 //! 0x23 age key                the timers of what must be kept for a while
@@ -26,6 +26,7 @@ pub(crate) mod garbage;
 mod hash;
 mod header;
 pub mod layout;
+pub mod list;
 mod slot;
 pub mod string;
 pub mod timer;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::hash::Fields;
 use super::string::STRING_FIELD;
-use super::{Header, Value, garbage, layout};
+use super::{Header, Value, garbage, layout, list};
 use crate::changes::Note;
 use crate::meter::{Meter, cost};
 use crate::transaction::Calls;
@@ -20,8 +20,8 @@ pub struct Slot<'a> {
     pub changed: bool,
     /// Its cells stand in for another shard's, and some of its fields were left behind.
     pub is_partial: bool,
-    /// Where to note the calls on a collection that is partial, so that they can be rehearsed on
-    /// its own shard.
+    /// Where to note the calls on a list or collection that is partial, so that they can be
+    /// rehearsed on its own shard.
     pub calls: Option<&'a Calls>,
     /// If its cells stand in for another shard's: the least that TIME may answer on it there, or
     /// `None` if that has not travelled. Otherwise zero.
@@ -164,6 +164,7 @@ impl<'a> Slot<'a> {
     }
 
     fn push_cells(self, needs_header: bool, effects: &mut Effects) {
+        let trimmed = list::trimmed(&self.stored, &self.header, &self.edits);
         for (field, value) in self.edits {
             effects.push((layout::field_cell(&self.cell, self.header.generation, &field), value));
         }
@@ -173,8 +174,9 @@ impl<'a> Slot<'a> {
         let has_lost_cells = self.stored.value.has_cells() && !self.header.value.has_cells();
         if self.header.generation != self.stored.generation
             || self.header.generation > 0 && has_lost_cells
+            || trimmed.is_some()
         {
-            effects.push(garbage::file(self.key, &self.stored, self.cells));
+            effects.push(garbage::file(self.key, &self.stored, trimmed, self.cells));
         }
         // The index needs a cell at or before the key's time, so a later time needs no new one.
         let (before, after) = (self.stored.expire_at_ms, self.header.expire_at_ms);

@@ -22,7 +22,7 @@ impl Slot<'_> {
         match &self.header.value {
             Value::Absent => Ok(None),
             Value::String(bytes) => Ok(Some(bytes.clone())),
-            Value::Hash(_) | Value::LongString { .. } | Value::Collection(_) => Err(wrong_type()),
+            _ => Err(wrong_type()),
         }
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use super::{Answer, Scope, collections, count};
 use crate::keyspace::collection::{Collection, Kind};
 use crate::keyspace::layout::Reading;
+use crate::keyspace::list::List;
 use crate::keyspace::{Slot, Value};
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
@@ -16,11 +17,12 @@ enum Contents {
     String(Bytes),
     Hash(Vec<(Bytes, Bytes)>),
     Collection(Kind, Vec<(Bytes, f64)>),
+    List(Vec<Bytes>),
 }
 
 impl Contents {
     /// The key must exist. It gives up as soon as the value is more than one request may write.
-    fn read(slot: &Slot, meter: &Meter) -> Result<Contents, Reply> {
+    fn read(slot: &mut Slot, meter: &Meter) -> Result<Contents, Reply> {
         match slot.header.value {
             Value::Absent => unreachable!("the callers have checked that it exists"),
             Value::String(_) | Value::LongString { .. } => {
@@ -43,6 +45,12 @@ impl Contents {
                             .is_ok()
                 })?;
                 Ok(Contents::Hash(fields))
+            }
+            Value::List(ref ids) => {
+                let (what, length) = ("the number of elements that one request adds", ids.len());
+                meter.check(what, length, limits::REQUEST_FIELDS)?;
+                slot.note_call(Verb::LRange, &[b"0", b"-1"], 0);
+                Ok(Contents::List(List::open(slot, meter)?.read(0..length)?))
             }
             Value::Collection(summary) => {
                 meter.check(
@@ -69,6 +77,7 @@ impl Contents {
             Contents::Collection(kind, members) => {
                 collections::store(slot, kind, members.into_iter(), meter).map(drop)
             }
+            Contents::List(elements) => List::open(slot, meter)?.push(false, &elements),
             Contents::Hash(fields) => {
                 meter.charge_ahead(fields.len() * cost::CELL_READ)?;
                 fields.into_iter().try_for_each(|(field, value)| {

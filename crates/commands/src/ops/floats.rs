@@ -63,6 +63,20 @@ fn parse(text: &[u8], meter: &Meter) -> Result<Option<Extended>, Reply> {
     Ok(read.map(|read| signed(read.value)))
 }
 
+/// Checks the timeout of a blocking command. Redis makes whole milliseconds of it, and a number too
+/// large for that comes out negative.
+pub(super) fn check_timeout(seconds: &[u8], meter: &Meter) -> Result<(), Reply> {
+    let Some(seconds) = parse(seconds, meter)? else {
+        return Err(Reply::error("ERR timeout is not a float or out of range"));
+    };
+    let ms = (seconds * Extended::from_u128(1000).value).value.to_i128(128).value;
+    if (0..=i64::MAX.into()).contains(&ms) {
+        Ok(())
+    } else {
+        Err(Reply::error("ERR timeout is negative"))
+    }
+}
+
 /// As `%.17Lf` prints a finite number, less the zeros at the end of its fraction.
 fn print(number: Extended, meter: &Meter) -> Result<String, Reply> {
     // It is `mantissa` times two to the power of `exponent`.

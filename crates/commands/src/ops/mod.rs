@@ -9,12 +9,16 @@ mod floats;
 mod hashes;
 mod keys;
 mod lcs;
+mod lists;
 mod picking;
+mod popping;
 mod ranges;
 pub mod scanning;
+mod sorting;
 mod strings;
 
 pub use self::collections::algebra::destinations;
+pub use self::popping::Pop;
 use std::collections::BTreeMap;
 
 use self::collections::{algebra, sets, sorted};
@@ -22,7 +26,7 @@ use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
-use crate::{Moment, Reply};
+use crate::{Moment, Reply, text};
 
 /// An error that is not a halt (see [`Meter`]) has changed nothing.
 pub type Answer = Result<Reply, Reply>;
@@ -154,7 +158,11 @@ impl<'s, 'a> Scope<'s, 'a> {
             BitOp => return bits::bitop(self, args),
             Lcs => return lcs::lcs(self, args),
             SMove => return sets::move_member(self, args),
-            ZMPop => return sorted::pop_first_of(self, args),
+            LMove | RPopLPush | LMPop | ZMPop | BLPop | BRPop | BLMove | BRPopLPush | BLMPop
+            | BZPopMin | BZPopMax | BZMPop => {
+                return popping::run(self, spec, args);
+            }
+            Sort | SortRo => return sorting::sort(self, spec, args),
             ZRangeStore => return collections::ranges::store(self, args),
             SUnion | SInter | SDiff | SUnionStore | SInterStore | SDiffStore | SInterCard
             | ZUnion | ZInter | ZDiff | ZUnionStore | ZInterStore | ZDiffStore | ZInterCard => {
@@ -211,6 +219,16 @@ impl<'s, 'a> Scope<'s, 'a> {
             ZRange | ZRevRange | ZRangeByScore | ZRevRangeByScore | ZRangeByLex
             | ZRevRangeByLex => collections::ranges::list,
             ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => collections::ranges::remove,
+            LPush | RPush | LPushX | RPushX => lists::push,
+            LPop | RPop => lists::pop,
+            LLen => lists::length,
+            LRange => lists::range,
+            LIndex => lists::get,
+            LSet => lists::set,
+            LInsert => lists::insert,
+            LRem => lists::remove,
+            LTrim => lists::trim,
+            LPos => lists::position,
         };
         let index = self.index_of(args[0])?;
         if matches!(spec.verb, Ttl | PTtl) {
@@ -297,6 +315,21 @@ fn sum(value: i64, increment: i64) -> Result<(i64, bytes::Bytes), Reply> {
         .checked_add(increment)
         .ok_or_else(|| Reply::error("ERR increment or decrement would overflow"))?;
     Ok((sum, bytes::Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes())))
+}
+
+/// Reads a number that must be at least `least`. Any other text gets the same error.
+fn at_least(least: i64, word: &[u8], error: &str) -> Result<usize, Reply> {
+    let number = text::parse_integer(word).filter(|&number| number >= least);
+    number.map(|number| number as usize).ok_or_else(|| Reply::error(format!("ERR {error}")))
+}
+
+/// The count of SPOP, LPOP and their kin, if there is one.
+fn pop_count(args: &[&[u8]]) -> Result<Option<usize>, Reply> {
+    match args {
+        [] => Ok(None),
+        [count] => at_least(0, count, "value is out of range, must be positive").map(Some),
+        _ => Err(text::syntax_error()),
+    }
 }
 
 fn count(number: usize) -> Answer {

@@ -24,6 +24,15 @@ pub(super) fn clamp_if_ordered(start: i64, end: i64, length: usize) -> std::ops:
     if start < 0 && start > end { 0..0 } else { clamp(start, end, length) }
 }
 
+/// The same for the members of a sorted set or the elements of a list, where a `last` that is
+/// before the start names none.
+pub(super) fn ranks_between(first: i64, last: i64, size: usize) -> std::ops::Range<usize> {
+    let absolute = |rank: i64| if rank < 0 { rank + size as i64 } else { rank };
+    let [start, end] = [absolute(first), absolute(last).saturating_add(1)]
+        .map(|rank| rank.clamp(0, size as i64) as usize);
+    start..end.max(start)
+}
+
 impl Call<'_, '_> {
     /// A copy of the string to change, lengthened with zeros to at least `length` bytes.
     pub(super) fn padded_string(&self, length: usize) -> Result<Vec<u8>, Reply> {

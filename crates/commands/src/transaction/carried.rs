@@ -4,7 +4,7 @@
 //! So a large hash travels with only the fields that the request's arguments name. If that turns
 //! out to be too few, the request does not run, and is tried again with [what it
 //! lacked](super::missed). For a request such as DEL, which looks at no value, nothing travels but
-//! the headers. Sets and sorted sets have a [way of their own](super::rehearsal).
+//! the headers. Sets, sorted sets and lists have a [way of their own](super::rehearsal).
 
 use bytes::Bytes;
 
@@ -136,10 +136,10 @@ impl Carried {
         }
         let unasked_bytes = UNASKED_BYTES.saturating_sub(read_bytes).min(SMALL_HASH_BYTES);
         let missed_bytes = wanted.missed.room_bytes(slot.key).saturating_sub(read_bytes);
-        if let Value::Collection(summary) = header.value {
+        if header.value.is_collection() || header.value.is_list() {
             let named = wanted.fields.iter().chain(wanted.missed.names(slot.key));
             let room = Room { unasked_bytes, missed_bytes };
-            let (fields, whole) = rehearser.read(slot, summary, named, room, meter)?;
+            let (fields, whole) = rehearser.read(slot, named, room, meter)?;
             return carry(header, fields, whole);
         }
         if header.value.is_hash() {

@@ -1,5 +1,5 @@
-//! Finding out which cells of a large collection a request needs, so that only those travel between
-//! shards.
+//! Finding out which cells of a large collection or list a request needs, so that only those travel
+//! between shards.
 //!
 //! Nobody can name the nodes on a path through a tree without reading the tree, and learning them
 //! one miss at a time would take a new attempt for each level. So the shard that has the key
@@ -19,11 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::carried::{FIELD_OVERHEAD, field_size};
 use super::wanted::Wanted;
 use crate::date::Date;
-use crate::keyspace::collection::{Collection, Summary};
-use crate::keyspace::{Fields, Slot, layout};
+use crate::keyspace::collection::Collection;
+use crate::keyspace::list::List;
+use crate::keyspace::{Fields, Slot, Value, layout};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
-use crate::ops::{Scope, destinations};
+use crate::ops::{Pop, Scope, destinations};
 use crate::program::{Args, Call, Program};
 use crate::table::{COMMANDS, Verb};
 use crate::wire::{Put, Reader};
@@ -112,6 +113,8 @@ impl Rehearsal {
             } else if spec.verb == Verb::SMove {
                 note(args[0], Verb::SRem, &args[2..]);
                 note(args[1], Verb::SAdd, &args[2..]);
+            } else if let Some(Ok(pop)) = Pop::parse(spec.verb, args) {
+                pop.likely_calls().into_iter().for_each(|(key, verb, args)| note(key, verb, &args));
             } else if let Some(destinations) = destinations(spec.verb) {
                 let (count, last) = (LISTED_UNASKED.to_string(), (LISTED_UNASKED - 1).to_string());
                 let inputs = spec.key_indexes(args).into_iter().flatten().skip(destinations);
@@ -186,21 +189,50 @@ struct Recorder<'a> {
     room: Cell<Option<usize>>,
 }
 
+impl Recorder<'_> {
+    fn record(&self, field: &[u8], value: Option<Bytes>) {
+        let size = field_size(field, value.as_deref().unwrap_or_default());
+        if self.fields.borrow_mut().insert(Bytes::copy_from_slice(field), value).is_none() {
+            self.room.set(self.room.get().and_then(|room| room.checked_sub(size)));
+        }
+    }
+}
+
 impl Cells for Recorder<'_> {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
         let Some(field) = cell.get(self.prefix_length..) else { return self.cells.get(cell) };
-        let room = self.room.get()?;
+        self.room.get()?;
         let value = self.cells.get(cell);
-        if self.fields.borrow_mut().insert(Bytes::copy_from_slice(field), value.clone()).is_none() {
-            self.room
-                .set(room.checked_sub(field_size(field, value.as_deref().unwrap_or_default())));
-        }
+        self.record(field, value.clone());
         value
     }
 
-    fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        unreachable!("a collection reads its cells by name");
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if self.room.get().is_some() {
+            self.cells.scan(from, until, &mut |cell, value| {
+                self.record(&cell[self.prefix_length..], Some(Bytes::copy_from_slice(value)));
+                visit(cell, value) && self.room.get().is_some()
+            });
+        }
     }
+}
+
+/// The members of a collection, or the elements of a list.
+fn size_of_value(value: &Value) -> usize {
+    match value {
+        Value::Collection(summary) => summary.members,
+        Value::List(ids) => ids.len(),
+        _ => 0,
+    }
+}
+
+/// Reads every cell of a collection or a list.
+fn read_all(slot: &mut Slot, meter: &Meter) -> Result<(), Reply> {
+    if let Value::Collection(summary) = slot.header.value {
+        return Collection::open(slot, summary.kind, meter)?.read_all();
+    }
+    let list = List::open(slot, meter)?;
+    list.visit(0..list.len(), &mut |_| true)
 }
 
 /// How large a collection may be to travel whole.
@@ -238,7 +270,6 @@ impl<'r> Rehearser<'r> {
     pub fn read<'n>(
         &mut self,
         slot: &Slot,
-        summary: Summary,
         named: impl Iterator<Item = &'n Bytes>,
         room: Room,
         meter: &Meter,
@@ -257,12 +288,11 @@ impl<'r> Rehearser<'r> {
         // A guess must leave the step's meter enough for what is known to be needed.
         let spare_steps = (limits::STEPS / 2).saturating_sub(meter.steps() + meter.store_steps());
         let affordable = spare_steps / STEPS_PER_MEMBER;
-        if summary.members <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
+        if size_of_value(&slot.header.value) <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
             let (recorder, own) = (recorder(whole_bytes), Meter::default());
             let taken_steps = limits::STEPS - spare_steps;
             own.charge_store(taken_steps)?;
-            let outcome = Collection::open(&Slot::load(slot.key, &recorder), summary.kind, &own)
-                .and_then(|mut collection| collection.read_all());
+            let outcome = read_all(&mut Slot::load(slot.key, &recorder), &own);
             meter.charge_store(own.store_steps() - taken_steps)?;
             meter.charge(own.steps())?;
             if outcome.is_ok() && recorder.room.get().is_some() {

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use bytes::Bytes;
 
@@ -20,7 +21,7 @@ pub struct StandIn<'a> {
     missed_fields: RefCell<BTreeSet<Bytes>>,
     missed_whole: Cell<bool>,
     foresight: Foresight,
-    /// The current request's calls, if the key is a collection of which some was left behind.
+    /// The current request's calls, if the key is a list or collection that travelled in part.
     calls: Option<Calls>,
 }
 
@@ -45,7 +46,8 @@ impl<'a> StandIn<'a> {
             missed_fields: RefCell::default(),
             missed_whole: Cell::new(false),
             foresight: Foresight::default(),
-            calls: (header.value.is_collection() && !carried.whole).then(Calls::default),
+            calls: ((header.value.is_collection() || header.value.is_list()) && !carried.whole)
+                .then(Calls::default),
         })
     }
 
@@ -122,12 +124,17 @@ impl Cells for StandIn<'_> {
         known?.clone().inspect(|value| self.foresight.note_found(value))
     }
 
-    /// A slot only ever scans all of its fields.
+    /// A hash is scanned whole. A list is scanned from some element on, stops by itself, and asks
+    /// by name for an element that it finds lacking.
     fn scan(&self, from: &[u8], _: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.missed_whole.set(!self.carried.whole);
-        let mut fields = self.carried.fields.iter();
+        let (prefix, first) = from.split_at(self.prefix_length);
+        if first.is_empty() {
+            self.missed_whole.set(!self.carried.whole);
+        }
+        let mut fields =
+            self.carried.fields.range::<[u8], _>((Bound::Included(first), Bound::Unbounded));
         fields.all(|(field, value)| {
-            value.as_ref().is_none_or(|value| visit(&[from, field].concat(), value))
+            value.as_ref().is_none_or(|value| visit(&[prefix, field].concat(), value))
         });
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use onetrip_commands::{
-    Cell, Command, Deadlines, Effects, Executor, Moment, Op, Outcome, Reply, Version, changes,
-    start_timers,
+    Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Op, Outcome, Reply, Version,
+    changes, start_timers,
 };
 
 #[derive(Default)]
@@ -24,6 +24,20 @@ pub struct Shard {
     pub changes: Vec<String>,
     /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
     pub may_narrow: bool,
+}
+
+/// Counts the cells that are read by name, and allows no walk.
+pub struct Counted<'a>(pub &'a dyn Cells, pub std::cell::Cell<usize>);
+
+impl Cells for Counted<'_> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        self.1.set(self.1.get() + 1);
+        self.0.get(cell)
+    }
+
+    fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        panic!("the cells were walked");
+    }
 }
 
 pub fn op(words: &[&str]) -> Op {
@@ -66,6 +80,9 @@ fn describe(key: &[u8], change: changes::Change) -> String {
         RemoveMember { member } => format!("srem {}", text(member)),
         SetScore { member, score } => format!("zadd {} {score}", text(member)),
         RemoveScored { member } => format!("zrem {}", text(member)),
+        SetElement { id, value } => format!("lset {id} {}", text(value)),
+        RemoveElement { id } => format!("lrem {id}"),
+        KeepElements { first, last } => format!("ltrim {first} {last}"),
     };
     format!("{} {change}", text(key))
 }

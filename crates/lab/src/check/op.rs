@@ -33,6 +33,8 @@ pub enum Slot {
     /// The only key with a time to live.
     Lease,
     Item,
+    /// A list.
+    Queue(u8),
 }
 
 /// Nearly every write answers with what it found. That pins it to one place in the order, which
@@ -75,6 +77,17 @@ pub enum Op {
         buyer: u8,
         seller: u8,
     },
+    /// All of a queue.
+    Jobs(u8),
+    Enqueue(u8, String),
+    Dequeue(u8),
+    /// Moves the first job of one queue to the end of another, or of the same.
+    Forward {
+        from: u8,
+        to: u8,
+    },
+    /// Removes a job wherever it is in the queue.
+    Cancel(u8, String),
     Multi(Vec<Op>),
     /// A transaction after a WATCH of `slot` and a read of it that gave `seen`.
     Watched {
@@ -87,7 +100,7 @@ pub enum Op {
 impl Op {
     pub fn is_read(&self) -> bool {
         match self {
-            Op::Get(_) | Op::GetMany(_) | Op::Inventory => true,
+            Op::Get(_) | Op::GetMany(_) | Op::Inventory | Op::Jobs(_) => true,
             Op::Multi(body) => body.iter().all(Op::is_read),
             _ => false,
         }
@@ -107,6 +120,10 @@ impl Op {
             Op::Claim { buyer, seller, .. } => {
                 vec![Slot::Item, Slot::Wallet(*buyer), Slot::Wallet(*seller)]
             }
+            Op::Jobs(queue) | Op::Enqueue(queue, _) | Op::Dequeue(queue) | Op::Cancel(queue, _) => {
+                vec![Slot::Queue(*queue)]
+            }
+            Op::Forward { from, to } => vec![Slot::Queue(*from), Slot::Queue(*to)],
             Op::Multi(body) => body.iter().flat_map(Op::slots).collect(),
             Op::Watched { slot, body, .. } => {
                 body.iter().flat_map(Op::slots).chain([*slot]).collect()
@@ -156,6 +173,11 @@ impl Op {
                 (words(["EVAL", PAY, "2"]), vec![amount.to_string(), OVERDRAFT.to_string()])
             }
             Op::Claim { owner, .. } => (words(["EVAL", CLAIM, "3"]), words([owner])),
+            Op::Jobs(_) => (words(["LRANGE"]), words(["0", "-1"])),
+            Op::Enqueue(_, job) => (words(["RPUSH"]), words([job])),
+            Op::Dequeue(_) => (words(["LPOP"]), vec![]),
+            Op::Forward { .. } => (words(["LMOVE"]), words(["LEFT", "RIGHT"])),
+            Op::Cancel(_, job) => (words(["LREM"]), words(["0", job])),
             Op::Multi(_) | Op::Watched { .. } => unreachable!("transactions do not nest"),
         };
         [before, names, after].concat()

@@ -26,6 +26,9 @@ pub struct Change {
     pub value: Option<String>,
     value_base64: Option<String>,
     score: Option<String>,
+    id: Option<i64>,
+    first: Option<i64>,
+    last: Option<i64>,
     expires_ms: Option<u64>,
 }
 
@@ -42,6 +45,18 @@ pub enum Value {
     /// A hash, set or sorted set, by the name that TYPE gives: its fields and values, or its
     /// members and scores.
     Items(&'static str, BTreeMap<Bytes, Bytes>),
+    List(Elements),
+}
+
+/// A list's elements, by their ids. Only the feed shows ids, so two lists are equal whatever
+/// theirs.
+#[derive(Clone, Debug, Default)]
+pub struct Elements(pub BTreeMap<i64, Bytes>);
+
+impl PartialEq for Elements {
+    fn eq(&self, other: &Elements) -> bool {
+        self.0.values().eq(other.0.values())
+    }
 }
 
 #[derive(Default)]
@@ -110,8 +125,29 @@ impl Copy {
             "hdel" => self.remove(key, "hash", &field()?)?,
             "srem" => self.remove(key, "set", &member()?)?,
             "zrem" => self.remove(key, "zset", &member()?)?,
+            "lset" | "lrem" | "ltrim" => self.change_list(key, change)?,
             other => bail!("there is no change named {other}"),
         }
+        Ok(())
+    }
+
+    fn change_list(&mut self, key: Bytes, change: &Change) -> Result<()> {
+        let empty = Held { value: Value::List(Elements::default()), expires_ms: None };
+        let Value::List(Elements(elements)) = &mut self.keys.entry(key).or_insert(empty).value
+        else {
+            bail!("the key holds another type")
+        };
+        match (&*change.change, change.id, change.first.zip(change.last)) {
+            ("lset", Some(id), _) => {
+                _ = elements.insert(id, bytes(change.value.as_ref(), &change.value_base64)?);
+            }
+            ("lrem", Some(id), _) => _ = elements.remove(&id),
+            ("ltrim", _, Some((first, last))) => {
+                elements.retain(|id, _| (first..=last).contains(id))
+            }
+            _ => bail!("a part of it is missing"),
+        }
+        ensure!(!elements.is_empty(), "it leaves the key empty, which should have been a `del`");
         Ok(())
     }
 

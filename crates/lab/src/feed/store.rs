@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::copy::Elements;
 use super::{Held, Value};
 use crate::resp::{self, Client};
 
@@ -26,6 +27,7 @@ pub fn read_store(client: &mut Client) -> Result<BTreeMap<Vec<u8>, Held>> {
                 b"hash" => client.send(&[b"HGETALL".as_slice(), key]),
                 b"set" => client.send(&[b"SMEMBERS".as_slice(), key]),
                 b"zset" => client.send(&[b"ZRANGE".as_slice(), key, b"0", b"-1", b"WITHSCORES"]),
+                b"list" => client.send(&[b"LRANGE".as_slice(), key, b"0", b"-1"]),
                 _ => client.send(&[b"GET".as_slice(), key]),
             }
             client.send(&[b"PEXPIRETIME".as_slice(), key]);
@@ -52,6 +54,7 @@ fn value(kind: &[u8], contents: resp::Value) -> Result<Value> {
             "set",
             strings(contents)?.into_iter().map(|name| (name, Vec::new())).collect(),
         ),
+        b"list" => Value::List(Elements((0..).zip(strings(contents)?).collect())),
         _ => Value::String(string(contents)?),
     })
 }

@@ -49,6 +49,16 @@ const COLLECTION_COMMANDS: &str = "SADD K M M M|SADD K M M|SREM K M|SISMEMBER K 
     EXPIRE K T|TTL K|RENAME K K|COPY K K REPLACE|EVAL S 2 K K V|\
     EVAL return{redis.pcall('ZRANGE',KEYS[1],0,-1,'WITHSCORES'),\
     redis.pcall('ZINCRBY',KEYS[2],2.5,'a')} 2 K K";
+/// E is an end of a list. The blocking commands are left out unless a block is open.
+const LIST_COMMANDS: &str = "LPUSH K V M M|RPUSH K M M M|RPUSH K N|LPUSHX K M|RPUSHX K V|LPOP K|\
+    RPOP K|LPOP K N|RPOP K 2|LLEN K|LRANGE K 0 -1|LRANGE K N N|LINDEX K N|LSET K N V|\
+    LINSERT K BEFORE M V|LINSERT K AFTER M M|LREM K N M|LTRIM K N -1|LTRIM K 0 N|LPOS K M|\
+    LPOS K M RANK N COUNT 0|LMOVE K K E E|RPOPLPUSH K K|LMPOP 2 K K E|LMPOP 2 K K E COUNT N|SORT K|\
+    SORT_RO K ALPHA DESC LIMIT N 2|SORT K ALPHA GET # GET none STORE K|BLPOP K K 0|BRPOP K N|\
+    BLMOVE K K E E 0|BRPOPLPUSH K K 0.5|BLMPOP 0 2 K K E COUNT 2|BZPOPMIN K K 0|BZPOPMAX K 0|\
+    BZMPOP 0 2 K K MAX|ZADD K 1 M 2 M|DEL K K|DEL K|TYPE K|EXPIRE K T|TTL K|RENAME K K|\
+    COPY K K REPLACE|EVAL S 2 K K V|\
+    EVAL return{redis.pcall('LPOP',KEYS[1],2),redis.pcall('LMPOP',1,KEYS[2],'LEFT')} 2 K K";
 const CONTROL_COMMANDS: &str =
     "MULTI|MULTI|MULTI|EXEC|EXEC|EXEC|EXEC|EXEC|EXEC|DISCARD|WATCH K|WATCH K K|WATCH K";
 const MISTAKES: &str = "GET|SET K|NOSUCH K V|ECHO|WATCH|SET K V V";
@@ -78,6 +88,9 @@ impl Generator {
             _ => self.data_commands,
         };
         let template = *templates.split('|').collect::<Vec<_>>().choose(&mut self.random).unwrap();
+        if !in_block && ["BL", "BR", "BZ"].iter().any(|start| template.starts_with(start)) {
+            return self.command(in_block);
+        }
         // We look a block's scripts up as they are queued, and Redis as they run. So blocks keep to
         // the edition that is loaded before anything else.
         let edition = if in_block { 0 } else { self.edition };
@@ -97,6 +110,7 @@ impl Generator {
             "M" => pick(&["a", "b", "c", "", "line\r\nbreak"]),
             "X" => pick(&["1", "2", "-3", "0.1", "1e30", "inf", "x"]),
             "B" => pick(&["-inf", "+inf", "1", "(2"]),
+            "E" => pick(&["LEFT", "RIGHT"]),
             "T" => pick(&["1500000", "2500000"]),
             "S" => format!("{} -- {edition}", pick(&SCRIPTS)),
             "H" => sha1_hex(self.word("S", edition).as_bytes()),
@@ -274,4 +288,14 @@ fn sets_and_sorted_sets_in_one_shard_match_redis() {
 #[test]
 fn sets_and_sorted_sets_across_shards_match_redis() {
     compare_commands(COLLECTION_COMMANDS, "single-node", &["a", "b", "c", "d", "{a}e"], 400, 24);
+}
+
+#[test]
+fn lists_in_one_shard_match_redis() {
+    compare_commands(LIST_COMMANDS, "single-node", &ONE_TAG, 800, 24);
+}
+
+#[test]
+fn lists_across_shards_match_redis() {
+    compare_commands(LIST_COMMANDS, "single-node", &["a", "b", "c", "d", "{a}e"], 400, 24);
 }

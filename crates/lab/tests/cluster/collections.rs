@@ -1,10 +1,11 @@
-//! Sets and sorted sets through a failover and through a backup.
+//! Sets, sorted sets and lists through a failover and through a backup.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
+use onetrip_lab::feed::{Consumer, Copy, read_store};
 use onetrip_lab::resp::Value;
 
 use crate::harness::{TestCluster, eventually};
@@ -122,4 +123,67 @@ fn a_backup_taken_during_transfers_across_shards_has_every_member_and_point() {
     assert_eq!(ask("ZCOUNT sum 20 20").int(), Some(MEMBERS as i64));
     assert!(ask("TTL {b}board").int().unwrap() > 0);
     assert_eq!(items(items(ask("SCAN 0 TYPE zset")).remove(1)).len(), 3);
+}
+
+#[test]
+fn lists_are_whole_in_a_backup_taken_during_moves_and_in_a_copy_from_the_feed() {
+    let cluster = TestCluster::on("three-regions");
+    let nodes = cluster.names();
+    let mut sends = 0..;
+    let mut run = |line: &str| {
+        let line = format!("ONCE {} {line}", sends.next().unwrap());
+        let reply = cluster.insist(&nodes[0], &words(&line));
+        assert!(!reply.is_error(""), "{reply}");
+    };
+    let jobs = |from, until| String::from_iter((from..until).map(|job| format!(" {job}")));
+    run(&format!("RPUSH {{a}}jobs{}", jobs(0, 15_000)));
+    run(&format!("LPUSH {{b}}jobs{}", jobs(15_000, 17_000)));
+    run("EXPIRE {b}jobs 9000");
+    run("LREM {a}jobs 1 14000");
+    // The backup may well find the cells of these still waiting for the sweep.
+    run("LTRIM {a}jobs 13000 -1");
+    let file = cluster.dir().join("backup");
+    let (stop, moves) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let (cluster, node) = (&cluster, &nodes[1]);
+        scope.spawn(move || {
+            for round in (0..1_000).take_while(|_| !stop.load(SeqCst)) {
+                let line = format!("ONCE move{round} LMOVE {{a}}jobs {{b}}jobs LEFT RIGHT");
+                assert_eq!(cluster.insist(node, &words(&line)).int(), Some(13_000 + round));
+                moves.fetch_add(1, SeqCst);
+            }
+        });
+        eventually("moves have begun", || (moves.load(SeqCst) >= 3).then_some(()));
+        let taken = cluster.onetrip(node, &["backup", "--to", file.to_str().unwrap()]).unwrap();
+        stop.store(true, SeqCst);
+        assert!(taken.status.success());
+    });
+
+    for line in [
+        "LTRIM {b}jobs 500 -200",
+        "LINSERT {b}jobs BEFORE 16480 new",
+        "LSET {b}jobs 7 changed",
+        "COPY {b}jobs {c}jobs",
+        "RPOP {c}jobs 300",
+        "LREM {a}jobs 0 14500",
+    ] {
+        run(line);
+    }
+    let consumer = Consumer { cursor: cluster.dir().join("cursor"), backup: Some(file.clone()) };
+    let at = [cluster.node(&nodes[2])];
+    let copy = consumer.catch_up(&cluster.cluster().unwrap(), &at, Copy::default()).unwrap();
+    let store = read_store(&mut cluster.client(&nodes[0])).unwrap();
+    assert!(store.len() == 3 && copy.keys == store, "the copy differs from the store");
+
+    let restored = TestCluster::on("single-node");
+    let node = &restored.names()[0];
+    let outcome = restored.onetrip(node, &["restore", "--from", file.to_str().unwrap()]).unwrap();
+    assert!(outcome.status.success());
+    let ask = |line| restored.insist(node, &words(line));
+    let [waiting, moved] = ["LRANGE {a}jobs 0 -1", "LRANGE {b}jobs 0 -1"].map(|it| items(ask(it)));
+    assert!(moved.len() >= 2_003);
+    let expected = (15_000..17_000).rev().chain(13_000..14_000).chain(14_001..15_000);
+    assert!(moved.iter().chain(&waiting).map(Value::int).eq(expected.map(Some)));
+    assert!(ask("TTL {b}jobs").int().unwrap() > 0);
+    assert_eq!(items(items(ask("SCAN 0 TYPE list")).remove(1)).len(), 2);
 }

@@ -19,7 +19,7 @@ impl<R: BufRead> Changes<R> {
     /// Reads the start of an array, and returns its length.
     pub fn array(&mut self) -> io::Result<u64> {
         let (b'*', count) = self.head()? else { return Err(malformed()) };
-        Ok(count)
+        count.try_into().map_err(|_| malformed())
     }
 
     pub fn bulk(&mut self) -> io::Result<&[u8]> {
@@ -65,7 +65,7 @@ impl<R: BufRead> Changes<R> {
     }
 
     /// The first line of an item: its kind and a number.
-    fn head(&mut self) -> io::Result<(u8, u64)> {
+    fn head(&mut self) -> io::Result<(u8, i64)> {
         self.line.clear();
         self.input.by_ref().take(32).read_until(b'\n', &mut self.line)?;
         let line = self.line.strip_suffix(b"\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
@@ -79,7 +79,7 @@ impl<R: BufRead> Changes<R> {
         ))
     }
 
-    fn body(&mut self, length: u64) -> io::Result<&[u8]> {
+    fn body(&mut self, length: i64) -> io::Result<&[u8]> {
         let length = usize::try_from(length).ok().filter(|&length| length <= limits::REQUEST_BYTES);
         let length = length.ok_or_else(malformed)?;
         self.line.resize(length + 2, 0);

@@ -35,48 +35,55 @@ impl Position {
 
 /// Appends one change.
 pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>) {
-    type Details<'a> = &'a [(&'a str, &'a [u8])];
+    type Texts<'a> = &'a [(&'a str, &'a [u8])];
+    type Numbers<'a> = &'a [(&'a str, i64)];
     let text;
-    let (name, details, expires_ms): (&str, Details, _) = match change {
-        Change::Set { value, expires_ms } => ("set", &[("value", value)], expires_ms),
-        Change::Delete => ("del", &[], None),
-        Change::Expired => ("expired", &[], None),
-        Change::Expire { expires_ms } => ("expire", &[], Some(expires_ms)),
-        Change::Persist => ("persist", &[], None),
-        Change::SetField { field, value } => ("hset", &[("field", field), ("value", value)], None),
-        Change::DeleteField { field } => ("hdel", &[("field", field)], None),
-        Change::AddMember { member } => ("sadd", &[("member", member)], None),
-        Change::RemoveMember { member } => ("srem", &[("member", member)], None),
+    let (name, texts, numbers): (&str, Texts, Numbers) = match change {
+        Change::Set { value, expires_ms: None } => ("set", &[("value", value)], &[]),
+        Change::Set { value, expires_ms: Some(at_ms) } => {
+            ("set", &[("value", value)], &[("expires_ms", at_ms as i64)])
+        }
+        Change::Delete => ("del", &[], &[]),
+        Change::Expired => ("expired", &[], &[]),
+        Change::Expire { expires_ms } => ("expire", &[], &[("expires_ms", expires_ms as i64)]),
+        Change::Persist => ("persist", &[], &[]),
+        Change::SetField { field, value } => ("hset", &[("field", field), ("value", value)], &[]),
+        Change::DeleteField { field } => ("hdel", &[("field", field)], &[]),
+        Change::AddMember { member } => ("sadd", &[("member", member)], &[]),
+        Change::RemoveMember { member } => ("srem", &[("member", member)], &[]),
         Change::SetScore { member, score } => {
             text = score_text(score);
-            ("zadd", &[("member", member), ("score", text.as_bytes())], None)
+            ("zadd", &[("member", member), ("score", text.as_bytes())], &[])
         }
-        Change::RemoveScored { member } => ("zrem", &[("member", member)], None),
+        Change::RemoveScored { member } => ("zrem", &[("member", member)], &[]),
+        Change::SetElement { id, value } => ("lset", &[("value", value)], &[("id", id)]),
+        Change::RemoveElement { id } => ("lrem", &[], &[("id", id)]),
+        Change::KeepElements { first, last } => ("ltrim", &[], &[("first", first), ("last", last)]),
     };
     let always = [("position", &position.text()[..]), ("key", key), ("change", name.as_bytes())];
-    array(2 * (always.len() + details.len() + usize::from(expires_ms.is_some())), out);
-    for (name, value) in always.iter().chain(details) {
+    array(2 * (always.len() + texts.len() + numbers.len()), out);
+    for (name, value) in always.iter().chain(texts) {
         bulk(name.as_bytes(), out);
         bulk(value, out);
     }
-    if let Some(expires_ms) = expires_ms {
-        bulk(b"expires_ms", out);
-        number(b':', expires_ms, out);
+    for &(name, value) in numbers {
+        bulk(name.as_bytes(), out);
+        number(b':', value, out);
     }
 }
 
 /// Begins an array of `count` items.
 pub fn array(count: usize, out: &mut Vec<u8>) {
-    number(b'*', count as u64, out);
+    number(b'*', count, out);
 }
 
 pub fn bulk(bytes: &[u8], out: &mut Vec<u8>) {
-    number(b'$', bytes.len() as u64, out);
+    number(b'$', bytes.len(), out);
     out.extend_from_slice(bytes);
     out.extend_from_slice(b"\r\n");
 }
 
-fn number(kind: u8, value: u64, out: &mut Vec<u8>) {
+fn number(kind: u8, value: impl itoa::Integer, out: &mut Vec<u8>) {
     out.push(kind);
     out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
     out.extend_from_slice(b"\r\n");

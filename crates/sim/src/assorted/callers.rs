@@ -30,6 +30,7 @@ enum Call {
     Block(usize),
     Watch { key: String, tag: usize },
     ReadCounter(usize),
+    ReadQueue(usize),
 }
 
 pub struct Callers {
@@ -41,13 +42,15 @@ pub struct Callers {
     /// By ticket, each with its gateway's life.
     unanswered: BTreeMap<usize, (Call, Caller, u32)>,
     next_ticket: usize,
+    /// By tag, the jobs that its queue holds at the end.
+    queues: BTreeMap<usize, Vec<Reply>>,
 }
 
 impl Callers {
     pub fn new(mut dice: Dice, lines: Lines, gateways: usize) -> Callers {
         let homes = (0..lines.tags).map(|_| dice.below(gateways)).collect();
-        let (blocks, unanswered) = Default::default();
-        Callers { dice, lines, homes, blocks, unanswered, next_ticket: FIRST_TICKET }
+        let (blocks, unanswered, queues) = Default::default();
+        Callers { dice, lines, homes, blocks, unanswered, next_ticket: FIRST_TICKET, queues }
     }
 
     pub fn blocks(&self) -> usize {
@@ -99,6 +102,17 @@ impl Callers {
         self.submit(world, caller, read.expect("it is a command"), Call::ReadCounter(block));
     }
 
+    /// Call it only when nothing else is under way, and before any counter is read.
+    pub fn read_queue(&mut self, world: &mut World, tag: usize) {
+        let (caller, queue) = (Caller { gateway: 0, stream: 0 }, Lines::queue(tag));
+        let read = Command::parse(&["LRANGE", &queue, "0", "-1"], self.moment(world, caller));
+        self.submit(world, caller, read.expect("it is a command"), Call::ReadQueue(tag));
+    }
+
+    pub fn has_read_queue(&self, tag: usize) -> bool {
+        self.queues.contains_key(&tag)
+    }
+
     pub fn hear(
         &mut self,
         world: &mut World,
@@ -117,7 +131,20 @@ impl Callers {
                 self.add_block(world, tag, caller, vec![Watch { key: key.into(), mark }]);
                 Ok(())
             }
+            (Call::ReadQueue(tag), Ok(Reply::Array(jobs))) => {
+                self.queues.insert(tag, jobs);
+                Ok(())
+            }
+            (Call::ReadQueue(tag), Ok(reply)) if !format!("{reply:?}").contains("TRYAGAIN") => {
+                Err(Promise::Durable.broken(format!("queue {tag} reads as {reply:?}")))
+            }
             (Call::ReadCounter(block), Ok(count)) => {
+                let job = Reply::bulk(block.to_string());
+                let queued = self.queues.values().flatten().filter(|it| **it == job).count();
+                if self.lines.has_lists && queued != usize::from(count != Reply::Nil) {
+                    let why = format!("block {block} has the count {count:?}, and {queued} jobs");
+                    return Err(Promise::Atomic.broken(why));
+                }
                 let Block { reply, sends, .. } = &self.blocks[block];
                 let promise = match &count {
                     Reply::Nil if reply.is_some() => Promise::Durable,
@@ -138,6 +165,9 @@ impl Callers {
         let mut lines = Vec::from_iter((0..length).map(|_| self.lines.draw(tag, now_ms)));
         // Without one, a block may be a read.
         let counter = self.dice.chance(0.85).then(|| format!("{{t{tag}}}runs{block}"));
+        if counter.is_some() && self.lines.has_lists {
+            lines.extend(self.lines.queue_job(tag, block));
+        }
         lines.extend(counter.iter().map(|counter| vec!["INCR".into(), counter.clone()]));
         let has_token = counter.is_some() && watches.is_empty() && self.dice.chance(0.3);
         self.blocks.push(Block { lines, watches, has_token, counter, reply: None, sends: 0 });

@@ -3,6 +3,7 @@
 use crate::dice::Dice;
 
 const SHAPES: usize = 34;
+const LIST_SHAPES: usize = 16;
 const TYPES: &[&str] = &["string", "hash", "set", "zset"];
 /// It depends on the time, on chance and on another key's deadline.
 const SCRIPT: &str = "local left = redis.call('PTTL', KEYS[1]) \
@@ -19,10 +20,11 @@ pub struct Lines {
     /// Whether collections outgrow their compact form, and strings a single cell.
     is_large: bool,
     shapes: Vec<(usize, u64)>,
+    pub has_lists: bool,
 }
 
 impl Lines {
-    pub fn new(mut dice: Dice, may_be_large: bool) -> Lines {
+    pub fn new(mut dice: Dice, may_be_large: bool, has_lists: bool) -> Lines {
         Lines {
             tags: dice.pick(&[1, 2, 4, 8, 16]),
             keys_per_type: dice.pick(&[1, 1, 2, 4]),
@@ -30,6 +32,7 @@ impl Lines {
             longest_ttl_ms: dice.pick(&[100, 600, 3_000]),
             is_large: dice.chance(0.3) && may_be_large,
             shapes: dice.swarm(&Vec::from_iter((0..SHAPES).map(|shape| (shape, 2)))),
+            has_lists,
             dice,
         }
     }
@@ -47,7 +50,54 @@ impl Lines {
         self.key(tag, of_type)
     }
 
+    /// A key that only [`Lines::queue_job`] uses, so that no job ever leaves the queues.
+    pub fn queue(tag: usize) -> String {
+        format!("{{t{tag}}}queue")
+    }
+
+    /// Adds a job to the tag's queue, and perhaps moves another job.
+    pub fn queue_job(&mut self, tag: usize, job: usize) -> Vec<Vec<String>> {
+        let is_stray = self.dice.chance(2.0 * self.stray_chance);
+        let (own, other) = (
+            Lines::queue(tag),
+            Lines::queue(if is_stray { self.dice.below(self.tags) } else { tag }),
+        );
+        let [from, to] = [(); 2].map(|()| self.dice.pick(&["LEFT", "RIGHT"]));
+        let mut lines = vec![words(&format!("RPUSH {own} {job}"))];
+        lines.extend(
+            self.dice.chance(0.5).then(|| words(&format!("LMOVE {other} {own} {from} {to}"))),
+        );
+        lines
+    }
+
+    fn draw_on_lists(&mut self, tag: usize) -> Vec<String> {
+        let (list, list2, any) = (self.key(tag, "list"), self.key(tag, "list"), self.any_key(tag));
+        let (dice, scale) = (&mut self.dice, if self.is_large { 40 } else { 1 });
+        let (few, index) = (dice.below(20), dice.below(10 * scale));
+        let count = dice.pick(&[1, 3, 4 * scale, 8 * scale]);
+        let many = Vec::from_iter((few..few + count).map(|n| format!("e{}", n % 23))).join(" ");
+        words(&match dice.below(LIST_SHAPES) {
+            0 | 1 => format!("LPUSH {list} {many}"),
+            2 | 3 => format!("RPUSH {list} {many}"),
+            4 => format!("LPOP {list} {index}"),
+            5 => format!("BRPOP {list} {list2} 0"),
+            6 => format!("LRANGE {list} {few} {index}"),
+            7 => format!("LTRIM {list} {index} -1"),
+            8 => format!("LTRIM {list} 0 {index}"),
+            9 => format!("LREM {list} {} e{few}", dice.pick(&[0, 1, -2])),
+            10 => format!("LINSERT {list} AFTER e{few} e{index}"),
+            11 => format!("LSET {list} {index} e{few}"),
+            12 => format!("LMOVE {list} {list2} RIGHT LEFT"),
+            13 => format!("PEXPIRE {list} {}", dice.spread(1..=self.longest_ttl_ms)),
+            14 => format!("RENAME {list} {any}"),
+            _ => format!("COPY {any} {list} REPLACE"),
+        })
+    }
+
     pub fn draw(&mut self, tag: usize, now_ms: u64) -> Vec<String> {
+        if self.has_lists && self.dice.chance(0.7) {
+            return self.draw_on_lists(tag);
+        }
         let [string, string2, hash, set, set2, zset, zset2] =
             ["string", "string", "hash", "set", "set", "zset", "zset"].map(|it| self.key(tag, it));
         let (any, any2) = (self.any_key(tag), self.any_key(tag));
@@ -97,6 +147,10 @@ impl Lines {
             }
             _ => return vec!["EVAL".into(), SCRIPT.into(), "2".into(), any, string],
         };
-        line.split(' ').map(String::from).collect()
+        words(&line)
     }
+}
+
+fn words(line: &str) -> Vec<String> {
+    line.split(' ').map(String::from).collect()
 }

@@ -2,7 +2,8 @@
 //!
 //! The usual workload has a few shapes, whose every reply can be judged. Here the replies are only
 //! compared: a replay must give those of the first run, a repeat those of the first send, and all
-//! replicas must hold the same cells. Most blocks also count how often they ran.
+//! replicas must hold the same cells. Most blocks also count how often they ran. With lists,
+//! those also queue a job, which must be in some queue at the end as often as its block ran.
 
 mod callers;
 mod lines;
@@ -40,7 +41,7 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     }
     faults.add_those_of(options, first_fault_us);
     let has_room = !setup.hardships.mixed_settings && setup.replica.tail_bytes > 1 << 20;
-    let lines = Lines::new(dice.fork(), has_room);
+    let lines = Lines::new(dice.fork(), has_room, options.lists);
     let mut callers = Callers::new(dice.fork(), lines, setup.gateways.len());
     let mut world = World::new(&setup, dice.fork(), executor, options.traced);
     world.env.note(format_args!("{setup:?}"));
@@ -51,6 +52,12 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
         world.heal();
         await_answers(&mut world, &mut callers)?;
         settle_and_check(&mut world, &mut Recorder::default())?;
+        for tag in (0..callers.lines.tags).filter(|_| options.lists) {
+            while !callers.has_read_queue(tag) {
+                callers.read_queue(&mut world, tag);
+                await_answers(&mut world, &mut callers)?;
+            }
+        }
         // A few at a time, since a gateway's queue may be tiny.
         for blocks in Vec::from_iter(0..callers.blocks()).chunks(6) {
             blocks.iter().for_each(|&block| callers.read_counter(&mut world, block));

@@ -1,7 +1,5 @@
 //! Making a collection's changes the slot's, and deleting a collection.
 
-use bytes::Bytes;
-
 use super::{Base, Collection, Order, Summary, Update, member_field};
 use crate::keyspace::{Fields, Slot, Value};
 use crate::meter::{Meter, cost};
@@ -42,16 +40,7 @@ impl Slot<'_> {
         }
         self.touch();
         for (field, value) in update.fields {
-            // Only the last of several values is written, and a block may change one leaf thousands
-            // of times.
-            let size = |value: &Option<Bytes>| {
-                self.cell.len() + field.len() + value.as_ref().map_or(0, Bytes::len)
-            };
-            meter.charge_write(
-                size(&value).saturating_sub(self.edits.get(&field).map_or(0, size)),
-            )?;
-            meter.charge_store(cost::reading(self.cell.len() + field.len()))?;
-            self.edit(field, value, meter)?;
+            self.put_cell(field, value, meter)?;
         }
         match update.summary {
             Summary { members: 0, .. } => self.set_absent(),

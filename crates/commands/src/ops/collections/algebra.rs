@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{at_least, listing, store};
+use super::{listing, store};
 use crate::keyspace::collection::{Collection, Kind, order_of};
 use crate::keyspace::{Slot, Value};
 use crate::meter::{Meter, cost};
-use crate::ops::{Answer, Scope, count};
+use crate::ops::{Answer, Scope, at_least, count};
 use crate::table::{Spec, Verb};
 use crate::transaction::LISTED_UNASKED;
 use crate::{Reply, text};

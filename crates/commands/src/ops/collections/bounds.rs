@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::keyspace::collection::{Collection, Entry, Order, order_of};
 use crate::meter::{Meter, cost};
+use crate::ops::ranges::ranks_between;
 use crate::{Reply, text};
 
 /// What a range's ends are.
@@ -92,9 +93,7 @@ impl Bounds {
         let (start, end) = match self {
             Bounds::Between(lower, upper) => (lower.rank(set)?, upper.rank(set)?),
             Bounds::Ranks(first, last) => {
-                let absolute = |rank: i64| if rank < 0 { rank + size as i64 } else { rank };
-                let [start, end] = [absolute(*first), absolute(*last).saturating_add(1)]
-                    .map(|rank| rank.clamp(0, size as i64) as usize);
+                let Range { start, end } = ranks_between(*first, *last, size);
                 if is_reversed { (size - end, size - start) } else { (start, end) }
             }
         };

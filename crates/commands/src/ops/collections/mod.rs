@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Answer, Call, count, picking, scanning};
+use super::{Answer, Call, count, picking, pop_count, scanning};
 use crate::keyspace::Slot;
 use crate::keyspace::collection::{Collection, Entry, FIRST_BY_NAME, Kind, Order};
 use crate::meter::{Meter, cost};
@@ -77,21 +77,6 @@ fn listing(
     let pairs =
         members.map(|(member, score)| Ok((Reply::Bulk(member), score_reply(score, meter)?)));
     Ok(Reply::Pairs(pairs.collect::<Result<_, Reply>>()?))
-}
-
-/// Reads a number that must be at least `least`. Any other text gets the same error.
-fn at_least(least: i64, word: &[u8], error: &str) -> Result<usize, Reply> {
-    let number = text::parse_integer(word).filter(|&number| number >= least);
-    number.map(|number| number as usize).ok_or_else(|| Reply::error(format!("ERR {error}")))
-}
-
-/// The count of SPOP, ZPOPMIN and ZPOPMAX, if there is one.
-fn pop_count(args: &[&[u8]]) -> Result<Option<usize>, Reply> {
-    match args {
-        [] => Ok(None),
-        [count] => at_least(0, count, "value is out of range, must be positive").map(Some),
-        _ => Err(text::syntax_error()),
-    }
 }
 
 /// Members chosen as [`picking::ranks`] chooses.

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 
-use super::{at_least, listing, pop_count, score_reply};
+use super::{listing, pop_count, score_reply};
 use crate::keyspace::collection::{Entry, Order, order_of};
-use crate::ops::{Answer, Call, Scope, count};
+use crate::ops::{Answer, Call, count};
 use crate::table::Verb;
 use crate::{Reply, text};
 
@@ -108,35 +108,4 @@ pub fn pop(mut call: Call) -> Answer {
         }
         pairs => pairs,
     })
-}
-
-/// ZMPOP.
-pub fn pop_first_of(scope: &mut Scope, args: &[&[u8]]) -> Answer {
-    let keys = at_least(1, args[0], "numkeys should be greater than 0")?;
-    let Some((keys, [end, options @ ..])) = args[1..].split_at_checked(keys) else {
-        return Err(text::syntax_error());
-    };
-    let verb = match end {
-        _ if text::is(end, "MIN") => Verb::ZPopMin,
-        _ if text::is(end, "MAX") => Verb::ZPopMax,
-        _ => return Err(text::syntax_error()),
-    };
-    let (wanted, rest) = match options {
-        [name, wanted, rest @ ..] if text::is(name, "COUNT") => (*wanted, rest),
-        rest => (&b"1"[..], rest),
-    };
-    at_least(1, wanted, "count should be greater than 0")?;
-    if !rest.is_empty() {
-        return Err(text::syntax_error());
-    }
-    for &key in keys {
-        if scope.slot(key)?.exists()
-            && let Reply::Pairs(pairs) = scope.run(verb.spec(), &[key, wanted])?
-        {
-            // These pairs are nested even in RESP2.
-            let pairs = pairs.into_iter().map(|(member, score)| Reply::Array(vec![member, score]));
-            return Ok(Reply::Array(vec![Reply::bulk(key), Reply::Array(pairs.collect())]));
-        }
-    }
-    Ok(Reply::NilArray)
 }

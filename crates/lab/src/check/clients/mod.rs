@@ -108,6 +108,11 @@ impl ActiveGroup {
         format!("[{}]", self.uniques.fetch_add(1, Relaxed))
     }
 
+    /// One of the last few that [`ActiveGroup::unique`] gave.
+    fn lately_unique(&self, rng: &mut StdRng) -> String {
+        format!("[{}]", self.uniques.load(Relaxed).saturating_sub(rng.random_range(1..12)))
+    }
+
     /// Makes room for one write without a token, until it is recorded with a known fate.
     fn allow_doubt(&self) -> bool {
         self.doubts
@@ -152,7 +157,7 @@ impl Clients {
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let teams = mix.into_iter().cycle().take(teams).chain([Laggard]);
+        let teams = mix.into_iter().cycle().take(teams).chain([Laggard, Postman, Couriers]);
         let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
     }

@@ -26,14 +26,18 @@ pub enum Team {
     /// One client pipelines a trade behind plain commands that their leader puts off. Nothing else
     /// lets a trade get ahead, since one link delivers in order.
     Laggard,
+    /// One player with two queues, which take the fast path.
+    Postman,
+    /// Clients all over the world on two queues in different shards.
+    Couriers,
 }
 
 impl Team {
     pub fn members(self) -> usize {
         match self {
-            Team::Solo | Team::Laggard => 1,
+            Team::Solo | Team::Laggard | Team::Postman => 1,
             Team::Spectated | Team::Merchant => 2,
-            Team::Neighbours => 3,
+            Team::Neighbours | Team::Couriers => 3,
             Team::Traders => 4,
             Team::Rivals => 5,
             Team::Guild => 6,
@@ -41,7 +45,10 @@ impl Team {
     }
 
     pub fn spans_shards(self) -> bool {
-        matches!(self, Team::Merchant | Team::Traders | Team::Guild | Team::Laggard)
+        matches!(
+            self,
+            Team::Merchant | Team::Traders | Team::Guild | Team::Laggard | Team::Couriers
+        )
     }
 
     fn wallets(self) -> Vec<Slot> {
@@ -55,6 +62,9 @@ impl Team {
 
     /// Reads of every key that this team may write.
     pub fn audit(self) -> Vec<Op> {
+        if matches!(self, Team::Postman | Team::Couriers) {
+            return vec![Op::Jobs(0), Op::Jobs(1)];
+        }
         let singles = [Slot::Counter, Slot::Diary, Slot::Lease, Slot::Item].map(Op::Get);
         let wholes = [Op::GetMany(self.wallets()), Op::GetMany(NOTES.into()), Op::Inventory];
         singles.into_iter().chain(wholes).collect()
@@ -82,6 +92,12 @@ impl Team {
                 let ops = vec![ponder(), ponder(), barter(0, 1, active, &mut caller.rng)];
                 caller.pipeline(active, ops);
                 caller.think(500);
+            }
+            (Team::Postman | Team::Couriers, _) => {
+                let length = any(&[1, 1, 2, 3], &mut caller.rng);
+                let ops = (0..length).map(|_| about_queues(active, &mut caller.rng)).collect();
+                caller.pipeline(active, ops);
+                caller.think(200);
             }
             (Team::Traders, _) => trade(member, caller, active),
             (Team::Guild, 0) => caller.pipeline(active, vec![Op::GetMany(self.wallets())]),
@@ -212,6 +228,19 @@ fn about(topic: Topic, active: &ActiveGroup, rng: &mut StdRng) -> Op {
         (Topic::Notes, 4) => Op::Delete(NOTES.into()),
         (Topic::Notes, 5 | 6) => Op::Swap(NOTES[usize::from(from)], active.unique()),
         (Topic::Notes, _) => Op::SetMany(NOTES.into(), active.unique()),
+    }
+}
+
+/// Each job is unique, so no order explains one that is lost or doubled.
+fn about_queues(active: &ActiveGroup, rng: &mut StdRng) -> Op {
+    let (queue, other) = (rng.random_range(0..2), rng.random_range(0..2));
+    match rng.random_range(0..12) {
+        0..4 => Op::Enqueue(queue, active.unique()),
+        4 | 5 => Op::Dequeue(queue),
+        6..9 => Op::Forward { from: queue, to: other },
+        9 => Op::Cancel(queue, active.lately_unique(rng)),
+        10 => Op::Jobs(queue),
+        _ => Op::Multi(vec![Op::Jobs(0), Op::Jobs(1)]),
     }
 }
 

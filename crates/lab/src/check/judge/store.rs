@@ -1,6 +1,6 @@
 //! The specification: what a single copy of one group's keys would answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::check::history::{Answer, SECOND, Span, Time};
 use crate::check::op::{OVERDRAFT, Op, Slot};
@@ -14,6 +14,7 @@ const LATE_EXPIRY: Time = SECOND / 10;
 pub struct Store {
     strings: BTreeMap<Slot, String>,
     bag: BTreeMap<String, i64>,
+    queues: [VecDeque<String>; 2],
     /// The lease's deadline lies between these. Only the gateway that resolved it knows where.
     lease_ends: (Time, Time),
 }
@@ -90,6 +91,25 @@ impl Store {
                     self.strings.entry(Slot::Item).or_insert_with(|| owner.clone()).clone(),
                 )
             }
+            Op::Jobs(queue) => {
+                Answer::List(self.queue(*queue).iter().cloned().map(Answer::Text).collect())
+            }
+            Op::Enqueue(queue, job) => {
+                self.queue(*queue).push_back(job.clone());
+                Answer::Int(self.queue(*queue).len() as i64)
+            }
+            Op::Dequeue(queue) => text(self.queue(*queue).pop_front()),
+            Op::Forward { from, to } => {
+                let job = self.queue(*from).pop_front();
+                self.queue(*to).extend(job.clone());
+                text(job)
+            }
+            Op::Cancel(queue, job) => {
+                let place = self.queue(*queue).iter().position(|queued| queued == job);
+                Answer::Int(
+                    place.and_then(|place| self.queue(*queue).remove(place)).is_some().into(),
+                )
+            }
             Op::Watched { slot, seen, .. } if self.strings.get(slot) != seen.as_ref() => {
                 Answer::Nil
             }
@@ -101,6 +121,10 @@ impl Store {
 
     fn get(&self, slot: Slot) -> Answer {
         text(self.strings.get(&slot).cloned())
+    }
+
+    fn queue(&mut self, queue: u8) -> &mut VecDeque<String> {
+        &mut self.queues[usize::from(queue)]
     }
 
     fn number(&self, slot: Slot) -> i64 {

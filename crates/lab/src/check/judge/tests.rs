@@ -159,6 +159,26 @@ fn half_a_trade_must_never_be_seen() {
 }
 
 #[test]
+fn a_job_is_neither_lost_nor_doubled_on_its_way_between_queues() {
+    let left = |first: &[Answer], second: &[Answer]| {
+        broken(&history([
+            (ms(0, 1), Op::Enqueue(0, "a".into()), int(1)),
+            (ms(2, 3), Op::Forward { from: 0, to: 1 }, UNKNOWN),
+            (
+                ms(6, 7),
+                Op::Multi(vec![Op::Jobs(0), Op::Jobs(1)]),
+                list(&[first, second].map(|jobs| Answer::List(jobs.into()))),
+            ),
+        ]))
+    };
+    let job = [Answer::Text("a".into())];
+    assert_eq!(left(&job, &[]), []);
+    assert_eq!(left(&[], &job), []);
+    assert_eq!(left(&[], &[]), [Linearizable]);
+    assert_eq!(left(&job, &job), [Linearizable]);
+}
+
+#[test]
 fn only_one_buyer_gets_the_item() {
     let claim = |owner: &str, buyer| Op::Claim { owner: owner.into(), buyer, seller: 0 };
     let race = |second| {
