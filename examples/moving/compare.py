@@ -21,9 +21,12 @@ SMALL = 128
 # RedisShake copies the time that is left, so its own delay is added.
 EXPIRY_SLACK_MS = 60_000
 
-SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD"}
+SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD", b"list": "LLEN"}
 # From docs/redis-differences.md.
-LIMIT = {b"string": 1 << 20, b"hash": 100_000, b"set": 2**32 - 1, b"zset": 2**32 - 1}
+LIMIT = {b"string": 1 << 20, b"hash": 100_000}
+LIMIT |= dict.fromkeys([b"set", b"zset", b"list"], 2**32 - 1)
+# So many elements of a list fit in one reply, however long they are.
+FEWEST_ELEMENTS = 7
 NAME_LIMIT = 4 << 10
 HASH_NAMES_LIMIT = 6 << 20
 
@@ -48,15 +51,40 @@ def describe(store, keys):
     return list(zip(kinds, sizes, ask(store, [("PEXPIRETIME", key) for key in keys])))
 
 
+def rest_of_list(store: redis.Redis, key: bytes, size: int, elements: list[bytes]) -> list[bytes]:
+    """Reads on after `elements`, in smaller pages if the elements are long."""
+    count = KEYS_AT_ONCE
+    while len(elements) < size:
+        try:
+            page = store.execute_command("LRANGE", key, len(elements), len(elements) + count - 1)
+        except redis.ResponseError:
+            if count <= FEWEST_ELEMENTS:
+                raise
+            count //= 2
+            continue
+        if not page:
+            break
+        elements += page
+    return elements
+
+
 def contents(store, keys, descriptions):
-    """Each key's value, in a form that ignores its items' order. Large ones are read in pages."""
+    """Each key's value, in a form in which only a list has an order. Large ones come in pages."""
     scans = {b"hash": store.hscan_iter, b"set": store.sscan_iter, b"zset": store.zscan_iter}
     pipeline = store.pipeline(transaction=False)
     first_pages = {b"hash": pipeline.hscan, b"set": pipeline.sscan, b"zset": pipeline.zscan}
     for key, (kind, _, _) in zip(keys, descriptions):
-        first_pages[kind](key, count=SMALL) if kind in scans else pipeline.mget(key)
-    for key, (kind, _, _), reply in zip(keys, descriptions, pipeline.execute()):
-        if kind not in scans:
+        if kind == b"list":
+            pipeline.lrange(key, 0, SMALL - 1)
+        else:
+            first_pages[kind](key, count=SMALL) if kind in scans else pipeline.mget(key)
+    replies = pipeline.execute(raise_on_error=False)
+    for key, (kind, size, _), reply in zip(keys, descriptions, replies):
+        if kind == b"list":
+            yield rest_of_list(store, key, size, reply if isinstance(reply, list) else [])
+        elif isinstance(reply, Exception):
+            raise reply
+        elif kind not in scans:
             yield reply[0]
         elif reply[0] != 0:
             yield set(scans[kind](key, count=KEYS_AT_ONCE))
@@ -82,6 +110,8 @@ def misfits(source):
                 yield f"{key!r} is too large, or has too long a name in it"
             elif kind == b"hash" and any(len(item[1]) > LIMIT[b"string"] for item in items):
                 yield f"{key!r} has too large a value in it"
+            elif kind == b"list" and any(len(element) > LIMIT[b"string"] for element in value):
+                yield f"{key!r} has too large an element in it"
             elif kind == b"hash" and sum(len(key + item[0]) for item in items) > HASH_NAMES_LIMIT:
                 yield f"{key!r} has too many long names in it"
 
@@ -97,6 +127,8 @@ def copy_again(target, key, description, value):
         commands += [("SADD", key, member) for member in value]
     elif kind == b"zset":
         commands += [("ZADD", key, score, member) for member, score in value]
+    elif kind == b"list":
+        commands += [("RPUSH", key, element) for element in value]
     if expires_at_ms > 0:
         commands += [("PEXPIREAT", key, expires_at_ms)]
     for first in range(0, len(commands), KEYS_AT_ONCE):
