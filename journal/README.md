@@ -68,6 +68,7 @@ repository.
 
 - [write-ahead-log](write-ahead-log.md): the guards that we put around raft-engine.
 - [damaged-files-and-slow-restarts](damaged-files-and-slow-restarts.md): cut files and power cuts.
+- [formats](formats.md): pinned bytes, and data that each release wrote.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.

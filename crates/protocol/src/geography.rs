@@ -5,8 +5,6 @@
 //! trip from its client to the nearest majority. That time is the client's *floor*. The fast path
 //! also waits for the leader, so it meets the floor only if the leader lies within it.
 
-use serde::{Deserialize, Serialize};
-
 use crate::ids::{MAX_REGIONS, Region, Regions};
 
 /// Stands in for a round trip not yet measured: further than any real one.
@@ -18,7 +16,7 @@ pub fn noise_us(rtt_us: u64) -> u64 {
 }
 
 /// The round trip between each two regions.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Geography {
     /// Each the least seen lately, so that queueing does not look like distance. Zero if unknown.
     rtt_us: [[u32; MAX_REGIONS]; MAX_REGIONS],

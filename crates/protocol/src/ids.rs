@@ -30,7 +30,7 @@ pub type ClientId = u64;
 pub const MAX_REGIONS: usize = 7;
 
 /// Both of a machine's clocks, as of one step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Now {
     /// Never goes back. Drives timers.
     pub mono_us: u64,

@@ -10,6 +10,7 @@
 //! - `admin`: the `ONETRIP` commands of the Redis port.
 //! - `http`: metrics, health checks and the status page.
 //! - `serve`: starting a node, running its state machine, and stopping it.
+//! - `version`: the numbers of this release and of its formats.
 //! - [`cli`]: the command line. Apart from `serve` and `init`, its commands are clients of `admin`.
 //!
 //! The rules of replication are not here. They are state machines in `onetrip-protocol`, which do
@@ -22,7 +23,10 @@ mod config;
 mod feed;
 mod http;
 mod node;
+#[cfg(test)]
+mod pins;
 mod serve;
 mod shards;
 #[cfg(test)]
 mod syncs;
+mod version;

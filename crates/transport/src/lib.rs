@@ -34,6 +34,8 @@ mod link;
 mod listen;
 mod log_limiter;
 mod pair;
+#[cfg(test)]
+mod pins;
 mod security;
 mod socket;
 mod stream;

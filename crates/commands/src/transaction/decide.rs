@@ -260,3 +260,13 @@ impl<'a> Run<'a> {
         Ok(StepReply::Done)
     }
 }
+
+#[test]
+fn pins_decisions() {
+    use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
+
+    let mut pins = Pins::new("decisions", &[BACKUP, DATA, WIRE]);
+    pins.stored::<Record>("Record");
+    pins.stored::<Vec<super::Unfinished>>("ledger");
+    pins.check();
+}

@@ -24,6 +24,8 @@ pub struct Shard {
     pub changes: Vec<String>,
     /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
     pub may_narrow: bool,
+    /// If present, it gets each command that has run, with its reply and effects.
+    pub log: Option<Vec<(Command, Bytes, Effects)>>,
 }
 
 /// Counts the cells that are read by name, and allows no walk.
@@ -112,6 +114,10 @@ impl Shard {
                 Outcome::Done { reply, mut effects } => {
                     start_timers(&mut effects, self.now_ms);
                     let told_time = self.executor.take_told_time();
+                    if let Some(log) = &mut self.log {
+                        let effects = [&told_time[..], &effects].concat();
+                        log.push((command.clone(), reply.clone(), effects));
+                    }
                     self.apply(told_time);
                     self.apply(effects);
                     return Reply::decode(&reply);

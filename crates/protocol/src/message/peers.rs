@@ -237,7 +237,7 @@ pub fn digest_keys(salt: BootId, keys: &[Key]) -> u64 {
 }
 
 /// Each lane has its own connection, so that bulk never delays the rest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
 pub enum Lane {
     /// Clients' requests and their answers.

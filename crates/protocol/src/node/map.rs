@@ -54,7 +54,7 @@ pub enum MemberState {
 }
 
 /// What an operator can ask for. Asking again for what is already so changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MapChange {
     /// Adds a node, and gives it its share of its region's shards.
     Add {

@@ -446,15 +446,3 @@ pub struct Counters {
     /// How often it replaced its cells with a snapshot.
     pub snapshots_installed: u64,
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Nodes send it to each other for `onetrip status`, which is easy to overlook.
-    #[test]
-    fn a_status_keeps_its_form_on_the_wire() {
-        let bytes = crate::codec::encode(&Status::default()).len();
-        assert_eq!(bytes, 43, "skip a field that only its own node needs, or raise WIRE_VERSION");
-    }
-}

@@ -23,7 +23,7 @@ use crate::feed::{Cursor, Place};
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, and format 3 no history ids.
-const VERSION: u32 = 4;
+pub const VERSION: u32 = 4;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

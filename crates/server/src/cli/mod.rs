@@ -30,7 +30,7 @@ use crate::config::Config;
 
 /// A key-value store, replicated across regions, that acknowledges a write in one round trip.
 #[derive(Parser)]
-#[command(name = "onetrip", version)]
+#[command(name = "onetrip", version = crate::version::with_formats())]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -87,6 +87,7 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         &format!("FAST ({} s)", status.recent_s),
         "MEMORY",
         "DISK",
+        "VERSION",
     ];
     text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
     for node in &status.nodes {
@@ -129,6 +130,7 @@ fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
             share(node.recent.fast_writes, node.recent.ordered_writes),
             HumanBytes(node.rss_bytes).to_string(),
             HumanBytes(node.disk_bytes_used).to_string(),
+            node.version.clone(),
         ]);
     }
     row

@@ -18,7 +18,8 @@ pub fn beyond_the_log(shard: ShardId) -> String {
     )
 }
 
-const PREFIX: &str = "feed1";
+/// Ends with the version of the cursor's form.
+pub const PREFIX: &str = "feed1";
 
 /// One entry of a shard's log.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,8 +27,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use cursor::{Cursor, GAP, Place, beyond_the_log};
+pub use cursor::{Cursor, GAP, PREFIX as CURSOR_PREFIX, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
+#[cfg(test)]
+pub use page::Progress;
 pub use shared::Feed;
 use tokio::time::{Instant, sleep_until};
 

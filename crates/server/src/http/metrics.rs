@@ -290,6 +290,8 @@ impl Reading {
             "from",
             dropped,
         )?;
+        let help = "Messages that could not be decoded.";
+        out.counters("malformed_messages", help, "to", [("shards", self.shards.malformed)])?;
         out.gauge(
             "queue_delay_seconds",
             "The longest recent wait for a shard's thread.",

@@ -24,7 +24,7 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-const NODE_FILE_VERSION: u8 = 4;
+pub const NODE_FILE_VERSION: u8 = 4;
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;
@@ -290,6 +290,33 @@ fn create_synced(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pins_node_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config::parse(&format!("name = 'a'\ndata_dir = {:?}", dir.path())).unwrap();
+        let mut folder = DataFolder::open(&config).unwrap();
+        let (file, note) = (dir.path().join(NODE_FILE), dir.path().join(StopNote::FILE));
+        let mut pins = onetrip_pins::Pins::new("node-file", &[onetrip_pins::NODE_FILE]);
+        for (label, (identity, id, record)) in pins.samples::<(Identity, NodeId, Record)>() {
+            folder.identity = identity;
+            folder.save(id, &record).unwrap();
+            pins.bytes(NODE_FILE, &label, fs::read(&file).unwrap());
+        }
+        pins.reads(NODE_FILE, |bytes| {
+            fs::write(&file, bytes).unwrap();
+            matches!(folder.load().unwrap(), Found::Saved(1, record) if record.map().is_some())
+        });
+        for (label, stop_note) in pins.samples() {
+            folder.save_stop_note(&stop_note).unwrap();
+            pins.bytes(StopNote::FILE, &label, fs::read(&note).unwrap());
+        }
+        pins.reads(StopNote::FILE, |bytes| {
+            fs::write(&note, bytes).unwrap();
+            folder.load_stop_note().unwrap().is_some()
+        });
+        pins.check();
+    }
 
     #[test]
     fn a_start_syncs_what_a_killed_process_had_set_aside() {

@@ -23,6 +23,7 @@ mod reload;
 mod sampler;
 mod shutdown;
 
+pub(crate) use self::folder::NODE_FILE_VERSION;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_storage::{Frozen, StorageError};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::chunks::Reader;
 use super::pool::Pool;
@@ -15,7 +14,7 @@ use super::pool::Pool;
 /// How many runs of `verify` may be waiting, and how many are remembered.
 const KEPT_A_SHARD: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Digest {
     pub index: Index,
     pub hash: u128,

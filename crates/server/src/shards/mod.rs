@@ -81,6 +81,8 @@ use self::status::Report;
 pub use self::status::{ReplicaStatus, ShardsStats};
 use self::threads::WORKERS_A_THREAD;
 use self::throttle::Throttle;
+#[cfg(test)]
+pub use self::transfers::Offer;
 use self::transfers::Snapshots;
 use self::warm::Warmers;
 pub use self::worker_time::WorkerTime;

@@ -16,7 +16,7 @@ pub struct ReplicaStatus {
     pub snapshot_bytes_received: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct ShardsStats {
     pub dropped_client_batches: u64,
     pub dropped_peer_batches: u64,

@@ -267,3 +267,14 @@ fn checksum(key: &[u8], value: &[u8]) -> u32 {
     // not.
     hasher.finalize().wrapping_mul(0x9e37_79b1)
 }
+
+#[test]
+fn pins_catalog() {
+    let mut pins = onetrip_pins::Pins::new("catalog", &[onetrip_pins::DATA]);
+    pins.stored::<Head>("Head");
+    pins.stored::<ReplicaRecord>("ReplicaRecord");
+    let keys = [HEAD_KEY, &replica_key(258), &value_key("name")].concat();
+    pins.constant("keys", [&CATALOG_GROUP.to_le_bytes()[..], &keys].concat());
+    pins.constant("checksum", checksum(b"key", b"value").to_le_bytes());
+    pins.check();
+}

@@ -73,3 +73,11 @@ pub fn delete_needless(core: &Core, tail: &mut Tail, most: usize) {
         tail.log_effects(effects);
     }
 }
+
+#[test]
+fn pins_stored_replies() {
+    let mut pins = onetrip_pins::Pins::new("stored-replies", &[onetrip_pins::DATA]);
+    let session = SessionId { client: 1, born_ms: 2 };
+    pins.constant("cell", cell(RequestId { session, seq: 3 }));
+    pins.check();
+}

@@ -1,0 +1,165 @@
+//! Pins commands as witnesses store them, with their replies and the cells that they write.
+
+mod common;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use common::{Shard, op, ops};
+use onetrip_commands::changes::Pending;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::{Gate, GateState, Inspection};
+use onetrip_commands::token::{self, TokenId};
+use onetrip_commands::transaction::{Step, StepReply};
+use onetrip_commands::{COMMANDS, Command, Key, Once, Reply, Scan, ScanPage, Watch, slot_of_tag};
+use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
+
+/// A longer list of effects is pinned by its hash.
+const LONGEST_PINNED_BYTES: usize = 600;
+
+type Story = fn(&mut Shard);
+
+/// Each story begins on an empty shard. A new type of value needs one.
+const STORIES: &[(&str, Story)] = &[
+    ("strings", |shard| run(shard, &["SET a{tag}z value", "INCRBY n 300", "MGET n m", "DEL n"])),
+    ("long-strings", |shard| run(shard, &["SETRANGE k 70000 x", "APPEND k y", "STRLEN k"])),
+    ("expiry", |shard| run(shard, &["SET k v PX 5000", "PEXPIRE k 9000", "PERSIST k"])),
+    ("errors", |shard| run(shard, &["SET k v", "INCR k", "HGET k f", "GET absent"])),
+    ("hashes", |shard| {
+        run(shard, &["HSET k f v g w", "HDEL k f"]);
+        grow_and_delete(shard, "'HSET', KEYS[1], i, i");
+    }),
+    ("sets", |shard| {
+        run(shard, &["SADD k a b c", "SREM k a", "SPOP k", "RENAME k j", "SMEMBERS j"]);
+        grow_and_delete(shard, "'SADD', KEYS[1], i");
+    }),
+    ("sorted-sets", |shard| {
+        run(shard, &["ZADD k 1.5 a -2 b", "ZINCRBY k 1 a", "ZRANGE k 0 -1 WITHSCORES", "ZREM k b"]);
+        grow_and_delete(shard, "'ZADD', KEYS[1], i % 7, i");
+    }),
+    ("scripts", |shard| {
+        shard.submit(&Command::store_script(b"return 1").unwrap());
+        shard.submit(&Command::keep_script(b"return 2", shard.now_ms).unwrap());
+        shard.eval("redis.call('SET', KEYS[1], math.random(1000000)) return {1, 'a', false}");
+        shard.eval("return redis.call('SET', KEYS[1], redis.call('TIME')[1])");
+    }),
+    ("tokens", |shard| {
+        let once = |token: &'static str| Some(Once::with_life(token.into(), 600_000));
+        let moment = shard.moment();
+        let single = Command::single(&op(&["INCR", "k"]), once("one").as_ref(), moment).unwrap();
+        let block = Command::block(&ops(&["INCR k", "GET k"]), &[], once("two").as_ref(), moment);
+        let refused = Command::single(&op(&["DECR", "k"]), once("three").as_ref(), moment).unwrap();
+        let refused = refused.refused_with(&Reply::error("ERR refused")).unwrap();
+        for command in [&single, &single, &block.unwrap(), &refused] {
+            shard.submit(command);
+        }
+    }),
+    ("watches", |shard| {
+        let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {
+            panic!("WATCH answers a mark")
+        };
+        let watches = [Watch { key: "k".into(), mark }];
+        let block = Command::block(&ops(&["INCR k"]), &watches, None, shard.moment()).unwrap();
+        shard.submit(&block);
+        shard.submit(&block);
+    }),
+    ("transactions", |shard| {
+        run(shard, &["HSET far f 1", "SET near 1"]);
+        let block =
+            Command::block(&ops(&["HINCRBY far f 1", "INCR near"]), &[], None, shard.moment());
+        shard.submit_across(&block.unwrap(), |key| *key == Key::user(b"far"));
+    }),
+    ("system", |shard| {
+        shard.submit(&Command::system_swap("name", None, b"value"));
+        shard.submit(&Command::system_get("name"));
+        let reserved = GateState::Reserved { attempt: 300 };
+        shard.submit(&Gate::new(0, 1).change(GateState::Unused, reserved));
+    }),
+    ("flushes", |shard| {
+        run(shard, &["SET k v"]);
+        shard.submit(&Flush::command(0, 1));
+    }),
+];
+
+fn run(shard: &mut Shard, lines: &[&str]) {
+    lines.iter().for_each(|line| _ = shard.run(line));
+}
+
+/// A large value is laid out differently, and its deletion leaves cells for the sweep.
+fn grow_and_delete(shard: &mut Shard, call: &str) {
+    assert_eq!(shard.eval(&format!("for i = 1, 1500 do redis.call({call}) end")), Reply::Nil);
+    run(shard, &["DEL k"]);
+    assert!(!shard.eval(&format!("local i = 1 redis.call({call})")).is_error());
+}
+
+fn new_shard() -> Shard {
+    Shard { now_ms: 1_700_000_000_000, log: Some(Vec::new()), ..Shard::default() }
+}
+
+/// Each command of each story, by label.
+fn logged() -> Vec<(String, (Command, Bytes, onetrip_commands::Effects))> {
+    let mut logged = Vec::new();
+    for (name, story) in STORIES {
+        let mut shard = new_shard();
+        story(&mut shard);
+        logged.extend((0..).map(|number| format!("{name}/{number:02}")).zip(shard.log.unwrap()));
+    }
+    logged
+}
+
+#[test]
+fn pins_cells() {
+    let mut pins = Pins::new("cells", &[BACKUP, DATA, WIRE]);
+    for (label, (_, _, effects)) in logged().into_iter().filter(|(_, run)| !run.2.is_empty()) {
+        let bytes = postcard::to_stdvec(&effects).unwrap();
+        match bytes.len() {
+            ..=LONGEST_PINNED_BYTES => pins.bytes("effects", &label, bytes),
+            _ => pins.bytes("effects", &label, xxhash_rust::xxh3::xxh3_128(&bytes).to_le_bytes()),
+        }
+    }
+    // The releases' own folders and backups show that their cells are still read.
+    pins.released("effects");
+
+    let key =
+        Command::single(&op(&["INCR", "k"]), Some(&Once::with_life("t".into(), 1)), <_>::default());
+    let mut pack = token::pack_cell(258);
+    token::push_record(&mut pack, TokenId::of(key.unwrap().keys.last().unwrap()), b"header");
+    pins.constant("token-pack", pack);
+    pins.constant("slot", slot_of_tag(b"player").to_be_bytes());
+    pins.stored::<GateState>("GateState");
+    pins.check();
+}
+
+#[test]
+fn pins_commands() {
+    let mut pins = Pins::new("commands", &[DATA, WIRE]);
+    for (number, spec) in COMMANDS.iter().enumerate() {
+        pins.line(format!("variant Verb {number} {}", spec.name));
+    }
+    pins.stored::<Step>("Step");
+    pins.stored::<StepReply>("StepReply");
+    for (label, (command, reply, _)) in logged() {
+        pins.bytes("command", &label, postcard::to_stdvec(&command).unwrap());
+        pins.bytes("reply", &label, reply);
+    }
+
+    // A write that a release acknowledged may be replayed by this program, to the same reply.
+    let mut shards = BTreeMap::new();
+    for (sent, reply) in pins.released("command").into_iter().zip(pins.released("reply")) {
+        let story = sent.label.split('/').next().unwrap().to_owned();
+        let shard = shards.entry((sent.release.clone(), story)).or_insert_with(new_shard);
+        let replayed = shard.submit(&postcard::from_bytes(&sent.bytes).unwrap());
+        assert_eq!(replayed, Reply::decode(&reply.bytes.into()), "{} {}", sent.release, sent.label);
+    }
+    pins.check();
+}
+
+#[test]
+fn pins_reads() {
+    let mut pins = Pins::new("reads", &[WIRE]);
+    pins.sent::<Scan>("Scan");
+    pins.sent::<ScanPage>("ScanPage");
+    pins.sent::<Pending>("Pending");
+    pins.sent::<Inspection>("Inspection");
+    pins.check();
+}

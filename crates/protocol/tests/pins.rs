@@ -1,0 +1,78 @@
+//! Pins the protocol's messages, and what its replicas store.
+
+use onetrip_commands::Effects;
+use onetrip_pins::{DATA, Pins, WIRE};
+use onetrip_protocol::entry::{self, Builder, Op};
+use onetrip_protocol::forwarding::Forwarding;
+use onetrip_protocol::ids::{RequestId, SessionId};
+use onetrip_protocol::lineage::Lineage;
+use onetrip_protocol::message::{PeerMessage, Request, ToClient, ToReplica};
+use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::tokens::TokenOp;
+
+#[test]
+fn pins_messages() {
+    let mut pins = Pins::new("messages", &[WIRE]);
+    pins.sent::<ToReplica>("ToReplica");
+    pins.sent::<ToClient>("ToClient");
+    pins.sent::<PeerMessage>("PeerMessage");
+    pins.sent::<Forwarding>("Forwarding");
+    pins.check();
+}
+
+#[test]
+fn pins_replica_state() {
+    let mut pins = Pins::new("replica", &[DATA, WIRE]);
+    pins.stored::<State>("State");
+    pins.constant("state-cell", STATE_CELL);
+    // A witness's record is its term and these bytes.
+    pins.stored::<Request>("Request");
+    pins.stored::<ClusterMap>("ClusterMap");
+
+    // Feed cursors hold history ids too.
+    let mut lineage = Lineage::default();
+    lineage.extend(7, &entry_of(&[Op::Nonce(9)]));
+    let (cell, ended) = lineage.extend(8, &[]).unwrap();
+    pins.constant("history", [&cell[..], &ended].concat());
+    pins.check();
+}
+
+#[test]
+fn pins_entries() {
+    let mut pins = Pins::new("entries", &[DATA, WIRE]);
+    let mut ops = Vec::new();
+    for (label, op) in pins.samples::<Op>() {
+        pins.bytes("op", &label, entry_of(std::slice::from_ref(&op)));
+        ops.push(op);
+    }
+    pins.reads("op", |data| entry::ops(data).count() == 1);
+
+    // A session is spelled out once, and a reply that a token has just kept is not repeated.
+    let keep = ops.into_iter().find(|op| matches!(op, Op::Token(TokenOp::Keep { .. }))).unwrap();
+    let write = |seq, reply: &[u8]| Op::Write {
+        id: RequestId { session: SessionId { client: 5, born_ms: 300 }, seq },
+        completed_below: 200,
+        reply: reply.into(),
+    };
+    let ops = [write(201, b"first"), keep, write(202, &[0x10, 0x01])];
+    let effects: Effects = vec![(b"set".into(), Some("value".into())), (b"deleted".into(), None)];
+    let mut builder = Builder::default();
+    builder.notify(5);
+    ops.iter().for_each(|op| builder.push_op(op));
+    builder.push_effects(&effects);
+    pins.bytes("entry", "writes", builder.finish());
+    pins.reads("entry", |data| {
+        let written = effects.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
+        entry::clients(data).eq([5])
+            && entry::ops(data).eq(ops.clone())
+            && entry::effects(data).eq(written)
+    });
+    pins.check();
+}
+
+fn entry_of(ops: &[Op]) -> Vec<u8> {
+    let mut builder = Builder::default();
+    ops.iter().for_each(|op| builder.push_op(op));
+    builder.finish()
+}

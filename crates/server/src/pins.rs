@@ -1,0 +1,62 @@
+//! Pins what nodes and the tool send each other, backups, cursors, and the versions themselves.
+
+use onetrip_pins::{BACKUP, CURSOR, Pins, WIRE};
+
+use crate::backup::{self, file};
+use crate::feed::{Cursor, Place, Progress};
+use crate::node::{NodeCall, NodeMessage};
+use crate::shards::chunks::{self, Chunk};
+use crate::shards::{Offer, Page};
+
+#[test]
+fn pins_versions() {
+    let mut pins = Pins::new("versions", &[]);
+    for (name, number) in crate::version::formats() {
+        pins.line(format!("version {name} {number}"));
+    }
+    pins.check();
+}
+
+#[test]
+fn pins_node_messages() {
+    let mut pins = Pins::new("node-messages", &[WIRE]);
+    pins.sent::<NodeMessage>("NodeMessage");
+    pins.sent::<NodeCall>("NodeCall");
+    pins.sent::<Offer>("Offer");
+    pins.sent::<Progress>("feed::Progress");
+    pins.sent::<Page>("backup::Page");
+    pins.sent::<backup::Request>("backup::Request");
+    pins.sent::<backup::Plan>("backup::Plan");
+    pins.sent::<backup::Begun>("backup::Begun");
+    pins.check();
+}
+
+#[test]
+fn pins_backup() {
+    let mut pins = Pins::new("backup", &[BACKUP]);
+    let mut chunk = Chunk::default();
+    chunk.push(b"name", b"value");
+    for (label, summary) in pins.samples() {
+        let mut writer = file::Writer::new(Vec::new(), &summary).unwrap();
+        writer.add(&chunk.bytes).unwrap();
+        pins.bytes("file", &label, writer.finish().unwrap());
+    }
+    pins.reads("file", |bytes| {
+        let (mut reader, summary) = file::Reader::new(bytes).unwrap();
+        let chunk = reader.next_chunk().unwrap().unwrap();
+        summary.shards == 1
+            && chunks::parse(&chunk).unwrap() == [(&b"name"[..], &b"value"[..])]
+            && reader.next_chunk().unwrap().is_none()
+    });
+    pins.check();
+}
+
+#[test]
+fn pins_cursor() {
+    let mut pins = Pins::new("cursor", &[CURSOR]);
+    let places = vec![Place { index: 17, history: 0xabc }, Place { index: 2, history: 0 }];
+    let cursor = Cursor::new(0xfeed, places);
+    pins.bytes("cursor", "two-shards", cursor.to_string());
+    pins.reads("cursor", |text| Cursor::parse(text).unwrap() == cursor);
+    pins.check();
+}

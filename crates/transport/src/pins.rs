@@ -1,0 +1,26 @@
+//! Pins the handshake and the frames.
+
+use onetrip_pins::{Pins, WIRE};
+use onetrip_protocol::message::Lane;
+
+use crate::frame::{HEADER_BYTES, write_header};
+use crate::hello::{ADMIN_LANE, Answer, Hello};
+use crate::{Addressee, Batch, NODE_CHANNEL, Preamble};
+
+#[test]
+fn pins_links() {
+    let mut pins = Pins::new("links", &[WIRE]);
+    pins.bytes("Preamble", "plain", Preamble { version: 1, lane: 2, region: Some(3) }.encode());
+    let lanes = [Lane::Client, Lane::Control, Lane::Log, Lane::Recovery, Lane::Snapshot];
+    pins.bytes("lanes", "all", [&lanes.map(|lane| lane as u8)[..], &[ADMIN_LANE]].concat());
+    pins.sent::<Hello>("Hello");
+    pins.sent::<Answer>("Answer");
+
+    let mut batch = Batch::of(NODE_CHANNEL, "node");
+    batch.push_for(Addressee::Client, 300, "client");
+    batch.push_for(Addressee::Forwarding, 0, &[7; 130][..]);
+    let mut frame = [&[0; HEADER_BYTES], batch.as_bytes()].concat();
+    write_header(&mut frame);
+    pins.bytes("frame", "three-items", frame);
+    pins.check();
+}
