@@ -37,6 +37,11 @@ const STORIES: &[(&str, Story)] = &[
         run(shard, &["ZADD k 1.5 a -2 b", "ZINCRBY k 1 a", "ZRANGE k 0 -1 WITHSCORES", "ZREM k b"]);
         grow_and_delete(shard, "'ZADD', KEYS[1], i % 7, i");
     }),
+    ("lists", |shard| {
+        run(shard, &["RPUSH k a b c", "LPUSH k z", "LSET k 1 y", "LINSERT k AFTER y x"]);
+        run(shard, &["LREM k 1 b", "LPOP k", "LTRIM k 1 -1", "LRANGE k 0 -1"]);
+        grow_and_delete(shard, "'RPUSH', KEYS[1], i");
+    }),
     ("scripts", |shard| {
         shard.submit(&Command::store_script(b"return 1").unwrap());
         shard.submit(&Command::keep_script(b"return 2", shard.now_ms).unwrap());

@@ -22,8 +22,9 @@ use crate::feed::{Cursor, Place};
 
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
-/// read as it is. Format 2 had no place in the feed, and format 3 no history ids.
-pub const VERSION: u32 = 4;
+/// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
+/// lists.
+pub const VERSION: u32 = 5;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +103,7 @@ impl<R: Read> Reader<R> {
             "it has format {version}, but this program understands only 1 to {VERSION}"
         );
         let mut summary = reader.take_record()?;
-        // Formats 3 and 4 each added a list.
+        // Formats 3 and 4 each added a field.
         for _ in version.max(2)..4 {
             codec::encode_into::<[u64]>(&[], &mut summary);
         }
