@@ -23,7 +23,7 @@ pub struct Client {
 }
 
 /// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one
-/// stream on one key take effect in the order in which they were submitted.
+/// stream on one tag take effect in the order in which they were submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamId(pub u64);
 

@@ -45,6 +45,7 @@ pub mod geography;
 pub mod health;
 pub mod ids;
 pub mod inline_bytes;
+pub mod line;
 pub mod lineage;
 pub mod message;
 pub mod node;

@@ -72,6 +72,14 @@ breaks! {
     IgnoreFollows,
     /// A request completes before those it follows.
     CompleteBeforeFollowed,
+    /// A connection's commands stay in order only if they share a key, and not just a tag.
+    OrderByKeyAlone,
+    /// A forwarded request is fast behind an uncommitted write that only its origin follows.
+    FastBehindOtherCopy,
+    /// A new leader replays a write ahead of one on another key that it follows.
+    ReplayPassesFollowed,
+    /// It drops a write that follows one which waits for a lock.
+    ReplayDropsBehindStalled,
     /// A pipelined read gets no logged read, so its retry may see a later write.
     PipelinedReadNotLogged,
     /// A read that passes a logged read counts on it all the same, to have waited for conflicts.
@@ -284,7 +292,7 @@ breaks! {
     NoAbortHorizon,
     /// A pipelined transaction commits even if the one before it did not.
     DecideOutOfOrder,
-    /// A transaction starts before its stream's earlier commands on its keys are complete.
+    /// A transaction starts before its stream's earlier commands on its tags are complete.
     TransactionOvertakes,
     /// A leader sends the home shard a locked key's value before the lock is committed.
     GrantBeforeCommit,
@@ -338,7 +346,7 @@ breaks! {
     SnapshotIgnoresLocks,
     /// It takes a writer's lock, like a reader's, for no change of the key.
     SnapshotMissesLock,
-    /// It starts before its stream's earlier transactions on its keys have ended.
+    /// It starts before its stream's earlier transactions on its tags have ended.
     SnapshotOvertakes,
     /// It is believed though it saw an earlier instant than the read before it in its stream.
     SnapshotGoesBack,

@@ -93,7 +93,7 @@ pub struct Operation {
 #[derive(Clone, Debug)]
 pub struct Send {
     pub operation: OpId,
-    /// Names a connection. Its sends on one key must take effect in order.
+    /// Names a connection. Its sends on one tag must take effect in order.
     pub stream: u64,
     pub at: Moment,
     pub answer: Option<Answer>,

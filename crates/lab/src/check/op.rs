@@ -35,6 +35,10 @@ pub enum Slot {
     Item,
     /// A list.
     Queue(u8),
+    /// Stands for a lock that is freed after a trade. It always has the first wallet's tag.
+    WalletLock,
+    /// The same for the diary.
+    DiaryLock,
 }
 
 /// Nearly every write answers with what it found. That pins it to one place in the order, which
@@ -192,16 +196,27 @@ fn words<const N: usize>(words: [&str; N]) -> Vec<String> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keys {
     pub group: String,
-    /// Whether each key has a hash tag of its own, so that the group spans shards.
+    /// Whether each key but the locks has a hash tag of its own, so that the group spans shards.
     pub spread: bool,
 }
 
 impl Keys {
     pub fn name(&self, slot: Slot) -> String {
-        if self.spread {
-            format!("{{{}:{slot:?}}}", self.group)
-        } else {
-            format!("{{{}}}:{slot:?}", self.group)
+        format!("{{{}}}:{slot:?}", self.tag(slot))
+    }
+
+    /// Whether the two have a tag in common, so that a pipeline must keep them in order.
+    pub fn share_a_tag(&self, first: &Op, second: &Op) -> bool {
+        let tags = Vec::from_iter(first.slots().into_iter().map(|slot| self.tag(slot)));
+        second.slots().into_iter().any(|slot| tags.contains(&self.tag(slot)))
+    }
+
+    fn tag(&self, slot: Slot) -> String {
+        match slot {
+            _ if !self.spread => self.group.clone(),
+            Slot::WalletLock => self.tag(Slot::Wallet(0)),
+            Slot::DiaryLock => self.tag(Slot::Diary),
+            _ => format!("{}:{slot:?}", self.group),
         }
     }
 }

@@ -21,6 +21,7 @@ mod load;
 mod membership;
 mod old_disks;
 mod owners;
+mod pipelines;
 mod starting;
 mod tokens;
 mod tools;

@@ -8,7 +8,7 @@ use onetrip_lab::resp::Client;
 use crate::harness::TestCluster;
 
 /// Sends the lines as one pipeline.
-fn say(client: &mut Client, lines: &[&str]) -> Vec<String> {
+pub fn say(client: &mut Client, lines: &[&str]) -> Vec<String> {
     lines.iter().for_each(|line| client.send(&line.split(' ').collect::<Vec<_>>()));
     lines.iter().map(|_| client.receive().unwrap().to_string()).collect()
 }

@@ -2,29 +2,34 @@
 //!
 //! A client does not wait for one write before it sends the next on the same key, and the network
 //! may reorder the two. So each request *follows* the session's newest incomplete write on each of
-//! its keys, which in turn follows the one before. The leader holds a request back until those that
-//! it follows have run.
+//! its keys, which in turn follows the one before. So it does in each of its [lines](crate::line).
+//! The leader holds a request back until those that it follows have run.
 
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
+use super::ShardClient;
 use super::pending::{Id, Kind, Pending};
-use super::{ShardClient, stream_key};
 use crate::ids::Seq;
+use crate::line::Line;
 use crate::sabotage::{Break, broken};
 
 type Follows = SmallVec<[Seq; 2]>;
 
 impl<T> ShardClient<T> {
-    /// Whether a command that `stream` sent on `key` may yet run.
-    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        self.open_reads.contains_key(&stream_key(stream, key))
-            || self.chain(key).any(|(_, write)| write.stream() == stream)
+    /// Whether a command of that line may yet run.
+    pub fn is_busy(&self, line: Line) -> bool {
+        self.open_reads.contains_key(&line) || self.line_ends.contains_key(&line)
     }
 
-    pub(super) fn follows(&self, command: &Command) -> Follows {
-        let mut follows: Follows =
-            command.keys.iter().filter_map(|key| self.newest_writes.get(key)).copied().collect();
+    pub(super) fn follows(&self, stream: u64, command: &Command) -> Follows {
+        let on_keys = command.keys.iter().filter_map(|key| self.newest_writes.get(key));
+        self.with_line_ends(stream, command, on_keys.copied().collect())
+    }
+
+    fn with_line_ends(&self, stream: u64, command: &Command, mut follows: Follows) -> Follows {
+        let lines = self.session.lines(stream, &command.keys);
+        follows.extend(lines.filter_map(|line| self.line_ends.get(&line).copied()));
         follows.sort_unstable();
         follows.dedup();
         follows
@@ -36,18 +41,19 @@ impl<T> ShardClient<T> {
     /// long. It then counts as begun before them, or the leader would rely on them to wait for what
     /// they conflict with.
     pub(super) fn read_follows(&self, stream: u64, command: &Command) -> (Follows, Seq) {
-        let [key] = &command.keys[..] else { return (self.follows(command), self.next_seq) };
-        let mut began_at = self.next_seq;
+        let (mut on_key, mut began_at) = (Follows::new(), self.next_seq);
+        let [key] = &command.keys[..] else { return (self.follows(stream, command), began_at) };
         for (seq, write) in self.chain(key) {
             if write.stream() == stream || !matches!(write.kind, Kind::Write { is_read: true, .. })
             {
-                return (Follows::from_slice(&[seq]), began_at);
+                on_key.push(seq);
+                break;
             }
             if !broken(Break::PassedLoggedReadHidesConflict) {
                 began_at = seq;
             }
         }
-        (Follows::new(), began_at)
+        (self.with_line_ends(stream, command, on_key), began_at)
     }
 
     /// The key's incomplete writes, newest first. All those before a complete one have run for

@@ -13,7 +13,8 @@
 //! A write that any witness has seen may be replayed, so it can never be reported as not applied.
 //! Load is therefore shed only before sending (`admission`).
 //!
-//! A *stream* is one connection of the caller's. Its commands on one key take effect in order.
+//! A *stream* is one connection of the caller's. Its commands on one tag take effect in order,
+//! since each also follows the newest incomplete write of its [line](crate::line).
 
 mod admission;
 mod age;
@@ -34,10 +35,8 @@ mod tests;
 mod voters;
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Key};
@@ -61,6 +60,7 @@ pub(crate) use self::session::Session;
 use self::voters::ByVoter;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
+use crate::line::Line;
 use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
@@ -114,9 +114,10 @@ pub struct ShardClient<T> {
     held_reply_bytes: usize,
     /// The current session's newest incomplete write on each key.
     newest_writes: HashMap<Key, Seq>,
-    /// The tickets of the incomplete reads that have no logged copy, by a hash of stream and key. A
-    /// collision only makes us log a read needlessly.
-    open_reads: HashMap<u64, u64>,
+    /// The same in each line.
+    line_ends: HashMap<Line, Seq>,
+    /// The tickets of the incomplete reads that have no logged copy. Each is the last of its lines.
+    open_reads: HashMap<Line, u64>,
     /// Answered requests, by the index that completes them.
     awaiting_order: BTreeSet<(Index, Id)>,
     progress: Progress,
@@ -160,6 +161,7 @@ impl<T> ShardClient<T> {
             readers: ReadersPart::default(),
             held_reply_bytes: 0,
             newest_writes: HashMap::default(),
+            line_ends: HashMap::default(),
             open_reads: HashMap::default(),
             awaiting_order: BTreeSet::new(),
             progress: Progress::default(),
@@ -200,7 +202,7 @@ impl<T> ShardClient<T> {
     }
 
     /// Sends a command, or refuses it at once if the shard is overloaded. Commands of one `stream`
-    /// that share a key take effect in the order in which they are submitted.
+    /// that share a tag take effect in the order in which they are submitted.
     pub fn submit(
         &mut self,
         now: Now,
@@ -239,12 +241,12 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// Logs the stream's incomplete reads of the command's keys, since the command must not
+    /// Logs the stream's incomplete reads of the command's tags, since the command must not
     /// overtake them.
     fn log_open_reads(&mut self, now: Now, stream: u64, command: &Command, out: &mut Outbox<T>) {
         if !self.open_reads.is_empty() && !broken(Break::PipelinedReadNotLogged) {
-            for key in &command.keys {
-                if let Some(&ticket) = self.open_reads.get(&stream_key(stream, key)) {
+            for line in self.session.lines(stream, &command.keys) {
+                if let Some(&ticket) = self.open_reads.get(&line) {
                     self.log_read(now, ticket, out);
                 }
             }
@@ -260,8 +262,8 @@ impl<T> ShardClient<T> {
             unreachable!("tickets name reads")
         };
         assert!(logged_as.replace(self.next_seq).is_none(), "a read is logged once");
-        for key in &read.command.keys {
-            self.open_reads.remove(&stream_key(*stream, key));
+        for line in self.session.lines(*stream, &read.command.keys) {
+            self.open_reads.remove(&line);
         }
         let (stream, command) = (*stream, read.command.clone());
         self.begin_write(now, (stream, command), None, Waiter::Read(ticket), out);
@@ -279,8 +281,8 @@ impl<T> ShardClient<T> {
         self.next_ticket += 1;
         // A gateway logs its own reads when it must, since its next command may not come this way.
         if matches!(waiter, Waiter::Caller(_)) {
-            self.open_reads
-                .extend(command.keys.iter().map(|key| (stream_key(stream, key), ticket)));
+            let lines = self.session.lines(stream, &command.keys);
+            self.open_reads.extend(lines.map(|line| (line, ticket)));
         }
         let ((follows, began_at), bytes) =
             (self.read_follows(stream, &command), command.program.len());
@@ -301,10 +303,11 @@ impl<T> ShardClient<T> {
         let (oldest, seq) = (self.oldest_write(), self.next_seq);
         let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
-        let follows = self.follows(&command);
+        let follows = self.follows(stream, &command);
         // Recovery replays a session in the order of its numbers.
         assert!(follows.iter().all(|&earlier| earlier < seq));
         self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), seq)));
+        self.line_ends.extend(self.session.lines(stream, &command.keys).map(|line| (line, seq)));
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
         let needs_other_shards = Step::needs_other_shards(&command);
         let request =
@@ -376,6 +379,7 @@ impl<T> ShardClient<T> {
     fn end_session(&mut self, session: SessionId, horizon_ms: Option<u64>) {
         if self.session.end(session, horizon_ms) {
             self.newest_writes.clear();
+            self.line_ends.clear();
         }
     }
 
@@ -393,7 +397,12 @@ impl<T> ShardClient<T> {
             None => self.admission.note_ended_unanswered(pending.stream()),
         }
         match &pending.kind {
-            Kind::Write { keys, .. } => {
+            Kind::Write { keys, stream, .. } => {
+                for line in self.session.lines(*stream, keys) {
+                    if self.line_ends.get(&line).is_some_and(|&seq| Id::Write(seq) == id) {
+                        self.line_ends.remove(&line);
+                    }
+                }
                 for key in keys {
                     if self.newest_writes.get(key).is_some_and(|&seq| Id::Write(seq) == id) {
                         self.newest_writes.remove(key);
@@ -403,8 +412,8 @@ impl<T> ShardClient<T> {
             Kind::Read { read, stream, logged_as: None }
                 if matches!(pending.waiter, Waiter::Caller(_)) =>
             {
-                for key in &read.command.keys {
-                    self.open_reads.remove(&stream_key(*stream, key));
+                for line in self.session.lines(*stream, &read.command.keys) {
+                    self.open_reads.remove(&line);
                 }
             }
             Kind::Read { .. } => {}
@@ -420,10 +429,6 @@ impl<T> ShardClient<T> {
     fn assert_idle(&self) {
         assert_eq!((self.pending_bytes, self.held_reply_bytes), (0, 0));
         assert!(self.newest_writes.is_empty() && self.open_reads.is_empty());
-        assert!(self.awaiting_order.is_empty());
+        assert!(self.line_ends.is_empty() && self.awaiting_order.is_empty());
     }
-}
-
-pub(crate) fn stream_key(stream: u64, key: &Key) -> u64 {
-    FixedState::default().hash_one((stream, key))
 }

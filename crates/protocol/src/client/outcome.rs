@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::sabotage::{Break, broken};
 
 /// Why a leader has logged a refusal in place of a read's reply.
-pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one key are pipelined";
+pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one tag are pipelined";
 
 /// A reply that is final.
 #[derive(Clone, Debug, PartialEq)]

@@ -4,8 +4,11 @@
 //! of it from its first write. The shard forgets idle sessions and refuses their writes from then
 //! on, so the client starts a new session well before that could happen.
 
+use onetrip_commands::Key;
+
 use super::Role;
 use crate::ids::{ClientId, Now, SessionId};
+use crate::line::Line;
 use crate::settings::{ClientSettings, TICK_US};
 
 pub struct Session {
@@ -30,6 +33,12 @@ impl Session {
 
     pub fn id(&self) -> SessionId {
         self.id
+    }
+
+    /// The lines that this session keeps in order for a command of `stream`. Steps are in none: the
+    /// coordinator orders the transactions, and a release must not wait for a lock on another key.
+    pub fn lines<'k>(&self, stream: u64, keys: &'k [Key]) -> impl Iterator<Item = Line> + use<'k> {
+        Line::all(stream, if self.role == Role::Plain { keys } else { &[] })
     }
 
     /// Starts a new session if the shard has refused the old one, or might soon forget it.

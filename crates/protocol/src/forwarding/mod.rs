@@ -14,14 +14,13 @@
 //! Invariant: a write is sent to an owner at most once, as its first copy. So if the owner refuses
 //! it before it has been taken back, it will never run.
 
-mod by_key;
 mod message;
 mod table;
 mod watch;
 
 use std::collections::BTreeSet;
 
-use onetrip_commands::{Command, Key};
+use onetrip_commands::Command;
 use smallvec::SmallVec;
 
 pub use self::message::{Ending, Forward, ForwardId, Forwarding, ToGateway, ToOwner};
@@ -29,6 +28,7 @@ use self::table::{Entry, Table};
 use self::watch::OwnerWatch;
 use crate::client::{Completion, Failure, Outbox, Refusal, Role, Session};
 use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
+use crate::line::Line;
 use crate::message::Origin;
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
@@ -109,9 +109,9 @@ impl<T> Forwarder<T> {
         self.table.len()
     }
 
-    /// Whether a command that `stream` sent on `key` may yet run.
-    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        self.table.len() > 0 && self.table.last_on(stream, key, Seq::MAX).is_some()
+    /// Whether a command of that line may yet run.
+    pub fn is_busy(&self, line: Line) -> bool {
+        self.table.has(line)
     }
 
     /// The caller must give these to its own session, and their endings to

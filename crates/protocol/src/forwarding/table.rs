@@ -1,11 +1,11 @@
-//! A gateway's incomplete forwarded requests to one shard, by number and by stream and key.
+//! A gateway's incomplete forwarded requests to one shard, by number and by line.
 
-use onetrip_commands::{Command, Key};
+use onetrip_commands::Command;
 use smallvec::SmallVec;
 
-use super::by_key::ByKey;
-use crate::client::{Numbered, ReadersPart, stream_key};
+use crate::client::{Numbered, ReadersPart};
 use crate::ids::{Seq, SessionId};
+use crate::line::{Line, LineIndex};
 
 /// What a request is charged beyond its program.
 const OVERHEAD_BYTES: usize = 256;
@@ -35,23 +35,16 @@ impl<T> Entry<T> {
 
 pub struct Table<T> {
     entries: Numbered<Entry<T>>,
-    /// Each entry, under a hash of its stream with each of its keys.
-    by_key: ByKey,
+    by_line: LineIndex,
     bytes: usize,
     readers: ReadersPart,
-}
-
-/// A stream's order is kept on these. A token is in few commands, and those share their other keys
-/// too.
-fn ordered_keys(command: &Command) -> impl Iterator<Item = &Key> {
-    command.keys.iter().filter(|key| !key.is_token())
 }
 
 impl<T> Default for Table<T> {
     fn default() -> Table<T> {
         Table {
             entries: Numbered::default(),
-            by_key: ByKey::default(),
+            by_line: LineIndex::default(),
             bytes: 0,
             readers: ReadersPart::default(),
         }
@@ -61,8 +54,8 @@ impl<T> Default for Table<T> {
 impl<T> Table<T> {
     /// `number` must be one more than the last.
     pub fn insert(&mut self, number: Seq, entry: Entry<T>) {
-        for key in ordered_keys(&entry.command) {
-            self.by_key.insert(stream_key(entry.stream, key), number);
+        for line in Line::all(entry.stream, &entry.command.keys) {
+            self.by_line.insert(line, number);
         }
         self.bytes += entry.bytes();
         self.readers.add(entry.stream, entry.bytes());
@@ -71,8 +64,8 @@ impl<T> Table<T> {
 
     pub fn remove(&mut self, number: Seq) -> Option<Box<Entry<T>>> {
         let entry = self.entries.remove(number)?;
-        for key in ordered_keys(&entry.command) {
-            self.by_key.remove(stream_key(entry.stream, key), number);
+        for line in Line::all(entry.stream, &entry.command.keys) {
+            self.by_line.remove(line, number);
         }
         self.bytes -= entry.bytes();
         self.readers.remove(entry.stream, entry.bytes());
@@ -106,22 +99,16 @@ impl<T> Table<T> {
         self.readers.against(stream, (self.len(), self.bytes))
     }
 
-    /// The newest entry of `stream` on `key`, of those below `number`.
-    pub fn last_on(&self, stream: u64, key: &Key, number: Seq) -> Option<Seq> {
-        let hash = stream_key(stream, key);
-        // Replay relies on a write sharing a key with each that it follows, so a hash is not
-        // enough.
-        let is_on_key = |&earlier: &Seq| {
-            let entry = self.get(earlier).expect("only entries are indexed");
-            entry.stream == stream && entry.command.keys.binary_search(key).is_ok()
-        };
-        self.by_key.below(hash, number).find(is_on_key)
+    /// Whether any entry is in that line.
+    pub fn has(&self, line: Line) -> bool {
+        self.by_line.before(line, Seq::MAX).is_some()
     }
 
     /// The entries that a command of `stream` with this number comes right behind, in order.
     pub fn predecessors(&self, stream: u64, command: &Command, number: Seq) -> SmallVec<[Seq; 2]> {
+        let lines = Line::all(stream, &command.keys);
         let mut found: SmallVec<_> =
-            ordered_keys(command).filter_map(|key| self.last_on(stream, key, number)).collect();
+            lines.filter_map(|it| self.by_line.before(it, number)).collect();
         found.sort_unstable();
         found.dedup();
         found

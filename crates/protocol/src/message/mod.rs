@@ -44,7 +44,7 @@ pub struct Request<C = Command> {
     pub id: RequestId,
     /// Every write of the session below this has completed, so its stored reply can go.
     pub completed_below: Seq,
-    /// The session's newest incomplete write on each key. These must be logged first.
+    /// The session's newest incomplete write on each key and in each line. These are logged first.
     #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
     /// Where the client is, which draws the tag's home there.
@@ -64,7 +64,7 @@ pub struct Origin {
     pub seq: Seq,
     /// The gateway is finished with every request below this: each has run, or never will.
     pub completed_below: Seq,
-    /// The incomplete writes that its connection pipelined right before it. Each shares a key with
+    /// The incomplete writes that its connection pipelined right before it. Each shares a tag with
     /// it.
     #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,

@@ -18,7 +18,7 @@
 //! - An older attempt waits for a younger one. A younger one soon gives way, and starts again with
 //!   the age that it had (`attempt`). As in wait-die, there is no deadlock, and everyone becomes
 //!   the oldest in time.
-//! - A stream's commands on one key take effect in order. If that key is on the home shard, each
+//! - A stream's commands on one tag take effect in order. If that tag is on the home shard, each
 //!   decision follows the last without waiting for its answer, and is conditional on it.
 //! - A command under ONCE waits here, even if it has one shard, until it can be
 //!   [stamped](onetrip_commands::late).
@@ -179,7 +179,7 @@ impl<T> Coordinator<T> {
         command.keys.iter().any(|key| self.queue.before(stream, key, JobId::MAX).is_some())
     }
 
-    /// Takes a command, which must have keys. Those of one `stream` that share a key take effect in
+    /// Takes a command, which must have keys. Those of one `stream` that share a tag take effect in
     /// order.
     pub fn submit(
         &mut self,

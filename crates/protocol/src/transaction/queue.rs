@@ -1,4 +1,4 @@
-//! The requests in a coordinator's care, and who is ahead of whom on each key.
+//! The requests in a coordinator's care, and who is ahead of whom on each key and in each line.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Serial;
 use crate::client::ReadersPart;
 use crate::ids::Now;
+use crate::line::{Line, LineIndex};
 
 /// What a job is charged for each key, beyond its bytes.
 const KEY_OVERHEAD: usize = 256;
@@ -72,8 +73,8 @@ impl<T> Job<T> {
 /// Who is using one key.
 #[derive(Default)]
 pub struct KeyUse {
-    /// Every job on the key, by stream.
-    by_stream: BTreeSet<(u64, JobId)>,
+    /// How many jobs have the key.
+    jobs: usize,
     pub waiting: BTreeSet<JobId>,
     /// This client's attempts that have locked it or are about to. See [`super::schedule`] for how
     /// many may.
@@ -86,6 +87,7 @@ pub struct Queue<T> {
     next_id: JobId,
     /// Has exactly the keys of the jobs.
     keys: HashMap<Key, KeyUse>,
+    by_line: LineIndex,
     bytes: usize,
     readers: ReadersPart,
 }
@@ -96,6 +98,7 @@ impl<T> Default for Queue<T> {
             jobs: BTreeMap::new(),
             next_id: 0,
             keys: HashMap::default(),
+            by_line: LineIndex::default(),
             bytes: 0,
             readers: ReadersPart::default(),
         }
@@ -124,9 +127,10 @@ impl<T> Queue<T> {
         self.readers.add(stream, size(&command));
         for key in &command.keys {
             let usage = self.keys.entry(key.clone()).or_default();
-            usage.by_stream.insert((stream, id));
+            usage.jobs += 1;
             usage.waiting.insert(id);
         }
+        Line::all(stream, &command.keys).for_each(|line| self.by_line.insert(line, id));
         let wanted = Wanted::guess(&command);
         let to_peek =
             if command.read_only { Wanted::guess_freely(&command) } else { Wanted::default() };
@@ -161,11 +165,12 @@ impl<T> Queue<T> {
         let job = self.jobs.remove(&id).expect("the job is queued");
         self.bytes -= size(&job.command);
         self.readers.remove(job.stream, size(&job.command));
+        Line::all(job.stream, &job.command.keys).for_each(|line| self.by_line.remove(line, id));
         for key in &job.command.keys {
             let Some(usage) = self.keys.get_mut(key) else { continue };
-            usage.by_stream.remove(&(job.stream, id));
+            usage.jobs -= 1;
             usage.waiting.remove(&id);
-            if usage.by_stream.is_empty() {
+            if usage.jobs == 0 {
                 self.keys.remove(key);
             }
         }
@@ -194,17 +199,12 @@ impl<T> Queue<T> {
         &mut self.keys.get_mut(key).expect("a job's keys are listed").lockers
     }
 
-    /// The stream's last job on `key` before `id`.
+    /// The stream's last job on the tag of `key` before `id`.
     pub fn before(&self, stream: u64, key: &Key, id: JobId) -> Option<JobId> {
-        self.keys
-            .get(key)?
-            .by_stream
-            .range((stream, 0)..(stream, id))
-            .next_back()
-            .map(|&(_, id)| id)
+        self.by_line.before(Line::of(stream, key), id)
     }
 
-    /// The jobs that come just before this one in its stream, one for each key.
+    /// The jobs that come just before this one in its lines, one for each key.
     pub fn predecessors(&self, id: JobId) -> impl Iterator<Item = (&Key, JobId)> {
         let job = &self[id];
         job.command
@@ -213,13 +213,10 @@ impl<T> Queue<T> {
             .filter_map(move |key| Some((key, self.before(job.stream, key, id)?)))
     }
 
-    /// The jobs that come just after this one in its stream, one for each key.
+    /// The jobs that come just after this one in its lines.
     pub fn successors(&self, id: JobId) -> impl Iterator<Item = JobId> {
         let job = &self[id];
-        let later = (job.stream, id + 1)..=(job.stream, JobId::MAX);
-        job.command.keys.iter().filter_map(move |key| {
-            self.keys[key].by_stream.range(later.clone()).next().map(|line| line.1)
-        })
+        Line::all(job.stream, &job.command.keys).filter_map(move |it| self.by_line.after(it, id))
     }
 
     /// Adds to `woken` the jobs that may have been waiting for this one.

@@ -171,8 +171,8 @@ impl<T> Coordinator<T> {
         self.hot_keys.hottest(keys)
     }
 
-    /// Fills the attempt with the batch's first job, its [crowd](super::crowds), and the waiting
-    /// jobs that want the same locks.
+    /// Fills the attempt with the batch's first job, its [crowd](super::crowds), the waiting jobs
+    /// that want the same locks, and those that are [next in line](Self::next_on_other_keys).
     fn gather(
         &mut self,
         cx: &Context<T>,
@@ -184,6 +184,7 @@ impl<T> Coordinator<T> {
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([batch.first]), 0, 0);
         let is_crowd = !crowd.is_empty();
         candidates.extend(crowd);
+        let mut next_in_line = BTreeSet::new();
         while let Some(id) = candidates.pop_first() {
             let command = &self.queue[id].command;
             (keys, bytes) = (keys + command.keys.len(), bytes + command.program.len());
@@ -195,7 +196,8 @@ impl<T> Coordinator<T> {
                 {
                     break;
                 }
-                if !self.suits(id, batch, is_crowd) || !self.may_join(cx, id, batch) {
+                let must_wait_anyway = is_crowd || next_in_line.contains(&id);
+                if !self.suits(id, batch, must_wait_anyway) || !self.may_join(cx, id, batch) {
                     continue;
                 }
             }
@@ -204,6 +206,10 @@ impl<T> Coordinator<T> {
             attempt.wanted.add(&self.queue[id].wanted);
             self.queue.assign(id, Some(batch.serial));
             self.queue.wake_neighbours(id, &mut self.woken);
+            for next in self.next_on_other_keys(id) {
+                candidates.insert(next);
+                next_in_line.insert(next);
+            }
             for key in self.queue[id].command.keys.clone() {
                 let shard = key.shard(self.shards);
                 if shard != batch.home {
@@ -222,14 +228,24 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// The waiting jobs that are right behind this one in its lines, but have none of its keys. No
+    /// key is hot for their sake, so each would choose a home of its own, and cost a round trip.
+    fn next_on_other_keys(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        let is_ours = move |key| self.queue[id].command.keys.binary_search(key).is_ok();
+        BTreeSet::from_iter(self.queue.successors(id)).into_iter().filter(move |&next| {
+            self.queue[next].attempt.is_none() && !self.queue[next].command.keys.iter().any(is_ours)
+        })
+    }
+
     /// Whether taking the job along would leave its own hottest key no worse off. If that key is
-    /// fought over, saving an attempt on it is worth locking it. So it is in a crowd.
-    fn suits(&self, id: JobId, batch: Batch, is_crowd: bool) -> bool {
+    /// fought over, saving an attempt on it is worth locking it. So it is if the job would
+    /// otherwise wait for this attempt.
+    fn suits(&self, id: JobId, batch: Batch, must_wait_anyway: bool) -> bool {
         let job = &self.queue[id];
         let hottest = self.hot_keys.hottest(&job.command.keys);
         !job.is_misfit
             && !job.is_refused
-            && (is_crowd
+            && (must_wait_anyway
                 || hottest.shard(self.shards) == batch.home
                 || self.hot_keys.is_fought_over(hottest)
                 || self.queue.usage(hottest).lockers.contains(&batch.serial))

@@ -12,6 +12,7 @@ use super::{Purpose, Ticket};
 use crate::client::{Outbox, Role, ShardClient};
 use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
+use crate::line::Line;
 use crate::message::{ClientBody, ToClient};
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
@@ -85,9 +86,10 @@ impl<T> Sessions<T> {
         self.plain.leader()
     }
 
-    /// Whether a plain command that `stream` sent on `key` is incomplete.
+    /// Whether a plain command that `stream` sent on the tag of `key` is incomplete.
     pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        self.plain.is_busy(stream, key) || self.forwarder.is_busy(stream, key)
+        let line = Line::of(stream, key);
+        self.plain.is_busy(line) || self.forwarder.is_busy(line)
     }
 
     /// Calls [`ShardClient::stamp_ms`]. A command under ONCE must be stamped by its token's shard
@@ -123,7 +125,7 @@ impl<T> Sessions<T> {
         }
     }
 
-    /// A stream's commands on a key stay in order because each goes the way of any that is
+    /// A stream's commands on a tag stay in order because each goes the way of any that is
     /// incomplete.
     fn submit_plain(
         &mut self,
@@ -133,12 +135,15 @@ impl<T> Sessions<T> {
         token: Token<T>,
         out: &mut Outbox<Token<T>>,
     ) {
+        let lines = || Line::all(stream, &command.keys);
         let stays_local = !self.forwarder.has_owner()
-            || command.keys.iter().any(|key| self.plain.is_busy(stream, key))
+            || lines().any(|line| self.plain.is_busy(line))
                 && !broken(Break::ForwardOvertakesLocal);
         // Our own session lives as long as we do, so a command that only ever goes there needs no
         // origin.
-        if stays_local && !command.keys.iter().any(|key| self.forwarder.is_busy(stream, key)) {
+        if stays_local
+            && (self.forwarder.pending() == 0 || !lines().any(|line| self.forwarder.is_busy(line)))
+        {
             return self.plain.submit(now, stream, command, token, out);
         }
         self.forwarder.submit(now, (stream, command), token, stays_local, out);

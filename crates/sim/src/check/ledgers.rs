@@ -2,9 +2,11 @@
 //!
 //! A ledger's last value lists its writes in order, and each reply says how many of them an
 //! operation saw. That fixes the order of any two conflicting operations. Add real time and each
-//! pipeline's order: one serial order explains it all exactly if these leave no cycle.
+//! pipeline's order within a tag: one serial order explains it all exactly if these leave no cycle.
 
 use std::collections::BTreeMap;
+
+use onetrip_commands::Key;
 
 use super::order::Order;
 use super::{Promise, Violation};
@@ -195,7 +197,7 @@ impl Checker<'_> {
     }
 
     fn require_pipelines(&mut self) {
-        let mut earlier: BTreeMap<(u64, usize), Vec<OpId>> = BTreeMap::new();
+        let mut earlier: BTreeMap<(u64, Vec<u8>), Vec<OpId>> = BTreeMap::new();
         for send in &self.history.sends {
             let operation = &self.history.operations[send.operation];
             // Of several sends with one token, nobody can tell which took effect.
@@ -208,7 +210,8 @@ impl Checker<'_> {
                 .iter()
                 .filter(|step| self.history.keys[step.key].kind != KeyKind::Lease)
             {
-                let earlier = earlier.entry((send.stream, step.key)).or_default();
+                let key = Key::user(self.history.keys[step.key].name.as_bytes());
+                let earlier = earlier.entry((send.stream, key.tag().to_vec())).or_default();
                 if alone {
                     for before in earlier.drain(..) {
                         self.order.require(before, send.operation, "was pipelined before");

@@ -157,7 +157,7 @@ impl Clients {
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let teams = mix.into_iter().cycle().take(teams).chain([Laggard, Postman, Couriers]);
+        let teams = mix.into_iter().cycle().take(teams).chain([Laggard, Postman, Couriers, Savers]);
         let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
     }

@@ -30,6 +30,9 @@ pub enum Team {
     Postman,
     /// Clients all over the world on two queues in different shards.
     Couriers,
+    /// One client pipelines a slow save and a write to a lock under the same tag. Two others, in
+    /// other regions, keep looking for a lock that has changed before its save.
+    Savers,
 }
 
 impl Team {
@@ -37,7 +40,7 @@ impl Team {
         match self {
             Team::Solo | Team::Laggard | Team::Postman => 1,
             Team::Spectated | Team::Merchant => 2,
-            Team::Neighbours | Team::Couriers => 3,
+            Team::Neighbours | Team::Couriers | Team::Savers => 3,
             Team::Traders => 4,
             Team::Rivals => 5,
             Team::Guild => 6,
@@ -47,7 +50,12 @@ impl Team {
     pub fn spans_shards(self) -> bool {
         matches!(
             self,
-            Team::Merchant | Team::Traders | Team::Guild | Team::Laggard | Team::Couriers
+            Team::Merchant
+                | Team::Traders
+                | Team::Guild
+                | Team::Laggard
+                | Team::Couriers
+                | Team::Savers
         )
     }
 
@@ -67,7 +75,8 @@ impl Team {
         }
         let singles = [Slot::Counter, Slot::Diary, Slot::Lease, Slot::Item].map(Op::Get);
         let wholes = [Op::GetMany(self.wallets()), Op::GetMany(NOTES.into()), Op::Inventory];
-        singles.into_iter().chain(wholes).collect()
+        let locks = SAVES.into_iter().filter(|_| self == Team::Savers);
+        singles.into_iter().chain(wholes).chain(locks.map(|[lock, _]| Op::Get(lock))).collect()
     }
 
     pub fn take_turn(self, member: usize, caller: &mut Caller, active: &ActiveGroup) {
@@ -99,6 +108,16 @@ impl Team {
                 caller.pipeline(active, ops);
                 caller.think(200);
             }
+            (Team::Savers, 0) => save_and_unlock(caller, active),
+            (Team::Savers, _) => {
+                let [lock, saved] = SAVES[active.number % SAVES.len()];
+                let reads = match caller.rng.random() {
+                    true => vec![Op::GetMany(vec![lock, saved])],
+                    false => vec![Op::Get(lock), Op::Get(saved)],
+                };
+                caller.pipeline(active, reads);
+                caller.think(30);
+            }
             (Team::Traders, _) => trade(member, caller, active),
             (Team::Guild, 0) => caller.pipeline(active, vec![Op::GetMany(self.wallets())]),
             (Team::Guild, _) => {
@@ -112,6 +131,9 @@ impl Team {
 }
 
 const NOTES: [Slot; 2] = [Slot::Note(0), Slot::Note(1)];
+
+/// Each lock, with the key that it guards.
+const SAVES: [[Slot; 2]; 2] = [[Slot::WalletLock, Slot::Wallet(0)], [Slot::DiaryLock, Slot::Diary]];
 
 /// Keys that are used together.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -159,6 +181,16 @@ fn play(caller: &mut Caller, active: &ActiveGroup) {
     if caller.rng.random() {
         caller.think(150);
     }
+}
+
+fn save_and_unlock(caller: &mut Caller, active: &ActiveGroup) {
+    let [lock, saved] = SAVES[active.number % SAVES.len()];
+    let save = match saved {
+        Slot::Diary => Op::Ponder(active.unique()),
+        _ => barter(0, 1, active, &mut caller.rng),
+    };
+    caller.pipeline(active, vec![save, Op::Add(lock, 1)]);
+    caller.think(100);
 }
 
 fn contend(caller: &mut Caller, active: &ActiveGroup) {

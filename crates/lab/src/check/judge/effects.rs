@@ -44,11 +44,14 @@ fn same_reply(request: &Request) -> Fault {
     differs.then_some((Promise::AtMostOnce, "a repeat got another reply than the first"))
 }
 
-/// Clients that read several wallets always read all of the group's.
+/// Clients that read nothing but wallets always read all of the group's.
 fn gold_conserved(request: &Request) -> Fault {
     let (Op::GetMany(slots), (Answer::List(values), _)) = (&request.op, request.answer()?) else {
         return None;
     };
+    if slots.contains(&Slot::WalletLock) {
+        return None;
+    }
     let gold = slots.iter().zip(values).map(|pair| match pair {
         (Slot::Wallet(_), Answer::Text(gold)) => gold.parse::<i64>().ok(),
         _ => Some(0),

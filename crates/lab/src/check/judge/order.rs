@@ -12,7 +12,7 @@ use porcupine_rs::{CheckResult, Model, Operation, check_operations_timeout};
 use super::store::Store;
 use super::{Promise, Violation};
 use crate::check::history::{Answer, Group, Request, Span, Time};
-use crate::check::op::Op;
+use crate::check::op::{Keys, Op};
 
 /// When a write in doubt "returns". One that never took effect is ordered after all that was
 /// observed.
@@ -44,7 +44,7 @@ fn operations(group: &Group, pipelines: bool) -> Vec<Operation<Specification>> {
             request.answer().map_or((None, NEVER), |(answer, at)| (Some(answer.clone()), at));
         let span = Span { from: request.sent(), until };
         let later = (0..requests.len())
-            .filter(|&other| pipelines && must_precede(request, requests[other]))
+            .filter(|&other| pipelines && must_precede(&group.keys, request, requests[other]))
             .collect();
         let op = Arc::new(Step { number, op: request.op.clone(), span, answer, later });
         Operation {
@@ -58,7 +58,7 @@ fn operations(group: &Group, pipelines: bool) -> Vec<Operation<Specification>> {
     requests.iter().enumerate().map(operation).collect()
 }
 
-fn must_precede(first: &Request, second: &Request) -> bool {
+fn must_precede(keys: &Keys, first: &Request, second: &Request) -> bool {
     // A request that had to be sent again may owe its effect to a send outside the pipeline.
     let stayed = |it: &Request| {
         it.attempts.len() == 1 || it.answer().is_some_and(|(_, at)| at == it.attempts[0].span.until)
@@ -67,7 +67,7 @@ fn must_precede(first: &Request, second: &Request) -> bool {
         && first.pipeline.1 < second.pipeline.1
         && stayed(first)
         && stayed(second)
-        && first.op.slots().iter().any(|slot| second.op.slots().contains(slot))
+        && keys.share_a_tag(&first.op, &second.op)
 }
 
 #[derive(Debug)]
@@ -77,7 +77,7 @@ struct Step {
     span: Span,
     /// `None` for a write in doubt.
     answer: Option<Answer>,
-    /// The steps pipelined after this one on one of its keys.
+    /// The steps pipelined after this one on one of its tags.
     later: Vec<usize>,
 }
 

@@ -126,6 +126,20 @@ fn a_pipeline_keeps_its_order_on_a_key() {
 }
 
 #[test]
+fn a_pipeline_keeps_its_order_on_a_tag_and_on_nothing_else() {
+    let seen_without_the_trade = |lock| {
+        broken(&history([
+            (ms(0, 10), Op::Pay { from: 0, to: 1, amount: 5 }, list(&[1, -5, 5].map(Answer::Int))),
+            (ms(0, 10), Op::Add(lock, 1), int(1)),
+            (ms(1, 2), Op::Get(lock), text("1")),
+            (ms(3, 4), Op::Get(Slot::Wallet(0)), Outcome::Answered(Answer::Nil)),
+        ]))
+    };
+    assert_eq!(seen_without_the_trade(Slot::WalletLock), [PipelineOrder]);
+    assert_eq!(seen_without_the_trade(Slot::Counter), []);
+}
+
+#[test]
 fn a_read_may_not_see_a_write_pipelined_after_it() {
     let (read, write) = (Op::Get(Slot::Counter), Op::Add(Slot::Counter, 1));
     assert_eq!(

@@ -1,7 +1,7 @@
 //! Attempts that only read. One shard's leader does the work, and nothing is locked or left to
 //! clean up.
 //!
-//! A stream's reads of one key go in batches, which do not wait for each other's answers. They are
+//! A stream's reads of one tag go in batches, which do not wait for each other's answers. They are
 //! concluded in order, and one is believed only if it saw a later instant than those before it.
 //! Otherwise it is taken again, with all that are behind it.
 
@@ -49,7 +49,7 @@ impl<T> Coordinator<T> {
             && !job.to_peek.has_times()
     }
 
-    /// Starts the job unless its stream has something on its keys that it cannot follow. Reads
+    /// Starts the job unless its stream has something on its tags that it cannot follow. Reads
     /// that are pipelined right behind it go along.
     pub(in crate::transaction) fn try_read(&mut self, cx: &mut Context<T>, first: JobId) {
         let serial = self.next_serial;

@@ -39,6 +39,9 @@ pub fn for_write(
     let (keys, committed) = (&request.command.keys, core.committed.index);
     let write_path = core.settings.write_path;
     let mut conflict = shard.conflicts.last(keys, request.id.session, request.id.seq, committed);
+    let followed = (request.id.session, &request.follows[..]);
+    conflict =
+        conflict.max(shard.conflicts.last_copy(request.origin.as_ref(), followed, committed));
     if Step::is_step(&request.command) && !broken(Break::StepIgnoresLockChange) {
         conflict = conflict.max(shard.conflicts.last_lock(keys, committed));
     }
@@ -71,8 +74,10 @@ pub fn for_write(
 /// The rule for a read that has seen only committed values, apart from its own session's writes. It
 /// needs no log entry, only a majority's word that our term is not over. `None` for any other read.
 pub fn for_read(core: &Core, shard: &Shard, is_open: bool, read: &Read) -> Option<CommitRule> {
-    let keys = &read.command.keys;
-    let conflict = shard.conflicts.last(keys, read.session, read.began_at, core.committed.index);
+    let (keys, committed) = (&read.command.keys, core.committed.index);
+    let copy =
+        shard.conflicts.last_copy(read.origin.as_ref(), (read.session, &read.follows), committed);
+    let conflict = shard.conflicts.last(keys, read.session, read.began_at, committed).or(copy);
     // A read with no keys scans the shard, and may have seen any uncommitted write.
     let is_settled = !keys.is_empty() && (conflict.is_none() || broken(Break::ReadUncommitted));
     let quorum = Quorum { named: Regions::NONE, at_least: majority(core.settings.regions) as u8 };

@@ -9,10 +9,11 @@
 //! origin too, and the reply is kept there.
 //!
 //! A copy that has run may complete by the fast path, so its replay must run too. Whether it may
-//! run depends on the other copies and on the writes that it follows. All of those share a key with
-//! it, so a replay keeps them in order as it does any conflicting writes. The origin's watermark is
-//! different, since a write on any key moves it. So the watermark is never taken as proof that a
-//! write has run, and it stands still during a replay.
+//! run depends on the other copies and on the writes that it follows. The copies share its keys, so
+//! a replay keeps them in order as it does any conflicting writes. The writes that it follows are
+//! committed before it completes, or else are replayed first, as earlier writes of its session. The
+//! origin's watermark is different, since a write on any key moves it. So the watermark is never
+//! taken as proof that a write has run, and it stands still during a replay.
 
 use super::{Pipeline, commit_rule};
 use crate::ids::{ClientId, Regions, RequestId, Seq, SessionId};

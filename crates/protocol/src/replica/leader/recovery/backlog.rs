@@ -1,8 +1,8 @@
 //! The requests that a new leader has found in the witnesses and has yet to replay.
 //!
-//! They must run in the order of their ids only where they share a key. So a new request need not
-//! wait for the whole backlog, just for what lies on its own keys, and for whatever lies before
-//! that on theirs.
+//! They must run in the order of their ids only where they share a key, or one follows the other.
+//! So a new request need not wait for the whole backlog, just for what lies on its own keys, and
+//! for whatever must in turn come before that.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -54,7 +54,7 @@ pub struct Backlog {
     /// The waiting requests in order, by a hash of each of their keys. A collision only replays
     /// something sooner.
     by_key: HashMap<u32, VecDeque<RequestId>>,
-    /// Those that have met a lock, or share a key with an earlier one that is here. They are in no
+    /// Those that have met a lock, or must come after an earlier one that is here. They are in no
     /// other map.
     stalled: BTreeMap<RequestId, Regions>,
     stalled_keys: HashSet<Key>,
@@ -63,6 +63,7 @@ pub struct Backlog {
 struct Waiting {
     may_hold: Regions,
     keys: SmallVec<[u32; 4]>,
+    follows: SmallVec<[Seq; 2]>,
 }
 
 impl Backlog {
@@ -98,7 +99,8 @@ impl Backlog {
     pub fn index_some(&mut self, core: &Core) {
         for _ in 0..self.bounds.indexed_per_flush {
             let Some((id, may_hold)) = self.unindexed.pop_first() else { break };
-            let keys = self.bodies.request(core, id).map(|request| request.command.keys);
+            let request = self.bodies.request(core, id);
+            let (keys, follows) = request.map(|it| (it.command.keys, it.follows)).unzip();
             assert!(
                 keys.is_some()
                     || broken(Break::SkipMissingBody)
@@ -112,7 +114,8 @@ impl Backlog {
                     ids.insert(at, id);
                 }
             }
-            self.waiting.insert(id, Waiting { may_hold, keys });
+            self.waiting
+                .insert(id, Waiting { may_hold, keys, follows: follows.unwrap_or_default() });
         }
     }
 
@@ -134,7 +137,11 @@ impl Backlog {
         }
         let mut id = keys.iter().find_map(|key| self.first_on(self.hash(key)))?;
         for _ in 0..self.bounds.max_descent {
-            match self.waiting[&id].keys.iter().filter_map(|&key| self.first_on(key)).min() {
+            let Waiting { keys, follows, .. } = &self.waiting[&id];
+            let followed = follows.iter().map(|&seq| RequestId { seq, ..id });
+            let followed = followed
+                .filter(|it| self.waiting.contains_key(it) && !broken(Break::ReplayPassesFollowed));
+            match keys.iter().filter_map(|&key| self.first_on(key)).chain(followed).min() {
                 Some(earlier) if earlier < id && !broken(Break::ReplayOneKeyAlone) => id = earlier,
                 _ => return Some(id),
             }
@@ -145,7 +152,7 @@ impl Backlog {
     /// Takes out a waiting request. Returns it, unless it was committed meanwhile, and the regions
     /// that may hold it.
     pub fn take(&mut self, core: &Core, id: RequestId) -> (Option<Request>, Regions) {
-        let Waiting { may_hold, keys } = self.waiting.remove(&id).expect("it was just named");
+        let Waiting { may_hold, keys, .. } = self.waiting.remove(&id).expect("it was just named");
         for key in keys {
             // Two of its keys may have one hash, and then the first has taken it out.
             if let Some(ids) = self.by_key.get_mut(&key)
@@ -177,6 +184,13 @@ impl Backlog {
     /// Whether one that does has any of these keys.
     pub fn is_stalled_on(&self, keys: &[Key]) -> bool {
         self.has_stalled() && keys.iter().any(|key| self.stalled_keys.contains(key))
+    }
+
+    /// Whether the request must come after one that waits for a lock.
+    pub fn is_behind_stalled(&self, request: &Request) -> bool {
+        let is_stalled = |&seq: &Seq| self.stalled.contains_key(&RequestId { seq, ..request.id });
+        self.is_stalled_on(&request.command.keys)
+            || request.follows.iter().any(is_stalled) && !broken(Break::ReplayDropsBehindStalled)
     }
 
     /// Takes up all the stalled requests again.

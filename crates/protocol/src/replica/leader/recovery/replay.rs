@@ -8,9 +8,9 @@
 //!
 //! A write that meets a transaction's lock may have completed all the same: beneath the lock, or
 //! after a release that was lost with the old leader. So it *stalls* until the lock is released
-//! again, and with it the barrier and whatever else is on its keys. The transaction's client or a
-//! lock resolver sends that release, and needs only steps on the transaction's record to be served.
-//! Those never stall, so two recovering shards cannot wait for each other.
+//! again, and with it the barrier and whatever follows it or is on its keys. The transaction's
+//! client or a lock resolver sends that release, and needs only steps on the transaction's record
+//! to be served. Those never stall, so two recovering shards cannot wait for each other.
 
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
@@ -223,7 +223,7 @@ impl Replay {
         // their own, so witnesses kept this one apart from the stalled write, and if it completed
         // then that one did not.
         let is_lock_or_decision = Step::heading(&request.command).is_some();
-        let is_behind_stalled = self.backlog.is_stalled_on(&request.command.keys)
+        let is_behind_stalled = self.backlog.is_behind_stalled(&request)
             && !is_lock_or_decision
             && !broken(Break::ReplayPassesStalledWrite);
         cx.store.allow_disk_reads(true);

@@ -11,6 +11,8 @@ use foldhash::HashMap;
 use onetrip_commands::Key;
 
 use crate::ids::{Index, Now, RequestId, Seq, SessionId};
+use crate::message::Origin;
+use crate::sabotage::{Break, broken};
 
 /// A key is hot once it has changed hands this often with no pause for the log to commit.
 const HOT_SESSION_CHANGES: u8 = 3;
@@ -22,6 +24,9 @@ const HOT_KEY_SHOWN_US: u64 = 10_000_000;
 pub struct Conflicts {
     /// Entries at or below the commit index mean nothing, and are pruned now and then.
     newest: HashMap<Key, Newest>,
+    /// The forwarded writes by their origins, each with the copy that ran and its entry. They are
+    /// pruned likewise.
+    copies: HashMap<RequestId, (RequestId, Index)>,
     pruned_at: Index,
     /// The last key that was found hot, and when.
     hot_key: Option<(Key, u64)>,
@@ -60,6 +65,29 @@ impl Conflicts {
         let conflicts =
             newest.filter(|newest| newest.index > committed && !newest.writer.is_some_and(is_own));
         conflicts.map(|newest| newest.index).max()
+    }
+
+    /// The last uncommitted entry with a write that `origin` follows, other than those that the
+    /// request also `follows` in its `session`.
+    ///
+    /// Such a write may be on another key, and its copy may have come another way. The client does
+    /// not wait for it then, and a successor might replay the request without it.
+    pub fn last_copy(
+        &self,
+        origin: Option<&Origin>,
+        (session, follows): (SessionId, &[Seq]),
+        committed: Index,
+    ) -> Option<Index> {
+        let origin = origin.filter(|_| !broken(Break::FastBehindOtherCopy))?;
+        let ids = origin.follows.iter().map(|&seq| RequestId { session: origin.session, seq });
+        let is_followed = |copy: &RequestId| copy.session == session && follows.contains(&copy.seq);
+        let others = ids.filter_map(|id| self.copies.get(&id)).filter(|it| !is_followed(&it.0));
+        others.map(|&(_, index)| index).filter(|&index| index > committed).max()
+    }
+
+    /// Notes that entry `index` has run that `copy` of a forwarded write.
+    pub fn note_copy(&mut self, origin: &Origin, copy: RequestId, index: Index) {
+        self.copies.insert(origin.id(), (copy, index));
     }
 
     /// The last uncommitted entry that has locked or released one of the keys with no witness
@@ -133,6 +161,8 @@ impl Conflicts {
         if std::mem::replace(&mut self.pruned_at, committed) != committed {
             self.newest.retain(|_, newest| newest.index.max(newest.lock_index) > committed);
             self.newest.shrink_to(4 * self.newest.len() + 256);
+            self.copies.retain(|_, (_, index)| *index > committed);
+            self.copies.shrink_to(4 * self.copies.len() + 256);
         }
     }
 }

@@ -163,6 +163,7 @@ impl Shard {
         let (id, completed_below) = match &request.origin {
             None => (request.id, watermarks.session),
             Some(origin) => {
+                self.conflicts.note_copy(origin, request.id, self.tail.open_index(core));
                 self.log_copy(core, request, watermarks);
                 (origin.id(), if watermarks.includes_origin { origin.completed_below } else { 0 })
             }

@@ -1,0 +1,56 @@
+# Order within a tag
+
+## The problem
+
+Only commands on the same key kept their order in a pipeline. A game server that sent a gift across
+shards and then `DEL {ana}:lock` had the unlock overtake the gift in two tries of three, with no
+fault, so the next server read the old inventory. In Redis Cluster a tag lives on one node, which
+runs a connection's commands in order, and programs rely on that without knowing it.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| The gateway holds a command until the one before it on its tag is answered. | A pipeline of 33 commands takes 33 round trips. |
+| Keep a connection's order for a whole shard, or for everything. | Most libraries share one connection among all players, so one player's lock or cold key would hold up the others. |
+| Make tags the unit of conflict, in witnesses and leaders too. | Two regions that write different keys of a guild would lose the fast path. |
+| A request also follows the newest incomplete write of its *line*: its connection and tag. | Chosen. No message or stored form changes, since `follows` was a list already. |
+
+The session, the forwarder and the coordinator each had an index by connection and key. All three
+now go by line, and the last two share one index.
+
+## What relied on a shared key
+
+The change itself is small. The work was in finding where "a write shares a key with each that it
+follows" had been assumed. There were three places, and each would have lost an acknowledged write.
+
+1. A new leader replays out of turn what a new request waits for, and went back by keys only. It
+   would have met a write without the one that it follows, and dropped it as never completed. It now
+   goes back by `follows` too (`ReplayPassesFollowed`, caught by random seed 110).
+2. A replay that meets a transaction's lock stalls, and held up only its own keys. The write behind
+   it would have been dropped likewise (`ReplayDropsBehindStalled`).
+3. Two forwarded writes may travel in different sessions. With a shared key they conflicted, so the
+   second waited for the first's commit. Without one, the second could be fast while the first was
+   in no witness. The leader now notes which copy of each uncommitted forwarded write ran, and
+   treats it as a conflict unless the second follows that very copy (`FastBehindOtherCopy`).
+
+3,000 random schedules caught neither of the last two, so each has a scenario. `OrderByKeyAlone`,
+which brings the old behaviour back, is caught by seed 5.
+
+For the third we first thought of a rule in the owner: take the ordered path unless a copy of each
+predecessor is pending here. That is not enough, since the pending copy may be skipped while another
+runs later, and only the leader sees that.
+
+## Transactions
+
+Transactions on different keys of one tag used to run side by side, and now must not. No key is hot
+for their sake, so each would have chosen its own deciding shard and waited a round trip for the one
+before. So an attempt takes along the jobs that are next in its lines.
+
+The steps of transactions are in no line. They share one stream, and a release must never wait for a
+lock on another key of its tag.
+
+## Commands with no key or with all
+
+`FLUSHDB`, `SCAN`, `KEYS` and `DBSIZE` already waited for all earlier answers and held up all later
+commands. `WATCH` is a write in its connection's stream, so it joins its line. A test now says so.
