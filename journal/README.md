@@ -40,6 +40,7 @@ repository.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
   machines.
 - [old-disks](old-disks.md): empty and old disks. **Partly replaced** by the next entry.
+- [members-note](members-note.md): which emptied nodes may answer for their lost voters.
 - [vouching-and-bootstrap](vouching-and-bootstrap.md): who may vouch for a disk, or create a
   cluster.
 

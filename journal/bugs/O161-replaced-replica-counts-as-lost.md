@@ -1,5 +1,8 @@
 # O161: a replica that had long been replaced still counted as lost
 
+The fix that is told here has since given way to [the note of members](../members-note.md), which
+also closes the case under "What no rule can do".
+
 ## How it showed
 
 In the simulator, two of five nodes lost their disks and caught up, one after the other, while a

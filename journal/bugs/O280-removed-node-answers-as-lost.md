@@ -9,45 +9,27 @@ again. A read missed the payment. Only one disk that held anything was old or lo
 
 ## The cause
 
-A region's answer that [its voter is lost](O161-replaced-replica-counts-as-lost.md) passes through
-the nodes that the map lists. The removed node had heard of its successor, but forgot it with its
-folder, and took an old map from its peers. It then answered alone, which gave the copy everybody.
-No peer could recognise the copy, however old it was.
+The emptied node answered that [its voter is lost](O161-replaced-replica-counts-as-lost.md). That
+answer passed through the nodes that its map listed, to find a successor. But the node had forgotten
+its successor with its folder, and took an old map from its peers. So the copy had everybody.
 
-The scenarios could not show this, since their `replace` shows the new map to every node, even to one
-that is cut off.
+A first fix had a drained node note the map's version beside its config. A machine that was built
+anew had no such note, and behaved as before. We thought that no rule could help there, since such a
+machine seemed no different from one that had lost its data disk in a power cut. It is different, as
+soon as every node keeps a note and one without a note stays silent.
 
 ## The fix
 
-A node that learns that it is drained or removed writes the map's version beside its config
-(`serve/drained.rs`). Once emptied, it joins by no older map of that cluster, and so answers for
-nothing.
+Every node notes, beside its config, its replicas and the last change of members that they have
+saved. Once emptied, it answers only for those replicas, and only to a candidate whose log reaches
+that far. [The design](../members-note.md) has the argument and the options.
 
-We weighed refusing a removal until every voter knows of the replacement. No dead node could then be
-removed while any other is down.
+## The tests
 
-## The test
-
-`a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve`. A review saw that a crash
-could empty the note while it was rewritten, so there is also `a_note_is_replaced_and_never_emptied`.
-
-## The cost
-
-A drained node leaves one more file. If it is emptied while all the peers that it reaches have missed
-its draining, it waits for one that has not.
-
-## What is still open
-
-A machine that is built anew has no note. The three nodes then hold and hear exactly what they would
-after a power cut that cost one disk. So a rule that refuses the one must make the other wait for the
-operator too, and PROMISES.md says that it mends itself.
-
-The other way is never to get there, by holding a replacement back until enough regions know of it.
-A review worked that through. It would stop this story, but not the next. Let eu's node die and be
-replaced, and then us-west's, each time with every other node up. Now eu's old machine comes back
-with its disk, us-west's is built anew, us-east is on a copy from before, and the successors are
-silent. Those three again hold what they would after a power cut, and on real processes they missed
-the payment. Only a rule that never replaces a dead node prevents that, so we have not made
-replacements wait.
-
-`known-issues/O280-removed-node-is-built-anew.py` shows it, and is expected to fail.
+- `a_removed_node_that_is_built_anew_does_not_help_an_old_disk_to_serve` is the story above, and
+  `a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve` is the same with the note kept.
+- The scenario `replaced_node_that_is_built_anew_stays_silent` splits the logs under the break
+  `UnnotedCountsAsLost`, and `replaced_node_that_is_emptied_remembers_its_successor` does under
+  `ReplacedCountsAsLost`.
+- `a_power_cut_that_costs_a_disk_mends_itself` and
+  `a_power_cut_that_costs_a_whole_machine_waits_for_the_operator` show both sides of the cost.

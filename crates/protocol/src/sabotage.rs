@@ -238,12 +238,10 @@ breaks! {
     CountVotesForEarlierBoot,
     /// A mute candidate acknowledges the entries with which a voter has caught it up.
     MuteConfirmsCatchUp,
-    /// A node says that a replica is lost, though it has only retired.
-    RetiredCountsAsLost,
-    /// A node says that a replica is lost, though it holds the one that has replaced it.
+    /// A node says that a replica is lost, though the candidate lacks a change that it has noted.
     ReplacedCountsAsLost,
-    /// A node says that a replica is lost, without asking the other nodes of its region.
-    MovedCountsAsLost,
+    /// A node says that a replica is lost, though it has no note of that replica.
+    UnnotedCountsAsLost,
     /// A node leaves the note of a clean stop though a replica of it is doubted.
     DoubtedLeavesNote,
     /// That note counts although the log beside it is of another age.

@@ -1,6 +1,7 @@
 //! Restarts after which nobody can tell whether a disk is an old copy.
 
 use std::net::TcpStream;
+use std::path::PathBuf;
 
 use onetrip_lab::check::health::Status;
 use onetrip_lab::check::nemesis::disks::{self, Marks};
@@ -70,7 +71,23 @@ fn a_power_cut_that_costs_a_disk_mends_itself() {
     cluster.assert_settles();
 }
 
-/// The answer for each lost voter passes through its neighbour, which has no replica of that shard.
+#[test]
+fn a_power_cut_that_costs_a_whole_machine_waits_for_the_operator() {
+    let cluster = with_wallet();
+    pay_and_cut_power(&cluster);
+    cluster.apply(Fault::wipe(["us-east-1"]));
+    std::fs::remove_file(members_note(&cluster, "us-east-1")).unwrap();
+    cluster.apply(Fault::start(cluster.names()));
+    cluster.assert_silent("eu-1", "wallet");
+    eventually("the operator's word ends the wait", || {
+        cluster.onetrip("eu-1", &["trust-disks"]).ok()?;
+        let gold = cluster.client("eu-1").call(&["GET", "wallet"]).ok()?.int()?;
+        assert_eq!(gold, 70);
+        Some(())
+    });
+    cluster.assert_settles();
+}
+
 #[test]
 fn a_power_cut_that_costs_a_disk_mends_itself_in_a_region_of_two_nodes() {
     let topology = Some("three-regions".into());
@@ -163,6 +180,19 @@ fn trust_disks_starts_nodes_that_stopped_in_turn_once_the_last_is_seen_to_have_e
 
 #[test]
 fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
+    assert_removed_node_gives_no_help(true);
+}
+
+#[test]
+fn a_removed_node_that_is_built_anew_does_not_help_an_old_disk_to_serve() {
+    assert_removed_node_gives_no_help(false);
+}
+
+fn members_note(cluster: &TestCluster, node: &str) -> PathBuf {
+    cluster.node(node).config.with_added_extension("members")
+}
+
+fn assert_removed_node_gives_no_help(keeps_note: bool) {
     let cluster = with_wallet();
     let (data, copy) = (cluster.node("us-east-1").data, cluster.dir().join("copy"));
     cluster.apply(Fault::kill(["eu-1"]));
@@ -175,6 +205,9 @@ fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
     let output = cluster.onetrip("us-east-1", &replace).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     cluster.apply(Fault::wipe(["us-west-1"]));
+    if !keeps_note {
+        std::fs::remove_file(members_note(&cluster, "us-west-1")).unwrap();
+    }
     let paid = cluster.insist("us-east-1", &["ONCE", "2", "DECRBY", "wallet", "30"]);
     assert_eq!(paid.int(), Some(70), "{paid}");
 
@@ -182,9 +215,9 @@ fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
     cluster.apply(Fault::kill(["us-east-1", "us-west-2"]));
     disks::copy(&copy, &data).unwrap();
     start_with_http(&cluster, &["us-east-1", "us-west-1", "eu-1"]);
-    eventually("the copy runs, and the emptied node stays out", || {
-        let [old, emptied] = ["us-east-1", "us-west-1"].map(|node| get(&cluster, node, "/readyz"));
-        (!old.contains("starting:") && emptied.contains("there is a cluster")).then_some(())
+    eventually("all three run", || {
+        let runs = |node| !get(&cluster, node, "/readyz").contains("starting:");
+        ["us-east-1", "us-west-1", "eu-1"].into_iter().all(runs).then_some(())
     });
     cluster.assert_silent("us-east-1", "wallet");
     cluster.apply(Fault::start(["us-west-2"]));

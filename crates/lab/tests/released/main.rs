@@ -44,6 +44,18 @@ fn a_stopped_cluster_is_taken_over() {
 }
 
 #[test]
+fn a_cluster_that_was_taken_over_mends_a_folder_that_a_power_cut_empties() {
+    let (dir, expected) = unpack("0.1.0/stopped");
+    let mut nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    nodes.kill();
+    fs::remove_dir_all(nodes.dir().join(&expected.members[0])).unwrap();
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    nodes.session(1).assert_holds(&expected);
+}
+
+#[test]
 fn a_crashed_cluster_is_taken_over() {
     let (dir, expected) = unpack("0.1.0/crashed");
     let nodes = Nodes::start(dir, &expected.members);

@@ -75,7 +75,7 @@ impl Nodes {
         }
     }
 
-    fn kill(&mut self) {
+    pub fn kill(&mut self) {
         for mut server in self.servers.drain(..) {
             _ = server.kill();
             _ = server.wait();

@@ -50,9 +50,8 @@ pub enum PeerBody {
     Raft(#[serde(with = "crate::codec::proto")] raft::Message),
     /// A vote or a pre-vote, or a request for one.
     Ballot(Ballot),
-    /// In place of the vote or pre-vote of a replica whose disk is gone. It is addressed to each
-    /// node of that region in turn, and then to the candidate.
-    Lost(Box<LostVote>),
+    /// In place of the vote or pre-vote of a replica whose disk is gone.
+    Lost(LostVote),
     /// From a replica that has restarted, again and again until it is sure of what it holds.
     Call {
         /// Its present run.
@@ -179,25 +178,15 @@ pub struct Ballot {
     pub receiver: Option<BootId>,
 }
 
-/// A region's answer to a candidate that has asked its lost voter.
+/// A node's answer to a candidate that has asked its lost voter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LostVote {
-    /// The voter that was asked.
-    pub lost: ReplicaId,
-    /// Who asked.
-    pub candidate: ReplicaId,
     /// The run of the candidate that asked.
     pub boot: BootId,
     /// The term that was asked for.
     pub term: Term,
     /// Whether a pre-vote was asked for.
     pub is_pre_vote: bool,
-    /// The term and the index of the candidate's last entry.
-    pub log_end: (Term, Index),
-    /// The nodes of the region that hold no voter with a longer log.
-    pub agreed: Vec<NodeId>,
-    /// The other nodes of the region that those know of.
-    pub awaited: Vec<NodeId>,
 }
 
 /// A part of the list of one witness's records.

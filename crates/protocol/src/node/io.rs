@@ -26,9 +26,6 @@ pub struct NodeSettings {
     /// The name of a file which says that its cluster gained other nodes. The cluster may live on
     /// in those, however empty the bootstrap nodes are.
     pub grown_note: Option<String>,
-    /// A cluster, and a version of its map in which this node had been drained. An older map may
-    /// not list its successors, and it would then answer for its lost voters without them.
-    pub drained_in: Option<(ClusterId, u64)>,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
     /// What the disk held of [a clean stop](super::Node::stop_note) when the process started.
@@ -60,7 +57,6 @@ impl NodeSettings {
             bootstrap_config,
             has_lost_data: false,
             grown_note: None,
-            drained_in: None,
             shards_on_disk: Vec::new(),
             stop_note: None,
             heartbeat_us: 500_000,

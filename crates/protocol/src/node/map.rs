@@ -168,11 +168,6 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
     }
 
-    /// The ids of those that are in `region`.
-    pub fn present_in(&self, region: Region) -> Vec<NodeId> {
-        self.present().filter(|node| node.region == region).map(|node| node.id).collect()
-    }
-
     /// The present nodes, and the first bootstrap node once all `bootstrap_nodes` have been
     /// removed. Their machines may come back empty, and nothing else would tell them that the
     /// cluster lives on.

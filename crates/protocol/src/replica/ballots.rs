@@ -5,7 +5,7 @@
 //! suffice. Pre-votes are counted alike, so that a candidate that cannot win disturbs nobody.
 //!
 //! A voter whose disk is gone would never answer, and a power cut that cost a disk would then stop
-//! the shard for good. So its region [says that it is lost](super::lost), which counts towards
+//! the shard for good. So its node [says that it is lost](super::lost), which counts towards
 //! everybody but is no vote.
 //!
 //! A winner by everybody's votes takes it that all its rivals have given up. But a voter that is
@@ -158,11 +158,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_lost(&mut self, cx: &mut Context, vote: &LostVote) {
+    pub(super) fn handle_lost(&mut self, cx: &mut Context, lost: ReplicaId, vote: &LostVote) {
         if vote.boot == self.core.standing.boot
             && self.tally.is_open(&self.core, vote.term, vote.is_pre_vote)
         {
-            self.tally.lost.insert(vote.lost);
+            self.tally.lost.insert(lost);
             self.count_votes(cx);
         }
     }

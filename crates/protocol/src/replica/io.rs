@@ -9,6 +9,7 @@ use onetrip_commands::{Cell, Cells, Command, Deadlines, Effects, Executor, Outco
 
 use serde::Serialize;
 
+use super::LastChange;
 use super::raft::{Entry, HardState};
 use crate::entry::Marker;
 use crate::geography::Geography;
@@ -193,6 +194,9 @@ pub struct Save {
     pub records: Option<(u64, Bytes)>,
     /// Record batches below this number may go.
     pub drop_records_below: Option<u64>,
+    /// Not for the log, but for the node's [`MembersNote`](super::MembersNote). The save counts as
+    /// synced only once that is durable too.
+    pub last_change: Option<LastChange>,
 }
 
 /// The effects of some committed entries, for the store.

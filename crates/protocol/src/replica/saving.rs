@@ -3,8 +3,8 @@
 
 use std::collections::VecDeque;
 
-use super::raft::{Entry, Message, MessageType, Raft, Ready, Role};
-use super::{Context, Core, Replica, Save, Task};
+use super::raft::{Entry, Message, MessageType, Raft, Ready, Role, changes_members};
+use super::{Context, Core, LastChange, Replica, Save, Task};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, ReplicaId, RequestId, Term};
 use crate::message::{ClientBody, PeerBody};
@@ -24,6 +24,8 @@ pub struct Saves {
     last_number: u64,
     /// The term that a restart would find on disk.
     synced_term: Term,
+    /// That of the last entry that this run has saved.
+    entry_term: Term,
     /// Replies that depend on the next save.
     unsaved: Vec<Reply>,
     /// Oldest first.
@@ -43,7 +45,13 @@ struct InFlight {
 
 impl Saves {
     pub fn new(synced_term: Term) -> Saves {
-        Saves { last_number: 0, synced_term, unsaved: Vec::new(), in_flight: VecDeque::new() }
+        Saves {
+            last_number: 0,
+            synced_term,
+            entry_term: 0,
+            unsaved: Vec::new(),
+            in_flight: VecDeque::new(),
+        }
     }
 
     /// Sends `body` once all that the replica has done so far is on disk.
@@ -104,6 +112,7 @@ impl Replica {
             self.handoff.note_saving(&self.core, ready.entries.last());
             self.route_messages(cx, &mut ready);
             (save.install_snapshot, save.entries) = (ready.snapshot, ready.entries);
+            save.last_change = self.change_to_note(&save);
             self.apply(cx, ready.committed);
         }
         if broken(Break::DropOnAppend) {
@@ -145,6 +154,17 @@ impl Replica {
             }
         }
         ready_number.is_some()
+    }
+
+    /// Looks through the log only for a save that can alter the answer.
+    fn change_to_note(&mut self, save: &Save) -> Option<LastChange> {
+        let begins_term = save.entries.last().is_some_and(|last| {
+            last.term != std::mem::replace(&mut self.saves.entry_term, last.term)
+        });
+        let is_due = save.install_snapshot.is_some()
+            || save.entries.iter().any(changes_members)
+            || begins_term && self.core.raft.unstored_change_end().is_some();
+        is_due.then(|| self.last_change())
     }
 
     /// Sends each of Raft's messages, or queues it behind the next save.

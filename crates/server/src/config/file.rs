@@ -220,6 +220,15 @@ impl Config {
         }
     }
 
+    /// Where the node may keep its note of changes of members. The config is the more likely to
+    /// outlive the data's disk, but its folder may be read-only. One region has no use for a note.
+    pub fn note_places(&self) -> Vec<PathBuf> {
+        let beside =
+            |path: &PathBuf| path.components().collect::<PathBuf>().with_added_extension("members");
+        let places = [&self.path, &self.data_dir].map(beside);
+        if self.regions.len() > 1 { places.into() } else { Vec::new() }
+    }
+
     pub fn batch_interval(&self) -> Duration {
         Duration::from_micros(self.batch_interval_us)
     }

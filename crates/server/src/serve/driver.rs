@@ -300,18 +300,11 @@ impl Driver {
                     "cluster map"
                 );
                 super::grown::note(&server.config, map);
-                super::drained::note(&server.config, map);
                 server.take_map(map);
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
             server.client().inspect(|client| client.avoid(new.unfit_nodes()));
-            let region_nodes = map.present_in(server.config.region());
-            server.shards.set_surroundings(
-                new.geography.clone(),
-                owners,
-                region_nodes,
-                new.health.clone(),
-            );
+            server.shards.set_surroundings(new.geography.clone(), owners, new.health.clone());
             let (was, is) = (old.health.of(server.id), new.health.of(server.id));
             if (was.condition, was.load) != (is.condition, is.load) {
                 tracing::info!(

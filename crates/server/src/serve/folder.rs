@@ -17,7 +17,7 @@ use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{Record, StopNote};
-use onetrip_storage::durable::{replace_file, sync_dir};
+use onetrip_storage::durable::{replace_file, seal, sync_dir, unseal};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -128,7 +128,7 @@ impl DataFolder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
             bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
         };
-        let Some([version, body @ ..]) = intact(&bytes) else { return Ok(Found::Damaged) };
+        let Some([version, body @ ..]) = unseal(&bytes) else { return Ok(Found::Damaged) };
         ensure!(
             *version == NODE_FILE_VERSION,
             "{self} has a node file of version {version}, but this program understands only \
@@ -172,8 +172,7 @@ impl DataFolder {
     pub fn save(&self, id: NodeId, record: &Record) -> io::Result<()> {
         let mut bytes = vec![NODE_FILE_VERSION];
         codec::encode_into(&(&self.identity, id, record), &mut bytes);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        replace_file(&self.path.join(NODE_FILE), &bytes)
+        replace_file(&self.path.join(NODE_FILE), &seal(bytes))
     }
 
     /// A note that is torn counts as none, so the stop counts as a crash.
@@ -184,14 +183,13 @@ impl DataFolder {
                 bytes.with_context(|| format!("cannot read `{}` in {self}", StopNote::FILE))?
             }
         };
-        Ok(intact(&bytes).and_then(|body| codec::decode(body).ok()))
+        Ok(unseal(&bytes).and_then(|body| codec::decode(body).ok()))
     }
 
     pub fn save_stop_note(&self, note: &StopNote) -> io::Result<()> {
         let mut bytes = Vec::new();
         codec::encode_into(note, &mut bytes);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        replace_file(&self.path.join(StopNote::FILE), &bytes)
+        replace_file(&self.path.join(StopNote::FILE), &seal(bytes))
     }
 
     pub fn drop_stop_note(&self) -> io::Result<()> {
@@ -271,12 +269,6 @@ impl std::fmt::Display for DataFolder {
 
 fn unusable(config: &Config) -> String {
     format!("cannot use {} as the data folder", config.data_dir.display())
-}
-
-/// What comes before the checksum, if that is right.
-fn intact(bytes: &[u8]) -> Option<&[u8]> {
-    let (body, sum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(body).to_le_bytes() == *sum).then_some(body)
 }
 
 /// Makes the folder and those above it, so that a power cut takes none of them back.

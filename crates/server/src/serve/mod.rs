@@ -10,7 +10,6 @@
 mod announce;
 mod check;
 mod dispatcher;
-mod drained;
 mod driver;
 mod fail_stop;
 mod folder;
@@ -161,7 +160,6 @@ async fn start_node(
     let settings = NodeSettings {
         has_lost_data: !folder.copies_aside()?.is_empty(),
         grown_note: grown::find(&config).map(|note| note.display().to_string()),
-        drained_in: drained::find(&config),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         stop_note: folder.load_stop_note()?,
         ..config.node_settings(id)
@@ -281,12 +279,14 @@ fn start_shards(
         replica: config.replica_settings(resources),
         ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,
+        note_places: config.note_places(),
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };
     let on_stop = move |stop| match stop {
         Stop::DiskIsStale => {
             fail_stop.set_aside("the disk is an old copy: it lacks entries that it once confirmed")
         }
+        Stop::NoteIsStale(error) => fail_stop.fail(error),
         Stop::Diverged { shard, index } => fail_stop.fail(format_args!(
             "LOGS HAVE DIVERGED: the leader of shard {shard} has committed another entry {index} \
              than this node, so some node ran on an old disk. This node's data may hold \

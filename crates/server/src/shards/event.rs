@@ -60,8 +60,6 @@ pub enum Event {
 pub struct ClusterInfo {
     pub geography: Geography,
     pub owners: Arc<[Vec<NodeId>]>,
-    /// The nodes of this node's region that have not been removed.
-    pub region_nodes: Vec<NodeId>,
     pub health: Arc<Health>,
 }
 

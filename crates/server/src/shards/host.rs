@@ -1,5 +1,6 @@
 //! What the workers and their helper threads share.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use onetrip_driver::Clock;
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::DiskId;
+use onetrip_protocol::replica::LastChange;
 use onetrip_protocol::settings::ReplicaSettings;
 use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, Frame};
@@ -19,6 +21,7 @@ use super::digest::Digests;
 use super::feed_use::FeedUse;
 use super::history::History;
 use super::inbox::{self, Inbox, Source};
+use super::note_file::NoteFile;
 use super::status::Report;
 use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
@@ -44,6 +47,8 @@ pub struct ShardsSettings {
     pub ceiling_bytes: usize,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,
+    /// Where the [`NoteFile`] may be kept, best first.
+    pub note_places: Vec<PathBuf>,
     /// Bound on what all outgoing snapshots send together.
     pub snapshot_bytes_per_s: u64,
 }
@@ -53,6 +58,8 @@ pub struct ShardsSettings {
 pub enum Stop {
     /// A leader knows of entries that this disk confirmed and no longer has.
     DiskIsStale,
+    /// The note's file lacks a change of members, and can be neither replaced nor deleted.
+    NoteIsStale(String),
     /// A leader has committed another entry at this index than this disk has.
     Diverged { shard: ShardId, index: u64 },
 }
@@ -79,6 +86,7 @@ pub struct Host {
     pub feed_use: FeedUse,
     pub history: History,
     pub snapshots: Snapshots,
+    pub note_file: NoteFile,
     /// Shared by snapshots and backups.
     pub throttle: Throttle,
 }
@@ -98,6 +106,12 @@ impl Host {
 
     pub fn inbox(&self, shard: ShardId) -> &Arc<Inbox> {
         &self.inboxes[self.worker_of(shard)]
+    }
+
+    /// It is durable after the next [`NoteFile::save`].
+    pub fn note_change(&self, shard: ShardId, change: LastChange) {
+        let cluster = self.endpoint.identity().cluster.expect("replicas run only in a cluster");
+        self.note_file.add((cluster, self.settings.node), shard, change);
     }
 
     pub fn deliver(&self, source: Source, frame: &Frame) {

@@ -304,6 +304,7 @@ impl HostedReplica {
 
     fn save(&mut self, save: Save, host: &Host, outgoing: &mut Outgoing) {
         let (shard, id) = (self.shard, self.id);
+        save.last_change.inspect(|&change| host.note_change(shard, change));
         let snapshot_cells =
             save.install_snapshot.map(|_| self.installing.take().expect("it was just accepted"));
         let replaced = snapshot_cells.map(|cells| {

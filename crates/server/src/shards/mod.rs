@@ -15,6 +15,7 @@
 //! - [`threads`] and [`lending`]: which thread runs which workers.
 //! - [`hosted`]: one replica, and how each of its tasks is carried out.
 //! - [`host`]: what all workers share.
+//! - [`note_file`]: what the node remembers of its replicas if their disk is lost.
 //! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
 //! - [`backup`], [`digest`] and [`feed`]: reading replicas for backups, `verify` and the change
 //!   feed. [`feed_use`] says until when the log is kept for the feed.
@@ -34,6 +35,7 @@ mod hosted;
 mod inbox;
 mod lending;
 mod milestones;
+mod note_file;
 mod outgoing;
 mod pool;
 mod reply_pause;
@@ -76,6 +78,7 @@ use self::history::History;
 use self::host::Host;
 pub use self::host::{OnStop, ShardsSettings, Stop};
 use self::inbox::{Inbox, Source};
+use self::note_file::NoteFile;
 pub use self::pool::Pool;
 use self::status::Report;
 pub use self::status::{ReplicaStatus, ShardsStats};
@@ -128,6 +131,7 @@ impl Shards {
             history: History::default(),
             snapshots: Snapshots::new(),
             throttle: Throttle::new(settings.snapshot_bytes_per_s),
+            note_file: NoteFile::open(settings.note_places.clone()),
             settings,
         });
         let threads =
@@ -163,12 +167,7 @@ impl Shards {
                 .flat_map(|thread| thread.join().expect("loading does not panic"))
                 .collect()
         });
-        let events = loaded.into_iter().collect::<Result<Vec<_>, _>>()?;
-        saved
-            .iter()
-            .zip(events)
-            .for_each(|(&(shard, _), event)| self.host.inbox(shard).tell(event));
-        Ok(())
+        self.open(loaded.into_iter().collect::<Result<_, _>>()?)
     }
 
     /// Makes this node's first replicas of a new cluster, all in one log batch. Each shard comes
@@ -208,11 +207,9 @@ impl Shards {
         &self,
         geography: Geography,
         owners: Vec<Vec<NodeId>>,
-        region_nodes: Vec<NodeId>,
         health: Arc<Health>,
     ) {
-        let cluster =
-            Arc::new(ClusterInfo { geography, owners: owners.into(), region_nodes, health });
+        let cluster = Arc::new(ClusterInfo { geography, owners: owners.into(), health });
         self.tell_all(|| Event::ClusterInfo(cluster.clone()));
     }
 
@@ -310,15 +307,24 @@ impl Shards {
         if !replicas.is_empty() {
             self.host.disk.create(&replicas)?;
         }
-        replicas.iter().map(|new| self.open(new.shard, is_trusted).map(|()| new.id)).collect()
+        let loaded = replicas.iter().map(|new| self.load(new.shard, is_trusted, false));
+        self.open(loaded.collect::<Result<_, _>>()?)?;
+        Ok(replicas.iter().map(|new| new.id).collect())
     }
 
-    fn open(&self, shard: ShardId, is_trusted: bool) -> Result<(), StorageError> {
-        self.load(shard, is_trusted, false).map(|event| self.host.inbox(shard).tell(event))
+    fn open(&self, loaded: Vec<(ShardId, Event)>) -> Result<(), StorageError> {
+        self.host.note_file.save()?;
+        loaded.into_iter().for_each(|(shard, event)| self.host.inbox(shard).tell(event));
+        Ok(())
     }
 
     /// Reads the replica back, and returns the event that starts it.
-    fn load(&self, shard: ShardId, is_trusted: bool, resumes: bool) -> Result<Event, StorageError> {
+    fn load(
+        &self,
+        shard: ShardId,
+        is_trusted: bool,
+        resumes: bool,
+    ) -> Result<(ShardId, Event), StorageError> {
         let host = &self.host;
         let found = host.disk.load(shard)?.expect("only its worker removes a replica");
         let settings = host.settings.replica.clone();
@@ -337,7 +343,8 @@ impl Shards {
         } else if resumes {
             replica.resume();
         }
-        Ok(Event::Open { shard, replica: Box::new(replica), cells: found.cells })
+        host.note_change(shard, replica.last_change());
+        Ok((shard, Event::Open { shard, replica: Box::new(replica), cells: found.cells }))
     }
 
     fn tell_all(&self, event: impl Fn() -> Event) {

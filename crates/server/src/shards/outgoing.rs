@@ -11,7 +11,7 @@ use onetrip_storage::{CellsId, ShardSave};
 use onetrip_transport::{Addressee, Batch, Endpoint, stripe};
 
 use super::event::{Event, SyncedSave};
-use super::host::Host;
+use super::host::{Host, Stop};
 use super::warm::WarmJob;
 
 /// A batch this large is sent at once, and not reused.
@@ -104,7 +104,17 @@ impl Outgoing {
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
             let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
-            host.disk.save(mem::take(&mut self.saves), move || inbox.tell(Event::Synced(synced)));
+            let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
+            let noting = changes_members.then(|| host.clone());
+            // On the log's thread, so that no later save is reported first.
+            host.disk.save(mem::take(&mut self.saves), move || {
+                if let Some(host) = noting
+                    && let Err(error) = host.note_file.save()
+                {
+                    return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
+                }
+                inbox.tell(Event::Synced(synced))
+            });
         }
         // After the replica's last save.
         for (shard, cells) in self.removals.drain(..) {

@@ -248,9 +248,8 @@ impl Worker {
                     .filter(|message| message.from.node() == node)
                     .map(|message| {
                         let site = Site {
-                            node: self.host.settings.node,
                             disk: self.host.settings.disk,
-                            region_nodes: &self.cluster.region_nodes,
+                            noted: &|lost| self.host.note_file.log_end_of(shard, lost),
                             replica: hosted.as_ref().map(|hosted| hosted.replica()),
                         };
                         let is_on_disk =

@@ -233,6 +233,7 @@ impl<'a> Stage<'a> {
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
             "wipe" => world.replace_disk(node, None),
+            "rebuild" => world.rebuild(node),
             "wipe-alike" => {
                 machine.next_disk_id = Some(machine.process.as_ref()?.node.boot().disk ^ 1 << 63);
                 world.replace_disk(node, None);

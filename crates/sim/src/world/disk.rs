@@ -5,11 +5,12 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId};
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::node::{DiskId, Record, StopNote};
 use onetrip_protocol::replica::raft::{Entry, HardState};
-use onetrip_protocol::replica::{LogReader, Save, Saved};
-use onetrip_protocol::state::STATE_CELL;
+use onetrip_protocol::replica::{LogReader, MembersNote, Save, Saved};
+use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
 use parking_lot::Mutex;
 
@@ -23,6 +24,8 @@ pub type Progress = (DiskId, u64);
 pub struct Disk {
     pub record: Option<Record>,
     pub stop_note: Option<StopNote>,
+    /// Beside the folder, so emptying that leaves it. A copy has it too, as one of a machine does.
+    pub members_note: MembersNote,
     /// What the node had heard of its peers' disks when it saved `record`. The simulator's own
     /// note, from which it tells whether an old copy of a peer's disk ought to be found out.
     pub heard: BTreeMap<NodeId, Progress>,
@@ -33,6 +36,10 @@ pub struct Disk {
 }
 
 impl Disk {
+    pub fn empty_folder(&mut self) {
+        *self = Disk { members_note: std::mem::take(&mut self.members_note), ..Disk::default() };
+    }
+
     pub fn create(&mut self, shard: ShardId, id: ReplicaId, contents: Contents) {
         let files = ReplicaFiles {
             id,
@@ -91,6 +98,7 @@ impl Disk {
         Disk {
             record: self.record.clone(),
             stop_note: self.stop_note.clone(),
+            members_note: self.members_note.clone(),
             heard: self.heard.clone(),
             lsn: self.lsn,
             replicas: self
@@ -124,6 +132,13 @@ impl ReplicaFiles {
             log: log.front().zip(log.back()).map(|(first, last)| (first.index, last.index)),
             records: self.records.iter().cloned().collect(),
         }
+    }
+
+    /// The term and the index of the last entry on the disk.
+    pub fn log_end(&self) -> (Term, Index) {
+        let state = self.stores[0].contents.get(STATE_CELL);
+        let state: State = state.and_then(|cell| codec::decode(&cell).ok()).unwrap_or_default();
+        self.log.0.lock().back().map_or((state.term, state.index), |last| (last.term, last.index))
     }
 
     /// The number of the store in use.

@@ -9,7 +9,7 @@ use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
     Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Vitals,
 };
-use onetrip_protocol::replica::{Status, Surroundings};
+use onetrip_protocol::replica::{LastChange, Status, Surroundings};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
 
@@ -68,8 +68,8 @@ pub struct Process {
     pub replicas: BTreeMap<ShardId, Hosted>,
     /// By shard.
     pub surroundings: Vec<Surroundings>,
-    /// See [`Site::region_nodes`](onetrip_protocol::replica::Site::region_nodes).
-    pub region_nodes: Vec<NodeId>,
+    /// What the next sync adds to the disk's note of members.
+    pub(super) unnoted: Vec<(ShardId, LastChange)>,
     pub is_syncing: bool,
     /// Once it is asked to stop: when it does so even if it still leads.
     pub stop_by_us: Option<u64>,
@@ -130,7 +130,7 @@ impl Machine {
             ),
             replicas: BTreeMap::new(),
             surroundings: vec![Surroundings::default(); env.setup.shards.into()],
-            region_nodes: Vec::new(),
+            unnoted: Vec::new(),
             is_syncing: false,
             stop_by_us: None,
             reports_until_us: 0,
@@ -244,7 +244,11 @@ impl Machine {
                 Local::Replica(shard, self.disk.replicas[&shard].id, Chore::Synced(number)),
             );
         }
-        self.process.as_mut().expect("only a process syncs").is_syncing = false;
+        let process = self.process.as_mut().expect("only a process syncs");
+        process.is_syncing = false;
+        for (shard, change) in process.unnoted.drain(..) {
+            self.disk.members_note.add(shard, change);
+        }
         self.begin_sync(env);
     }
 
@@ -365,11 +369,10 @@ impl Machine {
     }
 
     fn look_around(&mut self, now_us: u64) {
-        let Some(Process { node, surroundings, region_nodes, .. }) = &mut self.process else {
+        let Some(Process { node, surroundings, .. }) = &mut self.process else {
             return;
         };
         let Some(map) = node.map() else { return };
-        *region_nodes = map.present_in(self.region);
         let mut health = node.health(self.clock.read(now_us).mono_us);
         if now_us < self.unwilling_until_us {
             health.set_condition(self.id, Condition::Leaving);
@@ -458,7 +461,8 @@ impl Machine {
             env.notices.push(Notice::Broken(Promise::SoundDisksStay.broken(detail)));
         }
         self.exit(env);
-        (self.disk, self.lost_lsn) = (Disk::default(), 0);
+        self.disk.empty_folder();
+        self.lost_lsn = 0;
     }
 
     pub(super) fn stop_diverged(&mut self, env: &mut Env, shard: ShardId, index: u64) {

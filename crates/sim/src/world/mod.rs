@@ -220,10 +220,19 @@ impl<'a> World<'a> {
         let machine = &mut self.machines[usize::from(node)];
         machine.rolled_back = copy.is_some();
         machine.lost_lsn = copy.as_ref().map_or(0, |_| machine.lost_lsn.max(machine.disk.lsn));
-        machine.disk = copy.unwrap_or_default();
+        match copy {
+            Some(copy) => machine.disk = copy,
+            None => machine.disk.empty_folder(),
+        }
     }
 
-    /// The same with an old copy that no peer can recognise, as if it lacked only its last fsync.
+    /// Stops the node, and leaves it nothing but its config.
+    pub fn rebuild(&mut self, node: NodeId) {
+        self.replace_disk(node, None);
+        self.machines[usize::from(node)].disk = Disk::default();
+    }
+
+    /// Gives it an old copy that no peer can recognise, as if that lacked only its last fsync.
     pub fn roll_back_unseen(&mut self, node: NodeId, mut copy: Disk) {
         self.crash(node);
         self.env.coverage.count(Stat::RollBacksUnseen);
@@ -267,7 +276,7 @@ impl<'a> World<'a> {
             || (0..self.env.setup.shards).any(|shard| self.is_doubted_without_the_dead(node, shard))
     }
 
-    /// Its replica is doubted, a node that must answer for a voter is gone for good, and no
+    /// Its replica is doubted, a lost voter's node is gone for good or cannot answer, and no
     /// majority of the voters, or of the old ones in a joint configuration, is sure.
     fn is_doubted_without_the_dead(&self, node: NodeId, shard: ShardId) -> bool {
         let machine = |id: &ReplicaId| &self.machines[usize::from(id.node())];
@@ -277,10 +286,14 @@ impl<'a> World<'a> {
         let is_sure = |id: &&ReplicaId| {
             is_held(id) && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
         };
-        // For a lost voter, every node of its region answers.
+        // The node of a lost voter answers, but only to those that have all that it has noted.
         let is_unanswered = |id: &ReplicaId| {
-            let mut nodes = self.map.present_in(id.region()).into_iter().chain([id.node()]);
-            !is_held(id) && nodes.any(|node| self.machines[usize::from(node)].destroyed)
+            let noted = machine(id).disk.members_note.log_end_of(shard, *id);
+            let voters =
+                self.machines.iter().filter(|it| it.status(shard).is_some_and(|it| it.is_voter));
+            let mut ends = voters.map(|voter| voter.disk.replicas[&shard].log_end());
+            let is_heeded = noted.is_some_and(|noted| ends.any(|end| end >= noted));
+            !is_held(id) && (machine(id).destroyed || !is_heeded)
         };
         let lacks_majority = |half: &[ReplicaId]| {
             !half.is_empty() && half.iter().filter(is_sure).count() < majority(half.len())

@@ -84,7 +84,6 @@ impl Node {
             // ignored: we may since have told it that there is no cluster.
             Some(formed)
                 if heartbeat.config_hash == self.config_hash
-                    && !self.predates_drain(&formed.map)
                     && echo.is_some_and(|echo| echo.sent_us >= self.first_node_since_us) =>
             {
                 self.form(*formed, out);

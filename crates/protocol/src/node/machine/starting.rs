@@ -6,7 +6,7 @@ use super::Node;
 use crate::ids::NodeId;
 use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord};
 use crate::node::io::{Action, Formed, Phase};
-use crate::node::map::{ClusterMap, Member};
+use crate::node::map::Member;
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
@@ -221,12 +221,6 @@ impl Node {
                 self.has_news = true;
             }
         }
-    }
-
-    /// Peers that have missed this node's removal must not take it back once it has been emptied.
-    pub(super) fn predates_drain(&self, map: &ClusterMap) -> bool {
-        let is_later = |(cluster, version)| cluster == map.cluster && version > map.version;
-        self.settings.drained_in.is_some_and(is_later)
     }
 
     pub(super) fn form(&mut self, formed: Formed, out: &mut Vec<Action>) {

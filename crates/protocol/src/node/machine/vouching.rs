@@ -79,7 +79,10 @@ impl Node {
             Node::DOUBTED
         );
         Some(match self.names(|id, _| !self.is_up(id, now_us)) {
-            None => why,
+            None => format!(
+                "{why}. If this lasts, an emptied node may be unable to answer for its lost \
+                 replicas; see \"A node waits for its peers\" in docs/operating.md"
+            ),
             Some(names) => format!(
                 "{why}. If this lasts, the missing nodes are gone, and this disk was not restored \
                  from a copy, run `onetrip trust-disks`; no answer from: {names}"

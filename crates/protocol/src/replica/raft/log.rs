@@ -147,6 +147,11 @@ impl Log {
         self.stored.index
     }
 
+    /// The same with its term.
+    pub fn stored_end(&self) -> (Term, Index) {
+        (self.stored.term, self.stored.index)
+    }
+
     /// The memory that the tail takes.
     pub fn tail_bytes(&self) -> usize {
         self.tail_bytes

@@ -6,7 +6,7 @@ use raft_rs::eraftpb::{
 };
 
 use super::{Entry, EntryType, Raft};
-use crate::ids::ReplicaId;
+use crate::ids::{Index, ReplicaId, Term};
 use crate::state::Members;
 
 /// What one entry can do to a shard's members.
@@ -27,6 +27,21 @@ impl Raft {
     /// False while our log may have a change that we have not applied.
     pub fn may_change_members(&self) -> bool {
         !self.node.raft.has_pending_conf()
+    }
+
+    /// The entry by which the last change of members would be committed, unless the store has that
+    /// change. That is the change itself, or the first entry of the log's last term if that is
+    /// later, since a leader commits the entries of earlier terms only behind one of its own
+    /// (thesis, 3.6.2).
+    pub fn unstored_change_end(&self) -> Option<(Term, Index)> {
+        self.log().tail().fold(None, |end: Option<(Term, Index)>, entry| {
+            let begins_term = end.is_some_and(|(term, _)| entry.term > term);
+            if changes_members(entry) || begins_term {
+                Some((entry.term, entry.index))
+            } else {
+                end
+            }
+        })
     }
 
     /// Appends an entry with `change` to the log.
@@ -60,7 +75,7 @@ impl Raft {
     /// etcd, it waits until here. To make that safe, a leader proposes no change, and a follower
     /// does not campaign, while it has a committed one that it has not applied.
     pub fn apply_member_change(&mut self, entry: &Entry) -> Option<Members> {
-        if entry.entry_type != EntryType::EntryConfChangeV2 {
+        if !changes_members(entry) {
             return None;
         }
         let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");
@@ -77,6 +92,10 @@ impl Raft {
             learners: sorted(&conf.learners),
         })
     }
+}
+
+pub fn changes_members(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryConfChangeV2
 }
 
 pub fn conf_state(members: &Members) -> ConfState {

@@ -76,7 +76,7 @@ pub(super) use raft_rs::StateRole as Role;
 pub use raft_rs::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
 
 pub(super) use self::log::Log;
-pub(super) use self::members::MemberChange;
+pub(super) use self::members::{MemberChange, changes_members};
 pub(super) use self::ready::Ready;
 pub(super) use self::receiving::Unfit;
 pub(super) use self::replication::{Flow, Progress, Unread};
