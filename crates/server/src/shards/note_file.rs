@@ -123,6 +123,13 @@ mod tests {
     }
 
     #[test]
+    fn pins_members_note() {
+        let mut pins = onetrip_pins::Pins::new("members-note", &[onetrip_pins::DATA]);
+        pins.stored::<Contents>("Contents");
+        pins.check();
+    }
+
+    #[test]
     fn a_note_that_cannot_be_kept_current_moves_or_goes() {
         let dir = tempfile::tempdir().unwrap();
         let places = ["first", "second"].map(|name| dir.path().join(name));
