@@ -70,6 +70,13 @@ pub enum Keep {
     Timed { id: TokenId, life_ms: u64 },
     /// Its value is the header of a token whose key is not known. It must be replaced by a record.
     Restored { id: TokenId, life_ms: u64 },
+    /// No token that is in a pack is to be kept any longer. It must be replaced by that operation.
+    NoPacks,
+}
+
+/// The effect that asks for [`Keep::NoPacks`].
+pub(crate) fn drop_packs() -> (Cell, Option<Bytes>) {
+    (vec![layout::RESTORED_TOKEN], None)
 }
 
 impl Keep {
@@ -82,6 +89,9 @@ impl Keep {
                 id: TokenId::of(&key),
                 life_ms: u64::from_be_bytes(*life_ms),
             });
+        }
+        if cell[..] == [layout::RESTORED_TOKEN] {
+            return Some(Keep::NoPacks);
         }
         let id = TokenId::of_restored_cell(cell)?;
         Some(Keep::Restored { id, life_ms: life_ms(value.as_ref()?)? })

@@ -7,11 +7,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::clear::{self, Progress};
 use super::{is_header, key_of};
 use crate::changes::Note;
 use crate::flush::Flush;
 use crate::key::{Space, tag_in_shard};
-use crate::keyspace::{Header, Value, garbage, layout};
+use crate::keyspace::{Header, Slot, Value, garbage, layout};
 use crate::lua::Allowance;
 use crate::pace::Stopwatch;
 use crate::program::kind;
@@ -31,6 +32,7 @@ pub const RESTORING: &str = "a backup is being restored into this cluster; if `o
 const INSPECT: u8 = 0;
 const CHANGE: u8 = 1;
 const WRITE: u8 = 2;
+const CLEAR: u8 = 3;
 
 const INSPECTED_KEYS: usize = 1_000;
 
@@ -48,6 +50,10 @@ pub enum GateState {
     Loading { restore: u64, file: u64 },
     /// Every shard has all of its part, and users are let in.
     Done { restore: u64 },
+    /// That restore goes ahead, and whatever the shard held before is being deleted.
+    Clearing { restore: u64, file: u64 },
+    /// The cluster was created for a restore, and has never let users in.
+    Awaiting,
 }
 
 impl GateState {
@@ -62,12 +68,27 @@ impl GateState {
         postcard::from_bytes(value).ok()
     }
 
-    pub fn is_shut(self) -> bool {
-        matches!(self, GateState::Reserved { .. } | GateState::Loading { .. })
+    pub fn encode(self) -> Bytes {
+        encode(&self)
     }
 
-    pub fn is_loading(self) -> bool {
-        matches!(self, GateState::Loading { .. })
+    pub fn is_shut(self) -> bool {
+        matches!(self, GateState::Reserved { .. }) || self.is_incomplete()
+    }
+
+    /// Whether only the end of a restore can open it, since the shard's data may be there in part.
+    pub fn is_incomplete(self) -> bool {
+        self == GateState::Awaiting || self.under_way().is_some()
+    }
+
+    /// The restore that is changing the shard, and its file.
+    pub fn under_way(self) -> Option<(u64, u64)> {
+        match self {
+            GateState::Clearing { restore, file } | GateState::Loading { restore, file } => {
+                Some((restore, file))
+            }
+            _ => None,
+        }
     }
 
     /// Whether `command` must be answered with [`Gate::refusal`]. The cluster's own keys are in no
@@ -126,6 +147,13 @@ impl Gate {
         self.command(program.expect("writing to memory cannot fail"))
     }
 
+    /// Takes a step in emptying a shard whose gate is clearing for that restore, and after the last
+    /// sets the gate to loading. Answers OK once it is loading, 1 if the step got somewhere, 0 if it
+    /// has to wait, and an error in any other state.
+    pub fn clear(&self, restore: u64) -> Command {
+        self.command([&[kind::RESTORE, CLEAR][..], &restore.to_be_bytes()].concat())
+    }
+
     /// Answers OK, or an error unless the gate is loading that restore.
     pub fn write(&self, restore: u64, cells: Vec<(&[u8], &[u8])>) -> Command {
         let mut program = vec![kind::RESTORE, WRITE];
@@ -137,7 +165,7 @@ impl Gate {
         self.command(program)
     }
 
-    /// Whether it is one of those three. Its key is one that only nodes may name, so no client can
+    /// Whether it is one of those four. Its key is one that only nodes may name, so no client can
     /// forge it.
     pub fn is_command(command: &Command) -> bool {
         command.program.first() == Some(&kind::RESTORE)
@@ -181,10 +209,32 @@ pub(crate) fn run(
         }
         WRITE => match (state, body.bytes()?) {
             (GateState::Loading { restore, .. }, id) if id == restore.to_be_bytes() => {
-                Some(write(body)?)
+                Some(write(body, cells)?)
             }
             _ => None,
         },
+        CLEAR => {
+            // Where a step ends differs between replicas.
+            allowance.insist_on_the_log();
+            let id = u64::from_be_bytes(body.0.try_into().ok()?);
+            match state {
+                GateState::Loading { restore, .. } if restore == id => Some(Vec::new()),
+                GateState::Clearing { restore, file } if restore == id => {
+                    match clear::step(restore, cells) {
+                        Progress::Waiting => return Some(Outcome::answer(&Reply::Int(0))),
+                        Progress::More(effects) => {
+                            return Some(Outcome::Done { reply: Reply::Int(1).encode(), effects });
+                        }
+                        Progress::Cleared(mut effects) => {
+                            let loading = GateState::Loading { restore, file };
+                            effects.push((GATE_CELL.to_vec(), Some(loading.encode())));
+                            Some(effects)
+                        }
+                    }
+                }
+                _ => None,
+            }
+        }
         _ => return None,
     };
     Some(match effects {
@@ -218,7 +268,7 @@ fn inspect(from: &[u8], cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Cont
     })
 }
 
-fn write(mut cells: Reader) -> Option<crate::Effects> {
+fn write(mut cells: Reader, shard: &dyn Cells) -> Option<crate::Effects> {
     let mut effects = vec![Note::Restore.effect()];
     while !cells.0.is_empty() {
         let (cell, mut value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
@@ -227,8 +277,21 @@ fn write(mut cells: Reader) -> Option<crate::Effects> {
         } else if let key = key_of(cell)?
             && is_header(cell)
         {
+            let mut header = Header::decode(&value)?;
+            // Gateways count on a script that is still here to last as long as they were told.
+            if key.space() == Some(Space::Script)
+                && Slot::load(&key, shard).expire_at_ms() > header.expire_at_ms
+            {
+                continue;
+            }
+            // The key may have changed since it was marked, so a WATCH from then must fail.
+            if header.mark.take().is_some() {
+                header.timer = None;
+                let Some(unmarked) = header.encode() else { continue };
+                value = unmarked;
+            }
             // The old shard's age means nothing here, so its timers stay behind and start afresh.
-            effects.extend(Header::decode(&value)?.timer.map(|timer| timer.effect(&key)));
+            effects.extend(header.timer.map(|timer| timer.effect(&key)));
         } else if cell[0] == layout::GARBAGE_INDEX {
             // A backup leaves out a flushed key's header, so its generations may start afresh.
             value = garbage::rewind(&value);

@@ -1,5 +1,6 @@
 //! Carrying the cells of a backup into another cluster.
 
+mod clear;
 mod gate;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
-use crate::harness::{TestCluster, eventually, is_unsettled};
+use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
 
 const PLAYERS: usize = 48;
 const GOLD_EACH: i64 = 1_000;
@@ -34,7 +34,7 @@ fn items(player: usize) -> String {
     format!("{{p{player}}}:items")
 }
 
-fn pipeline(
+pub fn pipeline(
     cluster: &TestCluster,
     node: &str,
     commands: impl Iterator<Item = Vec<String>>,
@@ -45,7 +45,7 @@ fn pipeline(
     (0..sent).map(|_| client.receive().unwrap()).collect()
 }
 
-fn words(command: &str) -> Vec<String> {
+pub fn words(command: &str) -> Vec<String> {
     command.split(' ').map(Into::into).collect()
 }
 
@@ -188,6 +188,27 @@ fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
         };
         (0..BACKUPS).map(take).collect()
     }));
+}
+
+/// The traders never stop, so the gates shut on transactions that hold locks.
+#[test]
+fn a_backup_replaces_the_data_of_a_cluster_that_is_busy_with_trades() {
+    let cluster = cluster_led_from_afar();
+    let nodes = cluster.names();
+    let run = |args: &[&str]| outcome(&mut cluster.tool(&nodes, args)).unwrap();
+    let backups = during_trades(&cluster, &nodes, |counted| {
+        let counted_before = counted.load(SeqCst);
+        run(&["backup", "--to", "backup"]);
+        assert!(cluster.insist(&nodes[0], &["ONCE", "later", "SET", "later", "1"]).is_ok());
+        run(&["restore", "--from", "backup", "--replace"]);
+        let counted_after = counted.load(SeqCst);
+        eventually("the ring has come round", || {
+            (counted.load(SeqCst) > counted_after + 9).then_some(())
+        });
+        vec![(cluster.dir().join("backup"), counted_before)]
+    });
+    assert_eq!(cluster.insist(&nodes[0], &["GET", "later"]), Value::Nil);
+    assert_whole(&cluster, backups[0].1);
 }
 
 /// Backups follow each other without a break, so every handoff falls into one.

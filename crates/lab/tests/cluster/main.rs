@@ -22,6 +22,7 @@ mod membership;
 mod old_disks;
 mod owners;
 mod pipelines;
+mod restore;
 mod starting;
 mod tokens;
 mod tools;

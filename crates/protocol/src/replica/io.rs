@@ -394,6 +394,8 @@ pub struct Status {
     pub witness_records: usize,
     /// About how much memory those take.
     pub witness_bytes: usize,
+    /// It keeps some ONCE token.
+    pub has_tokens: bool,
     /// The memory that its index of ONCE tokens takes.
     pub token_index_bytes: usize,
     /// The memory that this leader's cache of cells takes. Only its own node needs to know.

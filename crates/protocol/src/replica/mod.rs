@@ -440,6 +440,7 @@ impl Replica {
             tail_bytes: core.raft.log().tail_bytes(),
             witness_records: core.witness.len(),
             witness_bytes: core.witness.bytes(),
+            has_tokens: !core.committed.tokens.is_empty(),
             token_index_bytes: core.tokens.index.bytes(),
             counters: core.counters,
             ..Status::default()

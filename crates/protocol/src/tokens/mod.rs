@@ -65,6 +65,9 @@ pub enum TokenOp {
         /// Their lives had all ended by this age of the shard.
         life_end_ms: u64,
     },
+    /// Forgets every period and deletes its packs, which must all be sealed. Only a restore does
+    /// that, and it keeps users out until no earlier send can run.
+    DropAll,
 }
 
 /// The period that new tokens go into.
@@ -126,6 +129,10 @@ impl Periods {
                 self.first_pack = period.end_pack;
                 self.dropped_ms = self.dropped_ms.max(period.life_end_ms);
             }
+            TokenOp::DropAll => {
+                (self.first_pack, self.open) = (self.open_pack, None);
+                self.ended.clear();
+            }
             TokenOp::DropLoose { life_end_ms } => {
                 self.dropped_ms = self.dropped_ms.max(life_end_ms)
             }
@@ -142,6 +149,11 @@ impl Periods {
     /// The oldest period that has ended, with its packs.
     pub fn oldest(&self) -> Option<(Range<u64>, EndedPeriod)> {
         self.ended.front().map(|&period| (self.first_pack..period.end_pack, period))
+    }
+
+    /// Whether no token is kept, in a pack or loose.
+    pub fn is_empty(&self) -> bool {
+        self.open.is_none() && self.ended.is_empty() && self.loose.is_empty()
     }
 
     /// False only if the token has no cell of its own.

@@ -1,6 +1,7 @@
 //! The packs that a replica holds in memory, and the writes by which they reach its store.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use onetrip_commands::token::{self, PACK_CELLS};
@@ -89,13 +90,16 @@ impl Tokens {
                     self.packs.sealed(periods.open_pack),
                 ));
             }
-            TokenOp::DropPeriod => {
-                let (packs, _) = periods.oldest().expect("a period has ended");
-                self.index.forget_below(packs.end);
-                self.writes.extend(packs.map(|number| (token::pack_cell(number), None)));
-            }
+            TokenOp::DropPeriod => self.delete(periods.oldest().expect("a period has ended").0),
+            TokenOp::DropAll => self.delete(periods.first_pack..periods.open_pack),
             _ => {}
         }
+    }
+
+    /// `packs` must be the oldest.
+    fn delete(&mut self, packs: Range<u64>) {
+        self.index.forget_below(packs.end);
+        self.writes.extend(packs.map(|number| (token::pack_cell(number), None)));
     }
 
     /// The writes that bring the packs' cells up to date.

@@ -29,7 +29,9 @@ pub struct ClusterStatus {
     pub write_path: WritePath,
     /// How long the node that was asked has its clients' ONCE tokens kept.
     pub once_ttl_s: u64,
-    /// These three hold if they hold for every shard.
+    /// A restore keeps users out of some shard.
+    pub restoring: bool,
+    /// These three hold if they hold for every shard, and the first only if it is not `restoring`.
     pub serving: bool,
     pub whole: bool,
     pub settled: bool,
@@ -212,6 +214,7 @@ impl ClusterStatus {
         let regions = Regions::all(map.regions.len()).iter();
         let heard: Regions =
             reports.keys().filter_map(|&node| map.node(node)).map(|node| node.region).collect();
+        let restoring = reports.values().any(|report| report.is_restoring);
         Ok(ClusterStatus {
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
@@ -220,7 +223,8 @@ impl ClusterStatus {
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
             write_path: server.config.write_path,
             once_ttl_s: server.config.once_ttl_s,
-            serving: shards.iter().all(|shard| shard.serving),
+            restoring,
+            serving: !restoring && shards.iter().all(|shard| shard.serving),
             whole: shards.iter().all(|shard| shard.whole),
             settled: shards.iter().all(|shard| shard.settled),
             writes: Writes {

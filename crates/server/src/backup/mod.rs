@@ -1,4 +1,4 @@
-//! Backing up a running cluster, and restoring into a new one.
+//! Backing up a running cluster, and restoring it.
 //!
 //! Copies of the shards that were taken at unrelated moments would not fit together: one could show
 //! a trade, and another the state before it. So a backup is a *consistent cut*, which is a state
@@ -30,7 +30,8 @@ mod take;
 mod uploads;
 
 use bytes::Bytes;
-pub use load::Begun;
+pub use load::{Begun, Readiness};
+use onetrip_commands::restore::GateState;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -52,9 +53,12 @@ pub enum Request {
     Renew { backup: u64 },
     /// Frees the cells that were kept for the backup.
     Drop { backup: u64 },
-    /// Refused unless the cluster is empty, or has a part of this very backup. `file` is the
-    /// backup's checksum. Answers [`Begun`].
-    BeginRestore { file: u64 },
+    /// Changes nothing, and answers [`Readiness`].
+    Prepare,
+    /// Answers [`Begun`]. `file` is the backup's checksum. Refused unless the cluster is empty, has
+    /// a part of this very backup, or still has the first gate that it `replaces`. So a late copy of
+    /// this request cannot empty the cluster again.
+    BeginRestore { file: u64, replaces: Option<GateState> },
     /// Chunks of cells, each with the shard that they belong to. Repeating it is harmless.
     Restore { id: u64, chunks: Vec<(ShardId, Bytes)> },
     /// Lets users in. After this, chunks with this `id` are refused.
@@ -89,7 +93,10 @@ pub async fn answer(
         Request::Drop { backup } => {
             codec::encode(&take::tell_all(server, BackupQuestion::Drop { backup }).await)
         }
-        Request::BeginRestore { file } => codec::encode(&load::begin(server, file).await?),
+        Request::Prepare => codec::encode(&load::prepare(server).await?),
+        Request::BeginRestore { file, replaces } => {
+            codec::encode(&load::begin(server, file, replaces).await?)
+        }
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
         Request::FinishRestore { id, file } => {
             uploads.clear();

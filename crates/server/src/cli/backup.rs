@@ -164,5 +164,5 @@ fn read_shards(
 }
 
 fn is_half_restored(&(name, value): &chunks::NamedValue) -> bool {
-    name == GATE_CELL && GateState::decode(value).is_none_or(GateState::is_loading)
+    name == GATE_CELL && GateState::decode(value).is_none_or(GateState::is_incomplete)
 }

@@ -67,7 +67,7 @@ enum Command {
     Node(node::Args),
     /// Writes all the data of a running cluster, as of one moment, to a file
     Backup(backup::Args),
-    /// Checks a backup, and then writes it into a running cluster that has no keys yet
+    /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile
     Restore(restore::Args),
     /// Prints committed changes as lines of JSON, and records its place in a file. Exits 3 if it
     /// cannot go on from there without missing changes

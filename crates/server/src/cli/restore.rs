@@ -4,19 +4,19 @@ use std::fs::File;
 use std::io::BufReader;
 use std::mem;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
-use onetrip_commands::restore::{self, Plan, Survey};
+use onetrip_commands::restore::{self, GateState, Plan, Survey};
 use onetrip_protocol::ids::ShardId;
 
 use super::choosing::{as_passing, for_up_to};
 use super::connection::{Rejection, Target};
 use super::progress::{Notice, bytes_bar};
 use crate::backup::file::{Reader, Summary};
-use crate::backup::{Begun, Request};
+use crate::backup::{Begun, Readiness, Request};
 use crate::shards::chunks::{self, Chunk};
 
 /// A chunk ends with the cell that takes it past this. If that makes its request long, it goes in
@@ -25,6 +25,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 const REQUEST_BYTES: usize = 2 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
 const KEEP_TRYING: Duration = Duration::from_secs(120);
+/// A replica learns that its gate is open a moment after its leader.
+const READY_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 pub(super) const CHANGED: &str =
     "another backup has taken the file's place; put the first one back";
@@ -39,9 +41,14 @@ pub struct Args {
     /// Only checks the file, and needs no cluster
     #[arg(long)]
     check: bool,
+    /// Deletes all that the cluster holds, and restores the backup in its place. Users are kept out
+    /// meanwhile
+    #[arg(long, conflicts_with = "check")]
+    replace: bool,
 }
 
-pub fn run(Args { target, from, check }: Args) -> Result<()> {
+pub fn run(Args { target, from, check, replace }: Args) -> Result<()> {
+    ensure!(from != Path::new("-"), "a backup is read twice, so save it in a file first");
     let (plan, file) = survey(&from).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
@@ -57,30 +64,63 @@ pub fn run(Args { target, from, check }: Args) -> Result<()> {
 
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
-    let (begin, checksum) = (Request::BeginRestore { file: file.checksum }, file.checksum);
-    let finish = |id| keep_trying(&target, &Request::FinishRestore { id, file: checksum });
+    let ready: Readiness =
+        target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
+    load(&target, &ready, replace, file.checksum, |wave| write(&from, &plan, &file, wave))?;
+    let may_wait = for_up_to(READY_WITHIN);
+    while may_wait() && target.status().is_ok_and(|status| status.restoring) {
+        std::thread::sleep(RETRY_AFTER);
+    }
+    println!("restored {contents}");
+    Ok(())
+}
+
+/// Shuts the gates, has the cells written, and opens the gates.
+fn load(
+    target: &Target,
+    ready: &Readiness,
+    replace: bool,
+    file: u64,
+    write: impl FnOnce(Wave) -> Result<()>,
+) -> Result<()> {
+    const AGAIN: &str = "run the restore again, without --replace";
+    let begin = Request::BeginRestore { file, replaces: replace.then_some(ready.first_gate) };
     let mut notice = Notice::default();
-    let outcome = loop {
-        let is_final = anyhow::Error::is::<Rejection>;
-        match target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&begin)).map_err(
-            |error| match is_final(&error) {
-                true => error,
-                false => error.context("users may be kept out until you run the restore again"),
-            },
-        )? {
-            Begun::NotYet => notice.show(&anyhow!("deleted keys are still being cleared away")),
+    let restore = loop {
+        let begun = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&begin));
+        match begun.map_err(|error| match error.is::<Rejection>() {
+            true => error,
+            false => error.context("users may be kept out until you run the restore again"),
+        })? {
+            Begun::NotYet => notice.show(&anyhow!("the old data is being cleared away")),
             Begun::Write { restore, shards } => {
-                let send = |requests| send_at_once(&target, restore, requests);
-                let written = write(&from, &plan, &file, Wave::new(shards, &send));
-                break written.and_then(|()| finish(restore));
+                let open_at = Instant::now() + quiet_time(ready, replace);
+                let send = |requests| send_at_once(target, restore, requests);
+                write(Wave::new(shards, &send)).with_context(|| {
+                    format!("the restore broke off, and users are kept out until you {AGAIN}")
+                })?;
+                if Instant::now() < open_at {
+                    notice.show(&anyhow!("requests from before the restore have yet to time out"));
+                    std::thread::sleep(open_at - Instant::now());
+                }
+                break restore;
             }
-            Begun::Finish { restore } => break finish(restore),
+            Begun::Finish { restore } => break restore,
         }
         std::thread::sleep(RETRY_AFTER);
     };
-    outcome.context("the restore broke off, and users are kept out until you run it again")?;
-    println!("restored {contents}");
-    Ok(())
+    keep_trying(target, &Request::FinishRestore { id: restore, file })
+        .with_context(|| format!("the restore broke off, and users may be kept out; {AGAIN}"))
+}
+
+/// How long the gates must stay shut. A send from before the restore may still be on its way, and
+/// would run on the restored data, even if a repeat under its token has run on the old.
+fn quiet_time(ready: &Readiness, replace: bool) -> Duration {
+    let may_have_served = replace || ready.has_tokens || ready.first_gate.under_way().is_some();
+    match may_have_served && ready.first_gate != GateState::Awaiting {
+        true => Duration::from_millis(ready.request_timeout_ms),
+        false => Duration::ZERO,
+    }
 }
 
 fn write(from: &Path, plan: &Plan, file: &Surveyed, mut wave: Wave) -> Result<()> {
@@ -228,16 +268,11 @@ mod tests {
     #[derive(Parser)]
     struct Program {
         #[command(flatten)]
-        args: Args,
+        target: Target,
     }
 
     #[test]
     fn a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("backup");
-        let summary =
-            Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1], histories: vec![0] };
-        Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let at = listener.local_addr().unwrap().to_string();
         let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
@@ -251,7 +286,10 @@ mod tests {
                 }
             }
         });
-        run(Program::parse_from(["", "--at", &at, "--from", path.to_str().unwrap()]).args).unwrap();
+        let target = Program::parse_from(["", "--at", &at]).target;
+        let ready =
+            Readiness { first_gate: GateState::Unused, has_tokens: false, request_timeout_ms: 0 };
+        load(&target, &ready, false, 1, |_| panic!("all the cells are written")).unwrap();
     }
 
     #[test]

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
+use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::ids::majority;
 use onetrip_protocol::node::StopNote;
 
@@ -59,6 +60,7 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
     }
     let status = keep_trying(may_wait, || {
         let status = args.target.status()?;
+        ensure!(!status.restoring, RESTORING);
         // A leader goes on saying that it serves for an election timeout after it has lost its
         // majority.
         let has_majority = |shard: &ShardStatus| {

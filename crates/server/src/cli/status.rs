@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
+use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::node::Node;
 
 use super::connection::Target;
@@ -32,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let status = loop {
         let outcome = args.target.status();
         let may_wait = args.wait.is_some_and(|seconds| began.elapsed().as_secs() < seconds);
-        if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole) {
+        if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole && !status.restoring) {
             break outcome?;
         }
         outcome.err().into_iter().for_each(|error| notice.show(&error));
@@ -44,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         render(&status, args.shards)
     };
     println!("{}", text.trim_end());
+    anyhow::ensure!(args.wait.is_none() || !status.restoring, RESTORING);
     anyhow::ensure!(args.wait.is_none() || status.whole, "some shards still lack a replica");
     Ok(())
 }
@@ -52,6 +54,9 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     let count =
         |test: fn(&ShardStatus) -> bool| status.shards.iter().filter(|shard| test(shard)).count();
     let mut text = status.caveat().map(|caveat| caveat + "\n").unwrap_or_default();
+    if status.restoring {
+        text += &format!("NOT READY: {RESTORING}\n");
+    }
     text += &format!(
         "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
          in the last {} s: {} fast and {} ordered writes ({} fast), {} reads, {} TRYAGAIN, {} \
@@ -61,7 +66,7 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         status.cluster,
         status.nodes.iter().filter(|node| node.up).count(),
         status.nodes.len(),
-        count(|shard| shard.serving),
+        if status.restoring { 0 } else { count(|shard| shard.serving) },
         status.shards.len(),
         count(|shard| shard.whole),
         status.recent_s,

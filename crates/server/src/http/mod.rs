@@ -22,6 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::health::{Condition, STALLED_AFTER_US};
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::Phase;
@@ -108,9 +109,9 @@ impl Site {
             ("/metrics", Some((server, feed))) => {
                 (StatusCode::OK, OPEN_METRICS, metrics::render(server, feed).into())
             }
-            ("/readyz", Some((server, _))) => {
-                why_not_ready(server).map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable)
-            }
+            ("/readyz", Some((server, _))) => why_not_ready(server)
+                .await
+                .map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable),
             _ => (StatusCode::NOT_FOUND, TEXT, "try /, /metrics, /healthz or /readyz\n".into()),
         };
         let response = Response::builder()
@@ -132,7 +133,7 @@ impl Site {
     }
 }
 
-fn why_not_ready(server: &Server) -> Option<String> {
+async fn why_not_ready(server: &Server) -> Option<String> {
     let node_state = server.node_state();
     let Some(map) = node_state.map.as_ref().filter(|_| node_state.phase == Phase::Running) else {
         return Some(format!(
@@ -166,5 +167,11 @@ fn why_not_ready(server: &Server) -> Option<String> {
     let has_shards = map.shards_of(server.id).next().is_some();
     let why =
         node_state.waiting_for.as_deref().unwrap_or("none of this node's shards has a leader");
-    (has_shards && !is_led).then(|| why.into())
+    if has_shards && !is_led {
+        return Some(why.into());
+    }
+    match server.is_restoring().await {
+        Some(is_restoring) => is_restoring.then(|| RESTORING.into()),
+        None => Some("stalled: the store does not answer".into()),
+    }
 }

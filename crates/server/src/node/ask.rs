@@ -23,7 +23,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(1200);
 impl Question {
     pub async fn answer(self, server: &Server) -> Answer {
         match self {
-            Question::Report => Answer::Report(Box::new(NodeReport::of(server))),
+            Question::Report => {
+                let is_restoring = server.is_restoring().await == Some(true);
+                Answer::Report(Box::new(NodeReport { is_restoring, ..NodeReport::of(server) }))
+            }
             Question::Digests { id, start } => {
                 start.iter().for_each(|&shard| server.shards.request_digest(shard, id));
                 Answer::Digests(DigestReport::all_of(server, id))
@@ -83,6 +86,7 @@ impl NodeReport {
             phase: node_state.phase,
             waiting_for: node_state.waiting_for.clone(),
             condition: node_state.health.condition(server.id),
+            is_restoring: false,
             replicas: server.shards.statuses(),
             recent: server.recent.window(Requests::of(&gateway), tokio::time::Instant::now()),
             history: server.recent.steps(),

@@ -11,6 +11,7 @@
 
 mod ask;
 mod event;
+mod gates;
 mod message;
 mod polls;
 pub mod recent;

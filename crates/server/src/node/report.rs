@@ -18,6 +18,8 @@ pub struct NodeReport {
     pub phase: Phase,
     pub waiting_for: Option<String>,
     pub condition: Condition,
+    /// See [`super::Server::is_restoring`]. Only a report for another node has it.
+    pub is_restoring: bool,
     /// See [`onetrip_driver::Clock::error_ms`].
     pub clock_error_ms: Option<i64>,
     pub replicas: Vec<ReplicaStatus>,

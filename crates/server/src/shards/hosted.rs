@@ -223,7 +223,13 @@ impl HostedReplica {
         let status = self.replica.status();
         self.transfers.set_leading(status.is_leader.then_some(status.term));
         let snapshot_bytes_received = self.transfers.received_bytes.load(Relaxed);
-        ReplicaStatus { shard: self.shard, id: self.id, status, snapshot_bytes_received }
+        ReplicaStatus {
+            shard: self.shard,
+            id: self.id,
+            cells: self.cells.id(),
+            status,
+            snapshot_bytes_received,
+        }
     }
 
     pub fn retire(&mut self) {

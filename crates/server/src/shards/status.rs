@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::Status;
+use onetrip_storage::CellsId;
 use serde::{Deserialize, Serialize};
 
 use super::worker_time::WorkerTime;
@@ -12,6 +13,9 @@ use super::worker_time::WorkerTime;
 pub struct ReplicaStatus {
     pub shard: ShardId,
     pub id: ReplicaId,
+    /// Only its own node needs to know.
+    #[serde(skip)]
+    pub cells: CellsId,
     pub status: Status,
     pub snapshot_bytes_received: u64,
 }

@@ -1,18 +1,22 @@
-//! Writing a backup's cells into a new cluster, as ordinary replicated writes.
+//! Writing a backup's cells into a cluster, as ordinary replicated writes.
 //!
 //! A restore takes every shard's [`Gate`] through these steps, and begins none before all shards
 //! have finished the last:
 //!
-//! 1. It *reserves* the gate, which keeps users out, and then checks that the shard is empty.
-//! 2. It sets the gate to *loading*, and then writes the cells.
-//! 3. It sets the gate to *done*, which lets users in.
+//! 1. Unless it is to replace the data, it *reserves* the gate, which keeps users out, and then
+//!    checks that the shard has no keys.
+//! 2. It sets the gate to *clearing*.
+//! 3. It deletes what the shard holds, after which the gate is *loading*.
+//! 4. It writes the cells.
+//! 5. It sets the gate to *done*, which lets users in.
 //!
-//! So users see an empty shard, a refusal, or all of the shard's part of the backup. The gates show
-//! how far a restore had got when it broke off, and another of the same file carries on from there.
+//! So users see the shard as it was, a refusal, or all of the shard's part of the backup. The gates
+//! show how far a restore had got when it broke off, and another of the same file carries on from
+//! there.
 //!
 //! The first shard's gate decides between attempts, and whether one may still be given up. An
-//! attempt takes it before any other, and sets it to loading while it has them all. From then on no
-//! gate opens until the restore is whole.
+//! attempt takes it before any other. Once that gate is clearing, none opens until a restore is
+//! whole.
 
 #[cfg(test)]
 mod tests;
@@ -27,20 +31,35 @@ use onetrip_driver::Client;
 use onetrip_protocol::ids::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Server;
+use crate::node::{Answer, Question, Server, ask_all};
 use crate::shards::chunks;
 
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 const NO_ANSWER: &str = "a shard does not answer, and users may be kept out until you try again";
-const HAS_KEYS: &str = "this cluster already has keys; nothing was changed. Restore into a new one";
+const HAS_KEYS: &str = "this cluster already has keys; nothing was changed. Pass --replace to \
+                        delete them all and restore the backup in their place";
 /// A node finishes a restore even if the tool that asked for that has died.
 const IS_RESTORED: &str = "this cluster already has keys, and the last restore into it ran to its \
-                           end; nothing was changed. Restore any other backup into a new one";
+                           end; nothing was changed. Pass --replace to delete them all and \
+                           restore this backup in their place";
+const OVERTAKEN: &str = "another restore has begun here";
+/// One request clears the shards for about this long.
+const CLEAR_FOR: Duration = Duration::from_secs(5);
+
+/// What a cluster is like before a restore.
+#[derive(Serialize, Deserialize)]
+pub struct Readiness {
+    pub first_gate: GateState,
+    /// Some shard keeps a ONCE token.
+    pub has_tokens: bool,
+    /// A send may take effect for this long after it has reached a node.
+    pub request_timeout_ms: u64,
+}
 
 /// What the operator's tool is to do next.
 #[derive(Serialize, Deserialize)]
 pub enum Begun {
-    /// Ask again: deleted keys are still being cleared away. Nothing has been written.
+    /// Ask again: what the cluster held is still being cleared away.
     NotYet,
     /// Write all the cells, and then finish.
     Write { restore: u64, shards: u16 },
@@ -48,9 +67,17 @@ pub enum Begun {
     Finish { restore: u64 },
 }
 
+pub async fn prepare(server: &Server) -> Result<Readiness> {
+    let first_gate = Gates::of(server)?.states().await?[0];
+    let has_tokens = ask_all(server, Question::Report).await.into_values().any(|answer| {
+        matches!(answer, Answer::Report(it) if it.replicas.iter().any(|it| it.status.has_tokens))
+    });
+    Ok(Readiness { first_gate, has_tokens, request_timeout_ms: server.config.request_timeout_ms })
+}
+
 /// Readies every shard for the backup whose checksum is `file`.
-pub async fn begin(server: &Server, file: u64) -> Result<Begun> {
-    Gates::of(server)?.begin(file, rand::random()).await
+pub async fn begin(server: &Server, file: u64, replaces: Option<GateState>) -> Result<Begun> {
+    Gates::of(server)?.begin(file, replaces, rand::random()).await
 }
 
 pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>) -> Result<()> {
@@ -92,32 +119,70 @@ impl Gates<'_> {
 }
 
 impl<R: Runner> Gates<'_, R> {
-    async fn begin(&self, file: u64, attempt: u64) -> Result<Begun> {
+    async fn begin(&self, file: u64, replaces: Option<GateState>, attempt: u64) -> Result<Begun> {
         let states = self.states().await?;
-        let restore = match states.iter().find(|state| state.is_loading()) {
-            Some(&GateState::Loading { restore, file: earlier_file }) => {
-                ensure!(
-                    earlier_file == file,
-                    "this cluster has a part of another backup; nothing was changed. Restore that \
-                     file again, or start the cluster from empty data folders"
-                );
-                if states.contains(&GateState::Done { restore }) {
-                    return Ok(Begun::Finish { restore });
-                }
-                restore
+        let under_way = match states[0] {
+            GateState::Done { restore } => {
+                states.iter().filter_map(|state| state.under_way()).find(|it| it.0 == restore)
             }
-            _ => match self.decide(&states, attempt, file).await {
-                Ok(true) => attempt,
+            first => first.under_way(),
+        };
+        let clearing = GateState::Clearing { restore: attempt, file };
+        match under_way {
+            Some((restore, earlier_file)) if earlier_file == file => {
+                return self.carry_on(restore, file).await;
+            }
+            _ if replaces == Some(states[0]) || states[0] == GateState::Awaiting => {
+                self.run_all_ok(vec![self.gate(0).change(states[0], clearing)]).await?
+            }
+            Some(_) => bail!(
+                "this cluster has a part of another backup; nothing was changed. Restore that file \
+                 again, or pass --replace"
+            ),
+            None => match self.decide(&states, attempt, clearing).await {
+                Ok(true) => {}
                 undecided => {
                     // Its failure comes first, since it may leave users kept out.
                     self.abandon(states[0], attempt).await?;
                     return undecided.map(|_| Begun::NotYet);
                 }
             },
-        };
-        self.run_all_ok((1..self.shards).map(|shard| self.load(shard, restore, file)).collect())
-            .await?;
-        Ok(Begun::Write { restore, shards: self.shards })
+        }
+        self.carry_on(attempt, file).await
+    }
+
+    /// Shuts the other gates for a restore that has the first, and then empties the shards.
+    async fn carry_on(&self, restore: u64, file: u64) -> Result<Begun> {
+        let is_ours = |state: GateState| state.under_way() == Some((restore, file));
+        loop {
+            let states = self.states().await?;
+            if states.contains(&GateState::Done { restore }) {
+                return Ok(Begun::Finish { restore });
+            }
+            if states.iter().copied().all(is_ours) {
+                break;
+            }
+            // If we have it after the others were read, none of those states is a later attempt's.
+            ensure!(is_ours(self.states().await?[0]), OVERTAKEN);
+            let others = (0..self.shards).zip(states).skip(1).filter(|&(_, state)| !is_ours(state));
+            let clearing = GateState::Clearing { restore, file };
+            let shut = others.map(|(shard, state)| self.gate(shard).change(state, clearing));
+            self.runner.run_all(shut.collect()).await?;
+        }
+        let (began, mut left) = (Instant::now(), Vec::from_iter(0..self.shards));
+        loop {
+            let steps = left.iter().map(|&shard| self.gate(shard).clear(restore));
+            let replies = self.runner.run_all(steps.collect()).await?;
+            let unfinished = left.iter().zip(&replies).filter(|(_, reply)| **reply != Reply::OK);
+            left = unfinished.map(|(&shard, _)| shard).collect();
+            if left.is_empty() {
+                return Ok(Begun::Write { restore, shards: self.shards });
+            }
+            // After an error, the next request finds out what has become of the gates.
+            if !replies.contains(&Reply::Int(1)) || began.elapsed() > CLEAR_FOR {
+                return Ok(Begun::NotYet);
+            }
+        }
     }
 
     fn gate(&self, shard: ShardId) -> Gate {
@@ -130,14 +195,14 @@ impl<R: Runner> Gates<'_, R> {
         Ok(self.inspect(&starts).await?.into_iter().map(|found| found.state).collect())
     }
 
-    fn load(&self, shard: ShardId, restore: u64, file: u64) -> Command {
-        let reserved = GateState::Reserved { attempt: restore };
-        self.gate(shard).change(reserved, GateState::Loading { restore, file })
-    }
-
-    /// Takes the gates from their `states` to reserved, and the first on to loading. False if the
+    /// Takes the gates from their `states` to reserved, and the first on to `clearing`. False if the
     /// shards are not settled yet.
-    async fn decide(&self, states: &[GateState], attempt: u64, file: u64) -> Result<bool> {
+    async fn decide(
+        &self,
+        states: &[GateState],
+        attempt: u64,
+        clearing: GateState,
+    ) -> Result<bool> {
         // The first look spares a cluster in use from having its users turned away.
         if !self.are_empty().await? {
             return Ok(false);
@@ -159,7 +224,7 @@ impl<R: Runner> Gates<'_, R> {
         if !self.are_empty().await? {
             return Ok(false);
         }
-        self.run_all_ok(vec![self.load(0, attempt, file)]).await.map(|()| true)
+        self.run_all_ok(vec![self.gate(0).change(reserved, clearing)]).await.map(|()| true)
     }
 
     /// Lets users in again, unless a restore is decided or another attempt has begun since the
@@ -211,7 +276,7 @@ impl<R: Runner> Gates<'_, R> {
 
     async fn run_all_ok(&self, commands: Vec<Command>) -> Result<()> {
         let replies = self.runner.run_all(commands).await?;
-        ensure!(replies.iter().all(|reply| *reply == Reply::OK), "another restore has begun here");
+        ensure!(replies.iter().all(|reply| *reply == Reply::OK), OVERTAKEN);
         Ok(())
     }
 }

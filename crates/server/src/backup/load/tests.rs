@@ -20,6 +20,8 @@ struct Cluster {
     /// These have not run, and may at any time.
     delayed: Vec<Command>,
     has_keys: bool,
+    /// The restores may delete users' keys.
+    is_replaced: bool,
 }
 
 impl Cluster {
@@ -31,6 +33,7 @@ impl Cluster {
             chance_of_failure,
             delayed: Vec::new(),
             has_keys: false,
+            is_replaced: false,
         })
     }
 
@@ -45,12 +48,18 @@ impl Cluster {
         }
         let outcome = self.executor.execute(command, Default::default(), 0, cells);
         let Outcome::Done { reply, effects } = outcome else { panic!("nothing holds a key") };
-        cells.extend(effects.into_iter().filter_map(|(cell, value)| Some((cell, value?))));
+        for (cell, value) in effects {
+            match value {
+                Some(value) => cells.insert(cell, value),
+                None => cells.remove(&cell),
+            };
+        }
         self.has_keys |= !Gate::is_command(command);
         let states = self.states();
-        if states.iter().any(|state| state.is_loading()) {
+        let is_loading = |state: &GateState| matches!(state, GateState::Loading { .. });
+        if states.iter().any(|it| is_loading(it) || it.is_incomplete() && !self.is_replaced) {
             assert!(states.iter().all(|state| state.is_shut()), "users are let in: {states:?}");
-            assert!(!self.has_keys, "a user's key is behind the gates");
+            assert!(self.is_replaced || !self.has_keys, "a user's key is behind the gates");
         }
         Reply::decode(&reply)
     }
@@ -92,8 +101,8 @@ async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
         let cluster = Cluster::new(seed, [0.0, 0.02, 0.1][seed as usize % 3]);
         let gates = Gates { runner: &cluster, shards: SHARDS };
         let twice = async |attempt| {
-            _ = gates.begin(7, attempt).await;
-            _ = gates.begin(7, attempt + 1).await;
+            _ = gates.begin(7, None, attempt).await;
+            _ = gates.begin(7, None, attempt + 1).await;
         };
         let write = async {
             for _ in 0..seed % 500 {
@@ -107,7 +116,7 @@ async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
         while !cluster.borrow().delayed.is_empty() {
             cluster.borrow_mut().run_one_delayed();
         }
-        let begun = gates.begin(7, 40).await;
+        let begun = gates.begin(7, None, 40).await;
         let (states, has_keys) = (cluster.borrow().states(), cluster.borrow().has_keys);
         match begun {
             Ok(Begun::Write { restore, .. }) => {
@@ -119,6 +128,48 @@ async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
 }
 
 #[tokio::test]
+async fn restores_that_replace_the_data_and_each_other_empty_no_shard_while_one_is_open() {
+    for seed in 0..1_000 {
+        let cluster = Cluster::new(seed, [0.0, 0.02, 0.1][seed as usize % 3]);
+        cluster.borrow_mut().is_replaced = true;
+        for key in 0..9 {
+            let user = Command::parse(&["SET", &format!("key{key}"), "1"], Moment::default());
+            cluster.borrow_mut().run(&user.unwrap());
+        }
+        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let replace = async |file, attempt| {
+            let first_gate = cluster.borrow().states()[0];
+            gates.begin(file, Some(first_gate), attempt).await
+        };
+        let twice = async |file, attempt| {
+            _ = replace(file, attempt).await;
+            _ = replace(file, attempt + 1).await;
+        };
+        tokio::join!(twice(7, 10), twice(7, 20), twice(8, 30));
+
+        cluster.borrow_mut().chance_of_failure = 0.0;
+        let Ok(Begun::Write { restore, .. }) = replace(9, 40).await else { panic!("{seed}") };
+        while !cluster.borrow().delayed.is_empty() {
+            cluster.borrow_mut().run_one_delayed();
+        }
+        let loading = GateState::Loading { restore, file: 9 };
+        assert_eq!(cluster.borrow().states(), [loading; SHARDS as usize]);
+        assert!(gates.are_empty().await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_late_request_to_replace_the_data_deletes_nothing() {
+    let cluster = Cluster::new(0, 0.0);
+    let gates = Gates { runner: &cluster, shards: SHARDS };
+    let open = |shard| gates.gate(shard).change(GateState::Unused, GateState::Done { restore: 1 });
+    gates.run_all_ok((0..SHARDS).map(open).collect()).await.unwrap();
+    cluster.borrow_mut().run(&Command::parse(&["SET", "key", "1"], Moment::default()).unwrap());
+    let late = gates.begin(7, Some(GateState::Unused), 2).await;
+    assert_eq!(late.err().unwrap().to_string(), IS_RESTORED);
+}
+
+#[tokio::test]
 async fn one_of_two_restores_at_once_goes_ahead() {
     for seed in 0..1_000 {
         let gates = Gates { runner: &Cluster::new(seed, 0.0), shards: SHARDS };
@@ -126,9 +177,9 @@ async fn one_of_two_restores_at_once_goes_ahead() {
             for _ in 0..seed % 100 {
                 tokio::task::yield_now().await;
             }
-            gates.begin(7, 2).await
+            gates.begin(7, None, 2).await
         };
-        let both: [_; 2] = tokio::join!(gates.begin(7, 1), second).into();
+        let both: [_; 2] = tokio::join!(gates.begin(7, None, 1), second).into();
         assert!(both.iter().any(|begun| matches!(begun, Ok(Begun::Write { .. }))), "{seed}");
     }
 }
@@ -145,7 +196,10 @@ async fn a_restore_that_says_that_nothing_was_changed_has_left_no_gate_shut() {
             }
             cluster.borrow_mut().run(&user)
         };
-        if tokio::join!(gates.begin(7, 1), write).0.is_err_and(|why| why.to_string() == HAS_KEYS) {
+        if tokio::join!(gates.begin(7, None, 1), write)
+            .0
+            .is_err_and(|why| why.to_string() == HAS_KEYS)
+        {
             let states = cluster.borrow().states();
             assert!(!states.iter().any(|state| state.is_shut()), "{seed}: {states:?}");
         }
@@ -159,5 +213,5 @@ async fn a_repeat_of_a_restore_that_ran_to_its_end_says_so() {
     let open = |shard| gates.gate(shard).change(GateState::Unused, GateState::Done { restore: 1 });
     gates.run_all_ok((0..SHARDS).map(open).collect()).await.unwrap();
     cluster.borrow_mut().run(&Command::parse(&["SET", "key", "1"], Moment::default()).unwrap());
-    assert_eq!(gates.begin(7, 2).await.err().unwrap().to_string(), IS_RESTORED);
+    assert_eq!(gates.begin(7, None, 2).await.err().unwrap().to_string(), IS_RESTORED);
 }

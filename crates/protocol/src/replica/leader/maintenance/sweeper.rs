@@ -70,7 +70,7 @@ impl Sweeper {
     ) {
         let now = cx.now;
         (self.step_at_us, self.is_busy) = (now.mono_us + IDLE_GAP_US, false);
-        if !may_run || shard.gate.is_loading() || !shard.has_room_for_empty_tags() {
+        if !may_run || shard.gate.is_incomplete() || !shard.has_room_for_empty_tags() {
             return;
         }
         if now.mono_us >= self.restart_at_us && !is_warmed {

@@ -49,7 +49,7 @@ impl Gatekeeper {
     }
 
     /// Whether keys may be there in part. No sweep may touch them, since the rest would follow.
-    pub fn is_loading(&self) -> bool {
-        self.state.is_loading()
+    pub fn is_incomplete(&self) -> bool {
+        self.state.is_incomplete()
     }
 }

@@ -130,6 +130,10 @@ pub(super) fn pack_all(core: &mut Core, now: Now, tail: &mut Tail, effects: &mut
             Some(Keep::Restored { id, life_ms }) => {
                 pack(core, now, tail, id, life_ms, effect.1.take().expect("it has a header"))
             }
+            Some(Keep::NoPacks) => {
+                seal_pack(core, tail);
+                tail.log(core, Op::Token(TokenOp::DropAll));
+            }
             Some(Keep::Timed { .. }) => {
                 core.counters.loose_tokens += 1;
                 return true;

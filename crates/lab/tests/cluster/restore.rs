@@ -1,0 +1,130 @@
+//! What a restore leaves of a cluster's earlier life, and what users see meanwhile.
+
+use std::process::Stdio;
+
+use onetrip_lab::process::spawn_tied;
+use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::backup::{pipeline, words};
+use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
+use crate::membership::get;
+
+fn three_regions(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
+    TestCluster::with(|options| {
+        change(UpOptions { topology: Some("three-regions".into()), ..options })
+    })
+}
+
+fn run(cluster: &TestCluster, line: &str) -> Result<String, String> {
+    outcome(&mut cluster.tool(&cluster.names(), &Vec::from_iter(line.split(' '))))
+}
+
+fn call(cluster: &TestCluster, line: &str) -> Value {
+    cluster.insist(&cluster.names()[0], &Vec::from_iter(line.split(' ')))
+}
+
+fn is_ready(cluster: &TestCluster, node: &str) -> bool {
+    get(cluster, node, "/readyz").contains("200 OK")
+}
+
+/// Users, load balancers and the operator are all told that the cluster does not serve.
+fn assert_closed(cluster: &TestCluster) {
+    for node in cluster.names() {
+        eventually("the node says that it is restoring", || {
+            let reply = cluster.connect(&node).ok()?.call(&["GET", "{ana}:gold"]).ok()?;
+            assert!(is_unsettled(&reply), "{node} answered {reply}");
+            let readiness = get(cluster, &node, "/readyz");
+            (reply.to_string().contains("restore") && readiness.contains("restore")).then_some(())
+        });
+        assert!(!is_ready(cluster, &node));
+    }
+    assert!(run(cluster, "status").unwrap().contains("NOT READY"));
+    assert!(run(cluster, "status --wait 0").unwrap_err().contains("restore"));
+}
+
+/// `roll_back` must restore the file `backup`.
+fn assert_only_the_backup_is_left(cluster: &TestCluster, roll_back: impl FnOnce()) {
+    let node = &cluster.names()[0];
+    assert_eq!(call(cluster, "ONCE gift INCRBY {ana}:gold 100").int(), Some(100));
+    assert!(call(cluster, "ONCE pair MSET {ana}:friend bo {bo}:friend ana").is_ok());
+    assert_eq!(call(cluster, "ONCE arm HSET {ana}:items sword 1").int(), Some(1));
+    let watch = |key| {
+        eventually("the key is watched", || {
+            let mut client = cluster.client(node);
+            client.call(&["WATCH", key]).unwrap().is_ok().then_some(client)
+        })
+    };
+    let mut watchers = vec![watch("{ana}:gold"), watch("{ana}:absent")];
+    run(cluster, "backup --to backup").unwrap();
+
+    assert_eq!(call(cluster, "ONCE paid INCRBY {ana}:gold 500").int(), Some(600));
+    assert!(call(cluster, "ONCE split MSET {ana}:friend no {bo}:friend no").is_ok());
+    for batch in 0..10 {
+        let fields: String = (0..2_000).map(|field| format!(" {batch}-{field} 1")).collect();
+        let loot = call(cluster, &format!("ONCE loot{batch} HSET {{ana}}:items{fields}"));
+        assert_eq!(loot.int(), Some(2_000));
+    }
+    let tokens = (0..2_000).map(|n| words(&format!("ONCE t{n} SET later{n} 1 EX 9000")));
+    pipeline(cluster, node, tokens);
+    watchers.push(watch("{bo}:absent"));
+    let sha = crate::feed::text(&cluster.insist(node, &["SCRIPT", "LOAD", "return 7"]));
+    roll_back();
+
+    assert!(cluster.names().iter().all(|node| is_ready(cluster, node)));
+    assert_eq!(call(cluster, "DBSIZE").int(), Some(4));
+    assert_eq!(call(cluster, "HLEN {ana}:items").int(), Some(1));
+    for mut watcher in watchers {
+        let block = ["MULTI", "PING", "EXEC"].map(|word| watcher.call(&[word]).unwrap());
+        assert_eq!(block[2], Value::Nil, "a WATCH has outlived the restore");
+    }
+    assert_eq!(call(cluster, "ONCE gift INCRBY {ana}:gold 100").int(), Some(100));
+    assert_eq!(call(cluster, "ONCE paid INCRBY {ana}:gold 500").int(), Some(600));
+    assert_eq!(call(cluster, "GET {ana}:gold").bytes(), Some(&b"600"[..]));
+    assert!(call(cluster, "ONCE split MSET {ana}:friend no {bo}:friend no").is_ok());
+    assert!(call(cluster, "ONCE pair MSET {ana}:friend bo {bo}:friend ana").is_ok());
+    assert_eq!(call(cluster, "GET {bo}:friend").bytes(), Some(&b"no"[..]));
+
+    // A restart finds the tokens in the store alone.
+    cluster.assert_settles();
+    cluster.apply(Fault::kill(cluster.names()));
+    cluster.apply(Fault::start(cluster.names()));
+    for n in [0, 1_000, 1_999] {
+        assert_eq!(call(cluster, &format!("ONCE t{n} INCR later{n}")).int(), Some(1));
+    }
+    assert_eq!(call(cluster, "ONCE gift INCRBY {ana}:gold 100").int(), Some(100));
+    assert_eq!(call(cluster, &format!("EVALSHA {sha} 0")).int(), Some(7));
+    cluster.assert_settles();
+}
+
+#[test]
+fn a_restore_after_flushall_leaves_only_what_the_backup_holds() {
+    let cluster = three_regions(|options| options);
+    assert_only_the_backup_is_left(&cluster, || {
+        assert!(call(&cluster, "FLUSHALL").is_ok());
+        run(&cluster, "restore --from backup").unwrap();
+    });
+}
+
+#[test]
+fn a_restore_in_place_of_the_data_keeps_users_out_even_if_it_breaks_off() {
+    let cluster = three_regions(|options| options);
+    let names = cluster.names();
+    assert_only_the_backup_is_left(&cluster, || {
+        assert!(run(&cluster, "restore --from backup").unwrap_err().contains("--replace"));
+        let mut command = cluster.tool(&names, &["restore", "--from", "backup", "--replace"]);
+        command.stderr(Stdio::null());
+        let mut tool = spawn_tied(command).unwrap();
+        eventually("the gate is shut", || {
+            let reply = cluster.client(&names[1]).call(&["GET", "{ana}:gold"]).unwrap();
+            assert!(is_unsettled(&reply) || reply.bytes() == Some(b"600"), "it answered {reply}");
+            reply.to_string().contains("restore").then_some(())
+        });
+        tool.kill().unwrap();
+        tool.wait().unwrap();
+        cluster.apply(Fault::kill(&names));
+        cluster.apply(Fault::start(&names));
+        assert_closed(&cluster);
+        run(&cluster, "restore --from backup").unwrap();
+    });
+}

@@ -1,0 +1,26 @@
+//! Whether a restore keeps users out, as far as this node's own replicas know.
+
+use std::time::Duration;
+
+use onetrip_commands::restore::GateState;
+use onetrip_protocol::replica::Store;
+
+use super::server::Server;
+
+/// Well within the time for which a poll waits for this node's report.
+const READ_WITHIN: Duration = Duration::from_millis(500);
+
+impl Server {
+    /// It reads the store, which is a moment behind the log. `None` if the disk does not answer.
+    pub async fn is_restoring(&self) -> Option<bool> {
+        let (disk, replicas) = (self.disk.clone(), self.shards.statuses());
+        let read = tokio::task::spawn_blocking(move || {
+            replicas.iter().any(|replica| {
+                let view = disk.view(replica.cells);
+                view.allow_disk_reads(true);
+                GateState::of(&view).is_shut()
+            })
+        });
+        tokio::time::timeout(READ_WITHIN, read).await.ok()?.ok()
+    }
+}
