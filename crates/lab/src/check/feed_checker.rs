@@ -56,7 +56,7 @@ impl FeedChecker<'_> {
             }
             let kills = self.rng.random_bool(0.3);
             copy = if kills { running.kill() } else { running.stop() }?;
-            // It saves its first cursor once it has printed the backup.
+            // Its first cursor comes after the backup's keys.
             copy.allows_repeats |= kills || !self.follower.cursor.exists();
             sleep(Duration::from_millis(self.rng.random_range(0..2000)));
         }

@@ -6,6 +6,7 @@
 mod copy;
 mod store;
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -21,6 +22,7 @@ use crate::process;
 /// What one consumer runs `onetrip feed` with.
 #[derive(Clone)]
 pub struct Consumer {
+    /// Where it keeps the last cursor that the program has printed.
     pub cursor: PathBuf,
     /// What it starts from, until it has a cursor.
     pub backup: Option<PathBuf>,
@@ -34,7 +36,7 @@ pub struct Running<T> {
 }
 
 impl Consumer {
-    /// Starts the program, which tries `nodes` in turn. A thread hands each whole line to `take`.
+    /// Starts the program, which tries `nodes` in turn. A thread hands each change to `take`.
     pub fn start<T: Send + 'static>(
         &self,
         cluster: &Cluster,
@@ -45,18 +47,28 @@ impl Consumer {
     ) -> Result<Running<T>> {
         let addresses: Vec<_> = nodes.iter().map(|node| &*node.resp).collect();
         let mut command = Command::new(process::binary("onetrip")?);
-        command.args(["feed", "--at", &addresses.join(",")]).arg("--cursor").arg(&self.cursor);
-        command.args(self.backup.iter().map(|file| format!("--backup={}", file.display())));
+        command.args(["feed", "--at", &addresses.join(",")]);
+        match (fs::read_to_string(&self.cursor), &self.backup) {
+            (Ok(cursor), _) => command.args(["--from", &cursor]),
+            (Err(_), Some(backup)) => command.arg("--backup").arg(backup),
+            (Err(_), None) => command.args(["--from", "now"]),
+        };
         command.args(follows.then_some("--follow")).envs(cluster.login.variables());
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = process::spawn_tied(command)?;
         let (stdout, mut stderr) =
             child.stdout.take().zip(child.stderr.take()).expect("both are piped");
+        let cursor_path = self.cursor.clone();
         let lines = thread::spawn(move || {
             let (mut stdout, mut line) = (BufReader::with_capacity(1 << 20, stdout), Vec::new());
             // A program that is killed may leave half a line.
             while stdout.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-                take(&mut state, &line)?;
+                if line.starts_with(br#"{"cursor":"#) {
+                    let line: serde_json::Value = serde_json::from_slice(&line)?;
+                    fs::write(&cursor_path, line["cursor"].as_str().context("no cursor")?)?;
+                } else {
+                    take(&mut state, &line)?;
+                }
                 line.clear();
             }
             Ok(state)

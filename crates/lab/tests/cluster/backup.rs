@@ -339,13 +339,14 @@ fn a_backups_cursor_replaces_no_file() {
         output.unwrap().status.success()
     };
     assert!(!backup("first", "./first") && !cluster.dir().join("first").exists());
-    assert!(backup("cursor.partial", "cursor"));
+    assert!(backup("cursor.new", "cursor"));
     let cursor = fs::read(cluster.dir().join("cursor")).unwrap();
-    assert!(!backup("second", "cursor") && !backup("second", "cursor.partial"));
+    assert!(!backup("second", "cursor") && !backup("second", "cursor.new"));
     assert_eq!(fs::read(cluster.dir().join("cursor")).unwrap(), cursor);
     // Nor does the feed, whose draft of that cursor has the backup's name.
-    assert!(onetrip(&cluster, node, ["feed", "--cursor"], &cluster.dir().join("cursor")).is_err());
-    onetrip(&cluster, node, ["restore", "--from"], &cluster.dir().join("cursor.partial")).unwrap();
+    let feed = onetrip(&cluster, node, ["feed", "--cursor"], &cluster.dir().join("cursor"));
+    assert!(feed.unwrap_err().contains("is a backup"));
+    onetrip(&cluster, node, ["restore", "--from"], &cluster.dir().join("cursor.new")).unwrap();
 }
 
 /// The tool reads its file twice, so a pipe that runs dry the second time holds it halfway.

@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use onetrip_lab::feed::{Change, Consumer, Copy, Held, read_store};
-use onetrip_lab::process::{binary, spawn_tied};
+use onetrip_lab::process::spawn_tied;
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 use rand::prelude::*;
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, outcome};
 
 fn consumer(cluster: &TestCluster, name: &str) -> Consumer {
     Consumer { cursor: cluster.dir().join(name), backup: None }
@@ -405,45 +404,65 @@ fn a_cursor_that_a_rolled_back_log_has_overtaken_is_refused() {
 #[test]
 fn a_cursor_passes_no_change_that_a_dead_consumer_left_unused() {
     let cluster = TestCluster::on("single-node");
-    let (node, dying) = (&cluster.names()[0], consumer(&cluster, "cursor"));
-    read(&cluster, node, &dying);
-    assert!(cluster.insist(node, &["MSET", "{a}1", "1", "{a}2", "1", "{a}3", "1"]).is_ok());
+    let nodes = cluster.names();
+    let feed = |args: &[&str]| {
+        outcome(&mut cluster.tool(&nodes, &[&["feed", "--cursor", "cursor"], args].concat()))
+    };
+    assert_eq!(feed(&[]).unwrap(), "");
+    assert!(cluster.insist(&nodes[0], &["ONCE", "t", "MSET", "{a}1", "1", "{a}2", "1"]).is_ok());
 
-    let mut command = Command::new(binary("onetrip").unwrap());
-    command.args(["feed", "--at", &cluster.node(node).resp, "--cursor"]).arg(&dying.cursor);
-    command.stdout(Stdio::piped()).stderr(Stdio::null());
-    let mut tool = spawn_tied(command).unwrap();
-    BufReader::new(tool.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
-    assert!(!tool.wait().unwrap().success());
-    assert_eq!(read(&cluster, node, &dying).len(), 3);
+    // Nothing says when the reader of a pipe is done, so it gets nothing.
+    for args in [&[][..], &["--follow"]] {
+        assert!(feed(args).unwrap_err().contains("--exec"));
+    }
+    // This one takes every line, and fails long after that.
+    assert!(feed(&["--exec", "cat; sleep 1; exit 7"]).unwrap_err().contains("status: 7"));
+    assert_eq!(feed(&["--exec", "cat"]).unwrap().lines().count(), 2);
+    assert_eq!(feed(&["--exec", "false"]).unwrap(), "", "there is no batch to run it for");
+
+    // A backup's keys may go to a pipe, but its cursor is not saved.
+    run(&cluster, &nodes[0], &["backup", &format!("--to={}/backup", cluster.dir().display())]);
+    let copy = ["feed", "--backup", "backup", "--cursor", "copy"];
+    let output = cluster.tool(&nodes, &copy).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout).lines().count(), 2);
+    assert!(!output.status.success() && !cluster.dir().join("copy").exists());
 }
 
 #[test]
-fn a_following_cursor_passes_a_change_only_once_the_consumer_has_come_back_for_more() {
+fn a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded() {
     let cluster = TestCluster::on("single-node");
-    let (node, dying) = (&cluster.names()[0], consumer(&cluster, "cursor"));
-    read(&cluster, node, &dying);
-    let saved = || fs::read_to_string(&dying.cursor).unwrap();
-    let mut command = Command::new(binary("onetrip").unwrap());
-    command.args(["feed", "--follow", "--at", &cluster.node(node).resp, "--cursor"]);
-    command.arg(&dying.cursor).stdout(Stdio::piped()).stderr(Stdio::null());
+    let (nodes, dying) = (cluster.names(), consumer(&cluster, "cursor"));
+    read(&cluster, &nodes[0], &dying);
+    let args = ["feed", "--follow", "--cursor", "cursor", "--exec", "grep -q used"];
+    let mut command = cluster.tool(&nodes, &args);
+    command.stderr(Stdio::null());
     let mut tool = spawn_tied(command).unwrap();
-    let mut lines = BufReader::new(tool.stdout.take().unwrap()).lines();
-    let mut take = |value| {
-        assert!(cluster.insist(node, &["ONCE", value, "SET", "gold", value]).is_ok());
-        assert!(lines.next().unwrap().unwrap().contains(value));
+    let set = |value| {
+        assert!(cluster.insist(&nodes[0], &["ONCE", value, "SET", "gold", value]).is_ok());
     };
-    take("used");
-    take("in hand");
+    set("used");
     eventually("the cursor has passed the first", || {
-        let page = cluster.insist(node, &["FEED", "READ", &saved()]);
+        let saved = fs::read_to_string(&dying.cursor).unwrap();
+        let page = cluster.insist(&nodes[0], &["FEED", "READ", &saved]);
         (!page.to_string().contains("used")).then_some(())
     });
-    // The tool has this long to save a wrong cursor.
-    std::thread::sleep(Duration::from_secs(1));
-    drop(lines);
+    set("in hand");
     assert!(!tool.wait().unwrap().success());
-    assert_eq!(by_key(&read(&cluster, node, &dying))["gold"], ["set in hand"]);
+    assert_eq!(by_key(&read(&cluster, &nodes[0], &dying))["gold"], ["set in hand"]);
+}
+
+#[test]
+fn a_file_gets_each_change_once_over_many_runs() {
+    let cluster = TestCluster::on("single-node");
+    let (nodes, path) = (cluster.names(), cluster.dir().join("changes"));
+    for round in ["0", "1", "2", "3"] {
+        assert!(cluster.insist(&nodes[0], &["ONCE", round, "SET", "gold", round]).is_ok());
+        let file = fs::File::options().create(true).append(true).open(&path).unwrap();
+        outcome(cluster.tool(&nodes, &["feed", "--cursor", "cursor"]).stdout(file)).unwrap();
+    }
+    let lines = fs::read_to_string(&path).unwrap();
+    let changes: Vec<Change> = lines.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    assert_eq!(by_key(&changes)["gold"], ["set 1", "set 2", "set 3"]);
 }
 
 #[test]

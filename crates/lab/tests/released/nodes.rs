@@ -116,7 +116,7 @@ impl Nodes {
     }
 
     pub fn feed(&self, args: &[&str]) -> Vec<serde_json::Value> {
-        let output = self.onetrip(&[&["feed"], args].concat());
+        let output = self.onetrip(&[&["feed", "--exec", "cat"], args].concat());
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let changes = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
         changes.map(Result::unwrap).collect()

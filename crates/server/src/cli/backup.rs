@@ -1,7 +1,8 @@
 //! `onetrip backup`.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use indicatif::HumanBytes;
 use onetrip_commands::restore::{FIRST_CELL, GATE_CELL, GateState};
 use onetrip_protocol::ids::ShardId;
+use onetrip_storage::durable::{folder_of, sync_dir};
 
 use super::choosing::as_passing;
 use super::connection::Target;
@@ -28,7 +30,7 @@ const SHARDS_AT_ONCE: usize = 4;
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// The file to write. It must not exist yet
+    /// The file to write. It must not exist yet. With `-`, the backup goes to standard output
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
     /// Also writes the cursor from which `onetrip feed` gives the changes that the backup lacks,
@@ -38,9 +40,12 @@ pub struct Args {
 }
 
 pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
-    // Under another name until it is whole, so that half a backup is never taken for one.
-    let partial = to.with_added_extension("partial");
-    for path in [Some(&to), cursor_path.as_ref()].into_iter().flatten() {
+    let stdout = Path::new("-");
+    ensure!(
+        cursor_path.as_deref() != Some(stdout),
+        "--cursor needs a file; the cursor is printed anyway"
+    );
+    for path in [Some(&to).filter(|to| *to != stdout), cursor_path.as_ref()].into_iter().flatten() {
         ensure!(
             path.symlink_metadata().is_err(),
             "{} exists already; nothing was changed. Choose another name",
@@ -53,31 +58,44 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
             "--to and --cursor name the same file; nothing was changed"
         );
     }
-    let file =
-        File::options().write(true).create_new(true).mode(0o600).open(&partial).with_context(
-            || {
-                format!(
-                    "cannot create {}; if an interrupted backup left it, delete it",
-                    partial.display()
-                )
-            },
-        )?;
-    let outcome = take(&target, file);
-    let (bytes, cursor) =
-        outcome.inspect_err(|_| drop(fs::remove_file(&partial))).context("no backup was made")?;
-    fs::rename(&partial, &to)?;
-    File::open(folder_of(&to))?.sync_all()?;
-    println!("backed up {} to {}", HumanBytes(bytes), to.display());
-    println!("the change feed goes on from {cursor}");
+    let cursor = if to == stdout { take_to_stdout(&target) } else { take_to_file(&target, &to) }?;
     let Some(path) = cursor_path else { return Ok(()) };
     // It replaces nothing, whatever has taken the name meanwhile. A torn cursor fails its checksum.
     let write = || {
         let mut file = File::create_new(&path)?;
         writeln!(file, "{cursor}")?;
         file.sync_data()?;
-        File::open(folder_of(&path))?.sync_all()
+        sync_dir(folder_of(&path))
     };
     write().with_context(|| format!("the backup is whole, but cannot write {}", path.display()))
+}
+
+fn take_to_file(target: &Target, to: &Path) -> Result<Cursor> {
+    // Under another name until it is whole, so that half a backup is never taken for one.
+    let partial = to.with_added_extension("partial");
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&partial);
+    let file = file.with_context(|| {
+        format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
+    })?;
+    let outcome = take(target, file).inspect_err(|_| drop(fs::remove_file(&partial)));
+    let cursor = outcome.context("no backup was made")?;
+    fs::rename(&partial, to)?;
+    sync_dir(folder_of(to))?;
+    println!("backed up {} to {}", HumanBytes(to.metadata()?.len()), to.display());
+    println!("the change feed goes on from {cursor}");
+    Ok(cursor)
+}
+
+/// Half a backup lacks its last record, so no restore takes it.
+fn take_to_stdout(target: &Target) -> Result<Cursor> {
+    ensure!(
+        !io::stdout().is_terminal(),
+        "a backup is not text; send the output to a file or a pipe"
+    );
+    let cursor = take(target, io::stdout().as_fd().try_clone_to_owned()?.into());
+    let cursor = cursor.context("the output is not a whole backup")?;
+    eprintln!("the change feed goes on from {cursor}");
+    Ok(cursor)
 }
 
 /// Of a file that need not exist.
@@ -87,21 +105,17 @@ fn full_name(path: &Path) -> Result<PathBuf> {
     Ok(folder.join(path.file_name().unwrap_or_default()))
 }
 
-pub(super) fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-/// Returns the size of the file, and its place in the feed.
-fn take(target: &Target, file: File) -> Result<(u64, Cursor)> {
+/// Returns the backup's place in the feed.
+fn take(target: &Target, file: File) -> Result<Cursor> {
     // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
     let plan: Plan = target.ask(|node| node.backup(&Request::Begin).map_err(as_passing))?;
     let outcome = copy(target, &plan, file);
     // If this fails, the nodes free the backup when its lease runs out.
     let _ = target.ask(|node| node.backup::<()>(&Request::Drop { backup: plan.backup }));
-    Ok((outcome?, Cursor::new(plan.cluster, plan.markers)))
+    outcome.map(|()| Cursor::new(plan.cluster, plan.markers))
 }
 
-fn copy(target: &Target, plan: &Plan, file: File) -> Result<u64> {
+fn copy(target: &Target, plan: &Plan, file: File) -> Result<()> {
     let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let shards = plan.sources.len() as u16;
     let (indexes, histories) = plan.markers.iter().map(|it| (it.index, it.history)).unzip();
@@ -134,9 +148,11 @@ fn copy(target: &Target, plan: &Plan, file: File) -> Result<u64> {
         }
     })?;
     let file = writer.finish()?.into_inner()?;
-    file.sync_all()?;
+    if file.metadata()?.is_file() {
+        file.sync_all()?;
+    }
     bar.finish_and_clear();
-    Ok(file.metadata()?.len())
+    Ok(())
 }
 
 fn read_shards(

@@ -69,8 +69,8 @@ enum Command {
     Backup(backup::Args),
     /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile
     Restore(restore::Args),
-    /// Prints committed changes as lines of JSON, and records its place in a file. Exits 3 if it
-    /// cannot go on from there without missing changes
+    /// Prints committed changes as lines of JSON, from a place that it keeps in a file or is given.
+    /// Exits 3 if it cannot go on from there without missing changes
     Feed(feed::Args),
 }
 

@@ -97,7 +97,7 @@ mod tests {
             let summary = Summary { cluster: 1, shards: 2, taken_ms: 0, indexes, histories };
             Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
         };
-        let mut out = Output::new(File::create(dir.path().join("out")).unwrap()).unwrap();
+        let mut out = Output::to_file(File::create(dir.path().join("out")).unwrap()).unwrap();
         take(9);
         let share = cursor_of(&path).unwrap().split(2).unwrap().remove(1);
         print(&path, &share, &mut out).unwrap();

@@ -1,54 +1,68 @@
 //! `onetrip feed`.
 //!
-//! The cursor is saved only after the changes before it have been [delivered](Output::deliver). So
-//! however the program ends, the next run skips nothing. It repeats something only if this one was
-//! killed outright, or its reader went away.
+//! The changes go out in *batches*. The cursor behind a batch is saved only once that has been
+//! [delivered](Output::deliver), or else is printed as its last line. So however the program ends,
+//! the next run skips nothing. It repeats something only if this one was killed outright, or its
+//! output failed.
 
 mod contents;
 mod output;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use onetrip_storage::durable;
 
 use self::output::Output;
-use super::backup::folder_of;
 use super::choosing::for_up_to;
 use super::connection::{Connection, Target};
 use crate::feed::{Cursor, GAP, beyond_the_log};
 
 /// How long the node may wait for changes, and so about how long a signal takes to be noticed.
 const BLOCK_MS: &str = "200";
-/// Each save is synced, so a busy feed's cursor is saved no more often.
-const SAVE_EVERY: Duration = Duration::from_millis(200);
+/// Each batch costs a few syncs or a process, so a busy feed ends one no more often.
+const BATCH_EVERY: Duration = Duration::from_millis(200);
 /// Without `--follow`, it gives up after getting nowhere for this long.
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 /// The exit code that says that the cursor is of no more use.
 const EXIT_GAP: u8 = 3;
 const UNDELIVERED: &str = "cannot write the changes";
+const NO_PIPE: &str = "--cursor cannot tell when the reader of a pipe is done with a change. Give \
+                       that reader to --exec, write to a file, or use --from and keep the cursor \
+                       that is printed after each batch";
 
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("start").required(true).multiple(true))]
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// Where the place in the feed is kept. If there is no such file, the feed starts from now
-    #[arg(long, value_name = "FILE")]
-    cursor: PathBuf,
+    /// Where the place in the feed is kept. If there is no such file, the feed starts from now. The
+    /// output must be a file or a terminal, or go to --exec
+    #[arg(long, value_name = "FILE", group = "start")]
+    cursor: Option<PathBuf>,
+    /// Runs this shell command for each batch of changes, with those as its input. The cursor
+    /// passes them once it has exited with 0
+    #[arg(long, value_name = "COMMAND", requires = "cursor")]
+    exec: Option<String>,
+    /// Goes on from this cursor, or from `now`, and saves nothing. Each batch ends with a line that
+    /// holds the cursor behind it
+    #[arg(long, value_name = "CURSOR", group = "start", conflicts_with_all = ["cursor", "backup"])]
+    from: Option<String>,
     /// Waits for more changes, instead of stopping at what was committed when it began
     #[arg(long)]
     follow: bool,
-    /// With no cursor file yet: prints this backup's keys as changes, and goes on from where it was
+    /// With no cursor yet: prints this backup's keys as changes, and goes on from where it was
     /// taken
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "start")]
     backup: Option<PathBuf>,
-    /// With no cursor file yet: takes only the Ith of N shares of the shards, such as 2/8
+    /// With no cursor yet: takes only the Ith of N shares of the shards, such as 2/8
     #[arg(long, value_name = "I/N", value_parser = parse_part)]
     part: Option<(usize, usize)>,
 }
@@ -71,35 +85,40 @@ pub fn run(args: Args) -> Result<u8> {
 }
 
 fn print(args: &Args) -> Result<()> {
-    let draft = draft_of(&args.cursor);
-    ensure!(
-        contents::summary(&draft).is_err(),
-        "{} is a backup, and saving the cursor would replace it. Rename one of them",
-        draft.display()
-    );
+    let mut out = match &args.exec {
+        Some(command) => Output::to_command(command),
+        None => Output::to_file(io::stdout().as_fd().try_clone_to_owned()?.into())?,
+    };
+    let start = match (&args.cursor, args.from.as_deref()) {
+        (Some(path), _) => load(path)?,
+        (None, None | Some("now")) => None,
+        (None, Some(text)) => Some(Cursor::parse(text.as_bytes()).context("cannot use --from")?),
+    };
+    // A run that only takes its first cursor prints nothing, and a backup can be printed again.
+    let cannot_save = args.cursor.is_some() && out.is_pipe();
+    ensure!(!cannot_save || start.is_none() && (args.backup.is_some() || !args.follow), NO_PIPE);
     // A mistyped address is an error at once, unless the feed is to outlast outages anyway.
     if !args.follow {
         args.target.ask(|_| Ok(()))?;
     }
-    let mut out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
     let share = |cursor: Cursor| match args.part {
         Some((part, parts)) => cursor.split(parts).map(|mut all| all.swap_remove(part - 1)),
         None => Ok(cursor),
     };
-    let mut cursor = match (load(&args.cursor)?, &args.backup) {
+    let mut cursor = match (start, &args.backup) {
         (Some(cursor), _) => cursor,
         (None, Some(backup)) => {
             let cursor = share(contents::cursor_of(backup)?)?;
             // A backup that cannot be gone on from is refused before any of it is printed.
             args.ask(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
             contents::print(backup, &cursor, &mut out)?;
-            out.finish().context(UNDELIVERED)?;
-            save(&args.cursor, &cursor)?;
+            ensure!(!cannot_save, "{NO_PIPE}. The backup's keys end at {cursor}");
+            args.end_batch(&mut out, &cursor)?;
             cursor
         }
         (None, None) => {
             let cursor = share(args.ask(Connection::feed_now)?)?;
-            save(&args.cursor, &cursor)?;
+            args.end_batch(&mut out, &cursor)?;
             if !args.follow {
                 return Ok(());
             }
@@ -116,9 +135,8 @@ fn print(args: &Args) -> Result<()> {
         bail!(beyond_the_log(shard));
     }
     stop_on_signals();
-    let outcome = print_from(args, &mut cursor, end, &args.cursor, &mut out);
-    let saved = out.finish().context(UNDELIVERED).and_then(|()| save(&args.cursor, &cursor));
-    outcome.and(saved)
+    let outcome = print_from(args, &mut cursor, end, &mut out);
+    outcome.and(args.end_batch(&mut out, &cursor))
 }
 
 /// Invariant: `cursor` is just behind the last change that was written to `out`.
@@ -126,24 +144,18 @@ fn print_from(
     args: &Args,
     cursor: &mut Cursor,
     end: Option<Cursor>,
-    path: &Path,
     out: &mut Output,
 ) -> Result<()> {
     let until = end.as_ref().map(Cursor::to_string);
     let mut options = vec!["BLOCK", BLOCK_MS];
     options.extend(until.iter().flat_map(|until| ["UNTIL", until]));
     let (mut saved, mut saved_at, mut moved_at) = (cursor.clone(), Instant::now(), Instant::now());
-    // Where the last page with changes began, if the reader may still be at work on that.
-    let mut in_hand = None;
     while !IS_TOLD_TO_STOP.load(Relaxed) {
         let (next, lines) = match args.ask(|connection| connection.read_feed(cursor, &options)) {
             Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
             page => page?,
         };
         out.write_lines(&lines).context(UNDELIVERED)?;
-        if !lines.is_empty() && out.has_reader() {
-            in_hand = Some(cursor.clone());
-        }
         if std::mem::replace(cursor, next) != *cursor {
             moved_at = Instant::now();
         }
@@ -156,14 +168,9 @@ fn print_from(
                 "the nearest replicas are far behind; try another region"
             );
         }
-        if saved != *cursor && saved_at.elapsed() >= SAVE_EVERY {
-            // A reader that has taken this page has come back from the one before.
-            out.deliver().context(UNDELIVERED)?;
-            let passed = in_hand.as_ref().unwrap_or(cursor);
-            if saved != *passed {
-                save(path, passed)?;
-                (saved, saved_at) = (passed.clone(), Instant::now());
-            }
+        if saved != *cursor && saved_at.elapsed() >= BATCH_EVERY {
+            args.end_batch(out, cursor)?;
+            (saved, saved_at) = (cursor.clone(), Instant::now());
         }
     }
     ensure!(end.is_none(), "stopped by a signal; run it again for the rest");
@@ -177,9 +184,26 @@ impl Args {
         let may_go_on = || (self.follow || is_early()) && !IS_TOLD_TO_STOP.load(Relaxed);
         self.target.keep_asking(may_go_on, request)
     }
+
+    /// Has the next run go on from `cursor`, which is just behind all that was written to `out`.
+    fn end_batch(&self, out: &mut Output, cursor: &Cursor) -> Result<()> {
+        let Some(path) = &self.cursor else {
+            let line = format!("{}\n", serde_json::json!({ "cursor": cursor.to_string() }));
+            return out.write_lines(line.as_bytes()).context(UNDELIVERED);
+        };
+        out.deliver().context(UNDELIVERED)?;
+        save(path, cursor)
+    }
 }
 
 fn load(path: &Path) -> Result<Option<Cursor>> {
+    ensure!(path != Path::new("-"), "--cursor needs a file; to have cursors printed, use --from");
+    let draft = durable::draft_of(path);
+    ensure!(
+        contents::summary(&draft).is_err(),
+        "{} is a backup, and saving the cursor would replace it. Rename one of them",
+        draft.display()
+    );
     let cursor = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         text => text.map_err(Into::into).and_then(|text| Cursor::parse(&text)),
@@ -187,23 +211,9 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
     cursor.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
 }
 
-fn draft_of(cursor: &Path) -> PathBuf {
-    cursor.with_added_extension("partial")
-}
-
-/// Replaces the file in one step, so that it always holds a whole cursor.
 fn save(path: &Path, cursor: &Cursor) -> Result<()> {
-    let partial = draft_of(path);
-    let write = || {
-        let mut file = File::create(&partial)?;
-        file.write_all(format!("{cursor}\n").as_bytes())?;
-        file.sync_data()?;
-        fs::rename(&partial, path)?;
-        // An older cursor that came back after a power loss would only repeat changes, but none
-        // would skip them. And whoever made the file may not have synced its name.
-        File::open(folder_of(path))?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    durable::replace_file(path, format!("{cursor}\n").as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The first SIGINT or SIGTERM lets the page under way be finished. A second ends the program at
@@ -231,6 +241,6 @@ mod tests {
         fs::write(&path, "").unwrap();
         let cursor = Cursor::new(1, vec![crate::feed::Place { index: 1, history: 1 }]);
         let synced = crate::syncs::made_by(|| save(&path, &cursor).unwrap());
-        assert_eq!(synced, [dir.path().canonicalize().unwrap()]);
+        assert_eq!(synced.last(), Some(&dir.path().canonicalize().unwrap()));
     }
 }
