@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::net::TcpListener;
 
 use onetrip_lab::Fault;
 use serde_json::Value;
@@ -91,4 +92,53 @@ fn a_command_does_its_work_though_nobody_reads_its_output() {
     let full = File::options().write(true).open("/dev/full").unwrap();
     let complaint = outcome(cluster.tool(&nodes, &["verify"]).stdout(full)).unwrap_err();
     assert!(complaint.starts_with("onetrip: cannot write the output"), "{complaint}");
+}
+
+#[test]
+fn a_backup_to_a_dash_goes_to_standard_output() {
+    let cluster = TestCluster::on("single-node");
+    let nodes = cluster.names();
+    assert!(cluster.insist(&nodes[0], &["SET", "gold", "1"]).is_ok());
+    let output = cluster.tool(&nodes, &["backup", "--to", "-"]).output().unwrap();
+    assert!(output.status.success());
+    fs::write(cluster.dir().join("backup"), output.stdout).unwrap();
+    let run = |args: &[&str]| outcome(&mut cluster.tool(&nodes, args));
+    assert!(run(&["restore", "--from", "backup", "--check"]).unwrap().contains("1 keys"));
+
+    let (_, closed) = io::pipe().unwrap();
+    outcome(cluster.tool(&nodes, &["backup", "--to", "-"]).stdout(closed)).unwrap_err();
+    run(&["backup", "--to", "other", "--cursor", "-"]).unwrap_err();
+    run(&["feed", "--cursor", "-"]).unwrap_err();
+    assert!(!cluster.dir().join("-").exists());
+}
+
+#[test]
+fn a_mistyped_peer_address_is_corrected_by_asking_again() {
+    let cluster = TestCluster::start();
+    let change = |line: &str| {
+        let args = Vec::from_iter(["node"].into_iter().chain(line.split(' ')));
+        outcome(&mut cluster.tool(&["us-east-1"], &args))
+    };
+    // Nobody ever answers here.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let typo = silent.local_addr().unwrap();
+    let correct = |line: &str| {
+        eventually("no shard is between leaders", || {
+            Some(change(line)).filter(|it| !it.as_ref().is_err_and(|why| why.contains("try again")))
+        })
+    };
+    change(&format!("add eu-2 --region eu --peer {typo} --no-wait")).unwrap();
+    cluster.apply(Fault::Add { region: "eu".into() });
+    correct(&format!("add eu-2 --region eu --peer {}", cluster.node("eu-2").peer)).unwrap();
+    assert_eq!(node_in(&status(&cluster, &["us-east-1"]), "eu-2")["holds"], 2);
+
+    change(&format!("add sa-2 --region sa --peer {typo} --no-wait")).unwrap();
+    change("remove sa-2").unwrap();
+    cluster.apply(Fault::Add { region: "sa".into() });
+    correct(&format!("replace sa-1 --with sa-2 --peer {}", cluster.node("sa-2").peer)).unwrap();
+
+    for taken in ["eu-1", "eu-2"] {
+        let refusal = correct(&format!("add {taken} --region eu --peer {typo}")).unwrap_err();
+        assert!(refusal.contains("belongs to"), "{refusal}");
+    }
 }

@@ -95,7 +95,7 @@ pub enum MapError {
     /// No region has the first name. The second lists those that exist.
     #[error("there is no region named {0}; this cluster has {1}")]
     UnknownRegion(String, String),
-    /// A node with another region or address has this name.
+    /// A node of another region has this name.
     #[error("the name {0} belongs to another node, present or past; choose a new one")]
     NameTaken(String),
     /// The address, and the node that has it.
@@ -237,7 +237,8 @@ impl ClusterMap {
         active.map(|node| node.id).collect()
     }
 
-    /// A node that was drained or removed may come back, as it was.
+    /// A node that was drained or removed may come back to its region. The caller must see to it
+    /// that a node which gets another address is a voter of no shard.
     fn admit(&mut self, name: &str, region: Region, address: &str) -> Result<NodeId, MapError> {
         if let Some(other) =
             self.present().find(|node| node.address == address && node.name != name)
@@ -245,10 +246,10 @@ impl ClusterMap {
             return Err(MapError::AddressTaken(address.into(), other.name.clone()));
         }
         if let Some(node) = self.nodes.iter_mut().find(|node| node.name == name) {
-            if node.region != region || node.address != address {
+            if node.region != region {
                 return Err(MapError::NameTaken(name.into()));
             }
-            node.state = MemberState::Active;
+            (node.state, node.address) = (MemberState::Active, address.into());
             return Ok(node.id);
         }
         let id = NodeId::try_from(self.nodes.len()).map_err(|_| MapError::OutOfIds)?;

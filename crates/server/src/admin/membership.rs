@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use onetrip_commands::{Command, Reply};
 use onetrip_protocol::codec;
-use onetrip_protocol::node::{ClusterMap, MapChange};
+use onetrip_protocol::node::{ClusterMap, MapChange, Member};
 
 use super::ClusterStatus;
 use crate::node::Server;
@@ -40,7 +40,13 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
         // The initial map is never stored, and a restored backup may hold another cluster's.
         let current = stored.map(codec::decode::<ClusterMap>).transpose()?;
         let current = current.as_ref().filter(|map| map.cluster == known.cluster).unwrap_or(&known);
-        let next = server.config.with_listed_addresses(current).changed(&change)?;
+        let current = server.config.with_listed_addresses(current);
+        let next = current.changed(&change)?;
+        let moved =
+            current.nodes.iter().zip(&next.nodes).find(|(old, new)| old.address != new.address);
+        if let Some((node, _)) = moved {
+            confirm_is_no_voter(server, node).await?;
+        }
         let outcome =
             server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next))).await?;
         if outcome == Reply::OK {
@@ -52,6 +58,26 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
         found = outcome;
     }
     bail!("others are changing the cluster map at the same time; try again")
+}
+
+/// An address may be corrected while the node has no part in any shard. Otherwise the name is more
+/// likely the mistake, and the shards would lose a voter.
+async fn confirm_is_no_voter(server: &Server, node: &Member) -> anyhow::Result<()> {
+    let Member { name, address, .. } = node;
+    ensure!(
+        usize::from(node.id) >= server.config.nodes.len(),
+        "the name {name} belongs to a node that `nodes` lists at {address}; choose a new one"
+    );
+    let shards = ClusterStatus::gather(server).await?.shards;
+    ensure!(
+        !shards.iter().flat_map(|shard| &shard.voters).any(|voter| voter.node == *name),
+        "the name {name} belongs to a node at {address}, which holds shards; choose a new one"
+    );
+    ensure!(
+        shards.iter().all(|shard| shard.serving),
+        "{name} is listed at {address}, and a shard with no leader may count on it; try again"
+    );
+    Ok(())
 }
 
 /// A shard that is between leaders can't say whom it counts on. That is likely just now, since
