@@ -26,8 +26,8 @@ const MOST_CONNECTIONS: usize = 1024;
 pub trait Starting: Send + Sync + 'static {
     /// Why not, for the operator.
     fn waiting_for(&self) -> String;
-    /// Answers an admin's `ONETRIP BOOTSTRAP`.
-    fn bootstrap(&self) -> BoxFuture<Reply>;
+    /// Answers an admin's `ONETRIP BOOTSTRAP options...`.
+    fn bootstrap(&self, options: &[Bytes]) -> BoxFuture<Reply>;
 }
 
 /// Serves until it is dropped. For the first `quiet`, clients are left waiting, in case the start
@@ -89,9 +89,9 @@ async fn serve_one(tcp: TcpStream, security: &Security, node: &dyn Starting) -> 
                 }
                 send(&mut socket, &Reply::OK).await?;
             }
-            [verb, what] if is(verb, "ONETRIP") && is(what, "BOOTSTRAP") => {
+            [verb, what, options @ ..] if is(verb, "ONETRIP") && is(what, "BOOTSTRAP") => {
                 break match access {
-                    Some(Access::Admin) => node.bootstrap().await,
+                    Some(Access::Admin) => node.bootstrap(options).await,
                     Some(_) => Reply::error(
                         "NOPERM this user has no permissions to run 'onetrip' commands",
                     ),

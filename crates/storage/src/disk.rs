@@ -49,6 +49,15 @@ pub struct NewReplica {
     pub id: ReplicaId,
     /// The state cell of a bootstrap node. One that will join has none.
     pub state: Option<Bytes>,
+    /// The other cells that go with that state.
+    pub cells: Vec<(&'static [u8], Bytes)>,
+}
+
+impl NewReplica {
+    /// One that will join.
+    pub fn empty(shard: ShardId, id: ReplicaId) -> NewReplica {
+        NewReplica { shard, id, state: None, cells: Vec::new() }
+    }
 }
 
 /// All that is needed to run a replica.
@@ -148,7 +157,8 @@ impl Disk {
         for replica in replicas {
             let cells = self.stage();
             if let Some(state) = &replica.state {
-                cells.write([(STATE_CELL, &state[..])])?;
+                let others = replica.cells.iter().map(|(name, value)| (*name, &value[..]));
+                cells.write([(STATE_CELL, &state[..])].into_iter().chain(others))?;
                 cells.write_state()?;
             }
             changes.push(Change::Create {

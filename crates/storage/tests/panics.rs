@@ -31,7 +31,7 @@ fn a_damaged_copy_that_is_rewritten_is_called_damaged() {
     let settings = DiskSettings { log_bytes: 1 << 20, purge_every, ..DiskSettings::new(8 << 20) };
     let disk =
         Disk::open(dir.path(), settings, Arc::new(move |it| _ = tell.send(Some(it)))).unwrap();
-    let new = |shard| NewReplica { shard, id: ReplicaId::new(1, 0, 0), state: None };
+    let new = |shard| NewReplica::empty(shard, ReplicaId::new(1, 0, 0));
     disk.create(&[new(0), new(1), new(2)]).unwrap();
     append(&disk, 1, 1, b"the first copy".to_vec(), None);
 

@@ -85,7 +85,7 @@ fn a_power_cut_in_a_large_commit_is_no_damage_and_loses_nothing_confirmed() {
     let dir = tempfile::tempdir().unwrap();
     let log_dir = dir.path().canonicalize().unwrap().join("log");
     let disk = open(dir.path()).unwrap();
-    disk.create(&[NewReplica { shard: 0, id: ReplicaId::new(1, 0, 0), state: None }]).unwrap();
+    disk.create(&[NewReplica::empty(0, ReplicaId::new(1, 0, 0))]).unwrap();
     commit(&disk, 1..=1);
     *WATCHED.lock().unwrap() = Some((log_dir.clone(), vec![image_of(&log_dir)]));
     commit(&disk, 2..=1 + SAVES);

@@ -43,7 +43,12 @@ fn a_start_reads_the_log_once_however_many_replicas_share_it() {
     let disk = open();
     let bootstrap_node = |shard: ShardId| {
         let id = ReplicaId::new(1, 0, shard.into());
-        NewReplica { shard, id, state: Some(codec::encode(&State::initial(vec![id]))) }
+        NewReplica {
+            shard,
+            id,
+            state: Some(codec::encode(&State::initial(vec![id]))),
+            cells: Vec::new(),
+        }
     };
     disk.create(&Vec::from_iter((0..SHARDS).map(bootstrap_node))).unwrap();
     // Bootstrap nodes have stored entry 1. A new term replaces the second half of what the first

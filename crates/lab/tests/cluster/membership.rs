@@ -23,11 +23,14 @@ fn held_by(cluster: &TestCluster, name: &str) -> Option<u64> {
 }
 
 pub fn get(cluster: &TestCluster, node: &str, path: &str) -> String {
-    let mut socket = TcpStream::connect(cluster.node(node).http).unwrap();
-    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    try_get(&cluster.node(node).http, path).unwrap()
+}
+
+pub fn try_get(address: &str, path: &str) -> std::io::Result<String> {
+    let mut socket = TcpStream::connect(address)?;
+    write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
     let mut response = String::new();
-    socket.read_to_string(&mut response).unwrap();
-    response
+    socket.read_to_string(&mut response).map(|_| response)
 }
 
 #[test]

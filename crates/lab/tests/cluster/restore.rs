@@ -7,8 +7,9 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{pipeline, words};
+use crate::deployment::{Deployment, FIRST_NODES, fails, succeeds};
 use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
-use crate::membership::get;
+use crate::membership::{get, try_get};
 
 fn three_regions(change: impl FnOnce(UpOptions) -> UpOptions) -> TestCluster {
     TestCluster::with(|options| {
@@ -24,8 +25,8 @@ fn call(cluster: &TestCluster, line: &str) -> Value {
     cluster.insist(&cluster.names()[0], &Vec::from_iter(line.split(' ')))
 }
 
-fn is_ready(cluster: &TestCluster, node: &str) -> bool {
-    get(cluster, node, "/readyz").contains("200 OK")
+fn is_ready(response: &str) -> bool {
+    response.contains("200 OK")
 }
 
 /// Users, load balancers and the operator are all told that the cluster does not serve.
@@ -37,7 +38,7 @@ fn assert_closed(cluster: &TestCluster) {
             let readiness = get(cluster, &node, "/readyz");
             (reply.to_string().contains("restore") && readiness.contains("restore")).then_some(())
         });
-        assert!(!is_ready(cluster, &node));
+        assert!(!is_ready(&get(cluster, &node, "/readyz")));
     }
     assert!(run(cluster, "status").unwrap().contains("NOT READY"));
     assert!(run(cluster, "status --wait 0").unwrap_err().contains("restore"));
@@ -71,7 +72,10 @@ fn assert_only_the_backup_is_left(cluster: &TestCluster, roll_back: impl FnOnce(
     let sha = crate::feed::text(&cluster.insist(node, &["SCRIPT", "LOAD", "return 7"]));
     roll_back();
 
-    assert!(cluster.names().iter().all(|node| is_ready(cluster, node)));
+    for node in cluster.names() {
+        let readiness = get(cluster, &node, "/readyz");
+        assert!(is_ready(&readiness), "{readiness}");
+    }
     assert_eq!(call(cluster, "DBSIZE").int(), Some(4));
     assert_eq!(call(cluster, "HLEN {ana}:items").int(), Some(1));
     for mut watcher in watchers {
@@ -127,4 +131,56 @@ fn a_restore_in_place_of_the_data_keeps_users_out_even_if_it_breaks_off() {
         assert_closed(&cluster);
         run(&cluster, "restore --from backup").unwrap();
     });
+}
+
+#[test]
+fn a_cluster_that_a_restore_creates_is_never_ready_without_its_data() {
+    let old = TestCluster::on("single-node");
+    assert!(call(&old, "SET {ana}:gold 100").is_ok());
+    run(&old, "backup --to backup").unwrap();
+    let restore = format!("restore --from {}", old.dir().join("backup").display());
+
+    let mut new = Deployment::init();
+    FIRST_NODES.iter().for_each(|name| new.serve(name));
+    let probes = FIRST_NODES.map(|name| new.address(name, 8001));
+    let readiness =
+        || probes.each_ref().map(|address| try_get(address, "/readyz").unwrap_or_default());
+    eventually("the nodes run", || readiness().iter().all(|it| it.contains("empty")).then_some(()));
+    std::thread::scope(|scope| {
+        let tool = scope.spawn(|| succeeds(new.tool("b-1", &restore)));
+        while !tool.is_finished() && !readiness().iter().any(|it| is_ready(it)) {}
+        // A backup is refused while a gate is shut, and one that is not shows what users find.
+        let taken = new.tool("b-1", "backup --to seen");
+        if taken.status.success() {
+            assert!(succeeds(new.offline("restore --from seen --check", b"")).contains(" 1 keys"));
+        } else {
+            fails(taken, "only a part");
+        }
+    });
+    assert!(readiness().iter().all(|it| is_ready(it)));
+    new.wait_until_whole();
+}
+
+/// The request that creates the cluster is the tool's last, as if it had died just then.
+#[test]
+fn a_cluster_that_was_created_for_a_restore_waits_for_it_through_restarts() {
+    let cluster = three_regions(|options| options);
+    let names = cluster.names();
+    assert!(call(&cluster, "SET {ana}:gold 100").is_ok());
+    run(&cluster, "backup --to backup").unwrap();
+    cluster.apply(Fault::wipe(&names));
+    cluster.apply(Fault::start(&names));
+    eventually("the cluster exists", || {
+        let reply = cluster.connect(&names[1]).ok()?.call(&["ONETRIP", "BOOTSTRAP", "RESTORE"]);
+        reply.ok()?.is_ok().then_some(())
+    });
+    assert_closed(&cluster);
+    assert!(run(&cluster, "bootstrap --wait 1").unwrap_err().contains("restore"));
+    cluster.apply(Fault::kill(&names));
+    cluster.apply(Fault::start(&names));
+    assert_closed(&cluster);
+
+    run(&cluster, "restore --from backup").unwrap();
+    assert_eq!(call(&cluster, "GET {ana}:gold").bytes(), Some(&b"100"[..]));
+    cluster.assert_settles();
 }

@@ -58,6 +58,13 @@ impl BootstrapConfig {
     }
 }
 
+/// What the operator asks for, along with a new cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BootstrapRequest {
+    /// Its shards begin with their gates shut, so that users never find it empty.
+    pub awaits_restore: bool,
+}
+
 /// Which disks a cluster was created on. Every node keeps it for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct BootstrapRecord {
@@ -65,6 +72,8 @@ pub(super) struct BootstrapRecord {
     pub disks: Vec<DiskId>,
     /// Version 1, which names the first voters whatever has changed since.
     pub map: ClusterMap,
+    /// See [`BootstrapRequest::awaits_restore`]. It is a part of the shards' first state.
+    pub awaits_restore: bool,
 }
 
 impl BootstrapRecord {

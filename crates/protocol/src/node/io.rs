@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::bootstrap::{BootstrapConfig, BootstrapRecord};
+use super::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
@@ -177,7 +177,8 @@ pub enum Action {
     /// last clean stop was confirmed only after they had opened.
     ResumeReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
-    /// region. Either none of them survives a crash and the LSN is still zero, or all do.
+    /// region. Either none of them survives a crash and the LSN is still zero, or all do. Their
+    /// gates are shut if [`Node::awaits_restore`](super::Node::awaits_restore).
     Bootstrap(Vec<(ShardId, Vec<ReplicaId>)>),
     /// Create an empty replica of this shard, under a fresh id [of this
     /// disk](ReplicaId::on_disk), and trust it.
@@ -213,7 +214,7 @@ pub struct Heartbeat {
     /// For all it knows, there has never been a cluster.
     pub(super) may_bootstrap: bool,
     /// The operator is asking it for a new cluster.
-    pub(super) wants_bootstrap: bool,
+    pub(super) wants_bootstrap: Option<BootstrapRequest>,
     /// How far its log is synced.
     pub(super) lsn: u64,
     pub(super) health: NodeHealth,

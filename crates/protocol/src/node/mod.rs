@@ -21,11 +21,13 @@ mod map;
 mod monitor;
 mod peer;
 mod reconcile;
+mod released;
 #[cfg(test)]
 mod tests;
 
-pub use bootstrap::BootstrapConfig;
+pub use bootstrap::{BootstrapConfig, BootstrapRequest};
 pub use disks::{Boot, BootId, DiskId};
 pub use io::{Action, Heartbeat, Holding, NodeSettings, Phase, Record, Sample, Vitals};
 pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, MapChange, MapError, Member, MemberState};
+pub use released::RecordV4;

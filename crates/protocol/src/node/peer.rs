@@ -1,5 +1,6 @@
 //! What a node has last heard from another.
 
+use super::bootstrap::BootstrapRequest;
 use super::disks::{Boot, Opinion};
 use super::io::{Echo, Heartbeat, Phase};
 use super::load::Lag;
@@ -12,7 +13,7 @@ pub(super) struct Peer {
     pub opinion: Opinion,
     pub phase: Phase,
     pub may_bootstrap: bool,
-    pub wants_bootstrap: bool,
+    pub wants_bootstrap: Option<BootstrapRequest>,
     pub health: NodeHealth,
     pub lag: Lag,
     pub config_hash: u64,

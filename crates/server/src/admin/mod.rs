@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `STATUS` | Describes the whole cluster, as JSON. |
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
+//! | `BOOTSTRAP RESTORE` | The same, but a cluster that it creates awaits a restore. |
 //! | `TRUST-DISKS [DATE ms] [name...]` | Ends the wait for peers, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
 //! | `HASHING id` | A number that changes while any node is getting on with those hashes. |
@@ -78,7 +79,7 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
     match (&*verb.to_ascii_uppercase(), rest) {
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
         // This port is served only by a node that has a cluster.
-        ("BOOTSTRAP", []) => Ok(Reply::OK),
+        ("BOOTSTRAP", _) => starting::parse_bootstrap(&args[1..]).map(|_| Reply::OK),
         ("TRUST-DISKS", ["DATE", date_ms, names @ ..]) => {
             let date_ms = date_ms.parse().context("the date must be a number")?;
             json(&starting::trust_disks(server, Some(date_ms), names).await?)

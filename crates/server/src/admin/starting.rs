@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_gateway::Starting;
-use onetrip_protocol::node::Bootstrap;
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest};
 use onetrip_transport::BoxFuture;
 
 use crate::node::{Answer, Question, Server, ask_each};
@@ -22,10 +23,14 @@ impl Starting for Unformed {
         self.0.node_state().waiting_for.clone().unwrap_or_default()
     }
 
-    fn bootstrap(&self) -> BoxFuture<Reply> {
-        let server = self.0.clone();
+    fn bootstrap(&self, options: &[Bytes]) -> BoxFuture<Reply> {
+        let (server, request) = (self.0.clone(), parse_bootstrap(options));
         Box::pin(async move {
-            match server.request_bootstrap().await {
+            let request = match request {
+                Ok(request) => request,
+                Err(error) => return Reply::error(format!("ERR {error}")),
+            };
+            match server.request_bootstrap(request).await {
                 Bootstrap::Done => Reply::OK,
                 Bootstrap::Waiting(why) => Reply::error(format!("TRYAGAIN {why}")),
                 Bootstrap::Refused(why) => {
@@ -33,6 +38,17 @@ impl Starting for Unformed {
                 }
             }
         })
+    }
+}
+
+/// `options` are the words after `ONETRIP BOOTSTRAP`.
+pub fn parse_bootstrap(options: &[Bytes]) -> anyhow::Result<BootstrapRequest> {
+    match options {
+        [] => Ok(BootstrapRequest::default()),
+        [word] if word.eq_ignore_ascii_case(b"RESTORE") => {
+            Ok(BootstrapRequest { awaits_restore: true })
+        }
+        _ => anyhow::bail!("expected BOOTSTRAP or BOOTSTRAP RESTORE"),
     }
 }
 

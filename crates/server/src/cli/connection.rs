@@ -129,8 +129,8 @@ impl Connection {
     }
 
     /// Succeeds once the node has a cluster.
-    pub fn bootstrap(&mut self) -> anyhow::Result<()> {
-        self.call(&["ONETRIP", "BOOTSTRAP"], POLL_WITHIN).map(drop)
+    pub fn bootstrap(&mut self, options: &[&str]) -> anyhow::Result<()> {
+        self.call(&[&["ONETRIP", "BOOTSTRAP"], options].concat(), POLL_WITHIN).map(drop)
     }
 
     /// Returns the version of the map that has the change.

@@ -67,7 +67,8 @@ enum Command {
     Node(node::Args),
     /// Writes all the data of a running cluster, as of one moment, to a file
     Backup(backup::Args),
-    /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile
+    /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile. Empty
+    /// nodes need no `bootstrap` first
     Restore(restore::Args),
     /// Prints committed changes as lines of JSON, from a place that it keeps in a file or is given.
     /// Exits 3 if it cannot go on from there without missing changes

@@ -15,6 +15,7 @@ use onetrip_protocol::ids::ShardId;
 use super::choosing::{as_passing, for_up_to};
 use super::connection::{Rejection, Target};
 use super::progress::{Notice, bytes_bar};
+use super::starting;
 use crate::backup::file::{Reader, Summary};
 use crate::backup::{Begun, Readiness, Request};
 use crate::shards::chunks::{self, Chunk};
@@ -64,6 +65,7 @@ pub fn run(Args { target, from, check, replace }: Args) -> Result<()> {
 
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
+    starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"])?;
     let ready: Readiness =
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
     load(&target, &ready, replace, file.checksum, |wave| write(&from, &plan, &file, wave))?;

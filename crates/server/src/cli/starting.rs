@@ -36,26 +36,30 @@ pub struct TrustArgs {
     target: Target,
 }
 
-pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
-    let may_wait = for_up_to(Duration::from_secs(args.wait));
-    if let Some(note) = args.target.grown_note().filter(|note| grown::exists(note)) {
-        args.target.status().with_context(|| {
+/// Has empty nodes create a cluster. Returns false if there was one already.
+pub(super) fn create(
+    target: &Target,
+    may_wait: impl Fn() -> bool,
+    options: &[&str],
+) -> anyhow::Result<bool> {
+    if let Some(note) = target.grown_note().filter(|note| grown::exists(note)) {
+        return target.status().map(|_| false).with_context(|| {
             format!(
                 "no cluster was created: {} says that this one gained other nodes, and it may live \
                  on in them. Delete that file only if all of them have been stopped and emptied",
                 note.display()
             )
-        })?;
-        println!("{EXISTS}");
-        return Ok(());
+        });
     }
     let mut was_empty = false;
-    args.target.keep_asking(may_wait, |node| {
-        let outcome = node.bootstrap();
-        was_empty |= outcome.is_err();
-        outcome
-    })?;
-    if !was_empty {
+    target
+        .keep_asking(may_wait, |node| node.bootstrap(options).inspect_err(|_| was_empty = true))?;
+    Ok(was_empty)
+}
+
+pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
+    let may_wait = for_up_to(Duration::from_secs(args.wait));
+    if !create(&args.target, may_wait, &[])? {
         println!("{EXISTS}");
     }
     let status = keep_trying(may_wait, || {

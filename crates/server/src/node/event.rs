@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Bootstrap, ClusterMap, Heartbeat};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Heartbeat};
 use tokio::sync::mpsc;
 
 pub enum Event {
@@ -14,7 +14,7 @@ pub enum Event {
     /// See [`super::NodeCall::Moved`].
     MovedCluster(u64),
     Map(ClusterMap),
-    Bootstrap(mpsc::Sender<Bootstrap>),
+    Bootstrap(BootstrapRequest, mpsc::Sender<Bootstrap>),
     /// Answers whether the node was waiting.
     TrustDisk {
         date_ms: Option<u64>,

@@ -14,7 +14,7 @@ use onetrip_gateway::Directory;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::{Bootstrap, ClusterMap, Phase, Vitals};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Phase, Vitals};
 use onetrip_storage::Disk;
 use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
 use tokio::sync::{mpsc, watch};
@@ -117,8 +117,8 @@ impl Server {
     }
 
     /// Asks for a new cluster. The request lapses unless it is repeated.
-    pub async fn request_bootstrap(&self) -> Bootstrap {
-        self.ask_driver(Event::Bootstrap).await
+    pub async fn request_bootstrap(&self, request: BootstrapRequest) -> Bootstrap {
+        self.ask_driver(|answer| Event::Bootstrap(request, answer)).await
     }
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
+use onetrip_commands::restore::GateState;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::Now;
 use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample};
@@ -60,7 +61,7 @@ impl Driver {
                 self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
                 if self.server.config.is_standalone {
-                    self.node.request_bootstrap(now_us);
+                    self.node.request_bootstrap(now_us, Default::default());
                 }
                 self.node.tick(now_us, self.server.disk.lsn(), &mut self.actions);
                 self.act();
@@ -134,7 +135,9 @@ impl Driver {
             Event::OtherCluster(peer) => self.node.handle_stranger(peer, &mut self.actions),
             Event::MovedCluster(config_hash) => self.node.handle_moved_cluster(config_hash),
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
-            Event::Bootstrap(answer) => _ = answer.try_send(self.node.request_bootstrap(now_us)),
+            Event::Bootstrap(request, answer) => {
+                _ = answer.try_send(self.node.request_bootstrap(now_us, request))
+            }
             Event::TrustDisk { date_ms, answer } => {
                 if let Some(date_ms) = date_ms {
                     self.node.handle_operators_date(now_us, date_ms);
@@ -216,7 +219,8 @@ impl Driver {
             Action::ResumeReplicas => self.server.shards.resume_replicas(),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
-                self.server.shards.bootstrap(replicas, self.node.is_disk_current())?;
+                let gate = self.node.awaits_restore().then_some(GateState::Awaiting);
+                self.server.shards.bootstrap(replicas, gate, self.node.is_disk_current())?;
             }
             Action::Join(shard) => {
                 if let Some(replica) = self.server.shards.join(shard)? {

@@ -16,7 +16,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Record, StopNote};
+use onetrip_protocol::node::{Record, RecordV4, StopNote};
 use onetrip_storage::durable::{replace_file, seal, sync_dir, unseal};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-pub const NODE_FILE_VERSION: u8 = 4;
+pub const NODE_FILE_VERSION: u8 = 5;
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;
@@ -129,13 +129,18 @@ impl DataFolder {
             bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
         };
         let Some([version, body @ ..]) = unseal(&bytes) else { return Ok(Found::Damaged) };
-        ensure!(
-            *version == NODE_FILE_VERSION,
-            "{self} has a node file of version {version}, but this program understands only \
-             {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that wrote it, \
-             or take a backup with that version and restore it into a new cluster"
-        );
-        let (found, id, record): (Identity, NodeId, Record) = codec::decode(body)?;
+        let (found, id, record): (Identity, NodeId, Record) = match *version {
+            NODE_FILE_VERSION => codec::decode(body)?,
+            4 => {
+                let (found, id, record): (_, _, RecordV4) = codec::decode(body)?;
+                (found, id, record.into())
+            }
+            _ => bail!(
+                "{self} has a node file of version {version}, but this program understands only \
+                 4 and {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that \
+                 wrote it, or take a backup with that version and restore it into a new cluster"
+            ),
+        };
         let wanted = &self.identity;
         ensure!(
             found.name == wanted.name,

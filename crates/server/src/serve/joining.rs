@@ -31,7 +31,7 @@ impl Starting for Unlisted {
         WAITING.into()
     }
 
-    fn bootstrap(&self) -> BoxFuture<Reply> {
+    fn bootstrap(&self, _: &[bytes::Bytes]) -> BoxFuture<Reply> {
         let why = "ERR this node is not in `nodes`; ask one that is";
         Box::pin(async move { Reply::error(why) })
     }

@@ -55,6 +55,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_driver::Clock;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
@@ -175,12 +176,14 @@ impl Shards {
     pub fn bootstrap(
         &self,
         shards: Vec<(ShardId, Vec<ReplicaId>)>,
+        gate: Option<GateState>,
         is_current: bool,
     ) -> Result<(), StorageError> {
         let bootstrap_node = |(shard, voters): (ShardId, Vec<ReplicaId>)| NewReplica {
             shard,
             id: voters[usize::from(self.host.settings.region)],
             state: Some(codec::encode(&State::initial(voters))),
+            cells: Vec::from_iter(gate.map(|gate| (GATE_CELL, gate.encode()))),
         };
         self.create(shards.into_iter().map(bootstrap_node).collect(), is_current).map(drop)
     }
@@ -189,7 +192,7 @@ impl Shards {
     pub fn join(&self, shard: ShardId) -> Result<Option<ReplicaId>, StorageError> {
         let ShardsSettings { node, region, disk, .. } = self.host.settings;
         let id = ReplicaId::on_disk(node, region, disk, rand::random());
-        Ok(self.create(vec![NewReplica { shard, id, state: None }], true)?.pop())
+        Ok(self.create(vec![NewReplica::empty(shard, id)], true)?.pop())
     }
 
     /// The operator says that the disk is no old copy.

@@ -309,7 +309,9 @@ impl Machine {
         }
         // The operator's `onetrip bootstrap`, which runs until the cluster serves.
         if !env.has_had_leader && usize::from(self.id) + 1 == env.setup.bootstrap_nodes.len() {
-            self.drive_node(env, |node, now_us, _| _ = node.request_bootstrap(now_us));
+            self.drive_node(env, |node, now_us, _| {
+                _ = node.request_bootstrap(now_us, Default::default())
+            });
         }
         self.drive_node(env, |node, now_us, out| node.tick(now_us, lsn, out));
         self.look_around(env.now_us);

@@ -221,8 +221,7 @@ fn folder_with_a_store() -> (tempfile::TempDir, Vec<Contents>) {
             (0..40).map(|at| (format!("cell{at:02}"), vec![shard as u8; 30 * at + 1])).collect();
         staged.write(cells.iter().map(|(cell, value)| (cell.as_bytes(), &value[..]))).unwrap();
         staged.write([(STATE_CELL, &b"copied"[..])]).unwrap();
-        disk.create(&[NewReplica { shard, id: ReplicaId::new(1, 0, shard.into()), state: None }])
-            .unwrap();
+        disk.create(&[NewReplica::empty(shard, ReplicaId::new(1, 0, shard.into()))]).unwrap();
         staged.make_durable().unwrap();
         let snapshot_cells = Some(staged.keep());
         let save = Save { install_snapshot: Some(7), ..Save::default() };
@@ -275,7 +274,7 @@ fn whatever_befalls_any_file_the_data_is_intact_or_called_damaged() {
 fn a_store_that_lost_the_later_flushes_of_a_snapshot_is_noticed() {
     let dir = written_folder();
     let disk = open(dir.path());
-    disk.create(&[NewReplica { shard: 1, id: ReplicaId::new(1, 0, 1), state: None }]).unwrap();
+    disk.create(&[NewReplica::empty(1, ReplicaId::new(1, 0, 1))]).unwrap();
     let staged = disk.stage();
     staged.write([(STATE_CELL, &b"copied"[..]), (b"early", b"1")]).unwrap();
     disk.flush().unwrap();

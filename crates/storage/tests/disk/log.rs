@@ -102,7 +102,7 @@ fn a_removed_replica_leaves_nothing_for_the_next() {
         Save { entries: entries(1..=3, 1), records: Some((1, "a".into())), ..Save::default() },
     );
     disk.remove(0, cells);
-    disk.create(&[NewReplica { shard: 0, id: ReplicaId::new(1, 0, 99), state: None }]).unwrap();
+    disk.create(&[NewReplica::empty(0, ReplicaId::new(1, 0, 99))]).unwrap();
     drop(disk);
     let saved = open(dir.path()).load(0).unwrap().unwrap().saved;
     assert_eq!((saved.state, saved.log, saved.records), (None, None, vec![]));

@@ -37,7 +37,13 @@ fn open(dir: &Path) -> Arc<Disk> {
 
 fn found(disk: &Disk, shard: ShardId) -> CellsId {
     let id = ReplicaId::new(1, 0, shard.into());
-    disk.create(&[NewReplica { shard, id, state: Some(Bytes::from("founded")) }]).unwrap();
+    disk.create(&[NewReplica {
+        shard,
+        id,
+        state: Some(Bytes::from("founded")),
+        cells: Vec::new(),
+    }])
+    .unwrap();
     disk.load(shard).unwrap().unwrap().cells
 }
 

@@ -40,7 +40,7 @@ fn die_in_the_second_copying(after: u32) -> (Image, Expected) {
     let purge_every = Duration::from_millis(1);
     let settings = DiskSettings { log_bytes: LOG_BYTES, purge_every, ..DiskSettings::new(8 << 20) };
     let disk = Disk::open(machine.root(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
-    let new = |shard| NewReplica { shard, id: ReplicaId::new(1, 0, 0), state: None };
+    let new = |shard| NewReplica::empty(shard, ReplicaId::new(1, 0, 0));
     disk.create(&(0..SHARDS).map(new).collect::<Vec<_>>()).unwrap();
     save(&disk, DOOMED, (1..=200).map(|index| entry(index, 0)).collect(), None);
     (DOOMED + 1..SHARDS).for_each(|shard| save(&disk, shard, vec![entry(1, 140_000)], None));

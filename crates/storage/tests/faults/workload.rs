@@ -117,7 +117,7 @@ impl Workload<'_> {
         let (hard_state, entries, records) = Default::default();
         self.commit(
             |model| _ = model.replicas.insert(shard, Replica { id, hard_state, entries, records }),
-            || disk.create(&[NewReplica { shard, id, state }]).is_ok(),
+            || disk.create(&[NewReplica { shard, id, state, cells: Vec::new() }]).is_ok(),
         )?;
         self.stores.insert(shard, (disk.load(shard).ok()??.cells, stored));
         Some(())

@@ -152,7 +152,7 @@ impl Node {
             boot: self.boot,
             phase: self.phase,
             may_bootstrap: self.may_bootstrap(now_us),
-            wants_bootstrap: now_us < self.bootstrap_until_us,
+            wants_bootstrap: self.own_bootstrap_request(now_us),
             lsn: self.lsn,
             health: self.own_health.clone(),
             lag: self.monitor.load_tracker.lag,

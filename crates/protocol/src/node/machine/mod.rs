@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
 pub use self::stopping::StopNote;
+use super::bootstrap::BootstrapRequest;
 use super::dates::Dates;
 use super::disks::{Boot, BootId, Marks, Opinion};
 use super::distances::Distances;
@@ -56,6 +57,8 @@ pub struct Node {
     has_heard_of_move: bool,
     /// Until then, the operator's request for a new cluster stands.
     bootstrap_until_us: u64,
+    /// What the operator last asked for. It stands until that time.
+    bootstrap_request: BootstrapRequest,
     lsn: u64,
     monitor: Monitor,
     /// What its heartbeats say.
@@ -122,6 +125,7 @@ impl Node {
             left_us: None,
             has_heard_of_move: false,
             bootstrap_until_us: 0,
+            bootstrap_request: BootstrapRequest::default(),
             lsn,
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::ids::NodeId;
-use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord};
+use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use crate::node::io::{Action, Formed, Phase};
 use crate::node::map::Member;
 use crate::node::peer::Peer;
@@ -27,7 +27,7 @@ pub enum Bootstrap {
 impl Node {
     /// Asks for a new cluster, which is created if all bootstrap nodes turn out to be empty within
     /// the next moments.
-    pub fn request_bootstrap(&mut self, now_us: u64) -> Bootstrap {
+    pub fn request_bootstrap(&mut self, now_us: u64, request: BootstrapRequest) -> Bootstrap {
         if self.map().is_some() {
             return Bootstrap::Done;
         }
@@ -36,6 +36,7 @@ impl Node {
             return Bootstrap::Refused(why);
         }
         self.bootstrap_until_us = now_us + BOOTSTRAP_REQUEST_US;
+        self.bootstrap_request = request;
         Bootstrap::Waiting(self.obstacle_to_bootstrap().unwrap_or("the nodes are agreeing".into()))
     }
 
@@ -83,7 +84,7 @@ impl Node {
                 format!(
                     "its disk is empty, and no cluster has reached it. If this is a new cluster, \
                      create it once with `onetrip bootstrap --at HOST:PORT`, naming this node's \
-                     Redis address.{}",
+                     Redis address, or from a backup with `onetrip restore`.{}",
                     obstacle.unwrap_or_default()
                 )
             })),
@@ -178,21 +179,31 @@ impl Node {
             && !(self.settings.has_lost_data || self.has_heard_of_cluster(now_us))
     }
 
-    /// The operator is asking this node, or one that has said so to this very process.
-    fn is_bootstrap_wanted(&self, now_us: u64) -> bool {
+    pub(super) fn own_bootstrap_request(&self, now_us: u64) -> Option<BootstrapRequest> {
+        (now_us < self.bootstrap_until_us).then_some(self.bootstrap_request)
+    }
+
+    /// What the operator is asking of this node, or of one that has said so to this very process.
+    /// A request that keeps users out goes before one that does not.
+    fn wanted_bootstrap(&self, now_us: u64) -> Option<BootstrapRequest> {
         let asks = |(&id, peer): (&NodeId, &Peer)| {
-            peer.wants_bootstrap && peer.has_answered && self.is_up(id, now_us)
+            peer.wants_bootstrap.filter(|_| peer.has_answered && self.is_up(id, now_us))
         };
-        now_us < self.bootstrap_until_us
-            || self.peers.iter().any(asks)
-            || broken(Break::BootstrapUnasked)
+        let requests = self.peers.iter().filter_map(asks).chain(self.own_bootstrap_request(now_us));
+        let unasked = broken(Break::BootstrapUnasked).then(BootstrapRequest::default);
+        requests.chain(unasked).max_by_key(|request| request.awaits_restore)
+    }
+
+    /// Whether its cluster was created with the gates shut.
+    pub fn awaits_restore(&self) -> bool {
+        self.record.formed.as_ref().is_some_and(|formed| formed.bootstrap_record.awaits_restore)
     }
 
     /// Moves on to the next phase, if it can.
     pub(super) fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
         if self.may_bootstrap(now_us)
             && self.settings.id == BootstrapConfig::FIRST
-            && self.is_bootstrap_wanted(now_us)
+            && let Some(BootstrapRequest { awaits_restore }) = self.wanted_bootstrap(now_us)
         {
             let ready = |peer: &&Peer| {
                 peer.has_answered && peer.may_bootstrap && peer.config_hash == self.config_hash
@@ -204,10 +215,8 @@ impl Node {
                 .chain(others.map(|peer| Some(peer?.boot.disk)));
             if let Some(disks) = disks.collect() {
                 let map = self.settings.bootstrap_config.map(self.boot.id);
-                self.form(
-                    Formed { bootstrap_record: BootstrapRecord { disks, map: map.clone() }, map },
-                    out,
-                );
+                let bootstrap_record = BootstrapRecord { disks, map: map.clone(), awaits_restore };
+                self.form(Formed { bootstrap_record, map }, out);
             }
         }
         self.drop_note_if_spent(out);

@@ -26,7 +26,9 @@ fn nothing_is_created_unasked_nor_by_a_request_that_was_given_up() {
     world.bootstrap_at = Some(2);
     world.run_ms(1000);
     assert_eq!(world.bootstrapped.len(), 3 * usize::from(SHARDS));
-    world.step(1, |node, now_us, _| assert_eq!(node.request_bootstrap(now_us), Bootstrap::Done));
+    world.step(1, |node, now_us, _| {
+        assert_eq!(node.request_bootstrap(now_us, Default::default()), Bootstrap::Done)
+    });
 }
 
 #[test]
@@ -37,7 +39,7 @@ fn a_bootstrap_is_refused_while_a_peer_knows_of_a_cluster() {
     world.run_ms(1000);
     world.step(0, |node, now_us, _| {
         assert!(
-            matches!(node.request_bootstrap(now_us), Bootstrap::Refused(why) if why.ends_with("n2"))
+            matches!(node.request_bootstrap(now_us, Default::default()), Bootstrap::Refused(why) if why.ends_with("n2"))
         );
     });
 }

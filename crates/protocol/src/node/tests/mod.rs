@@ -215,7 +215,9 @@ impl World {
                 });
             }
             if let Some(id) = self.bootstrap_at {
-                self.step(id, |node, now_us, _| _ = node.request_bootstrap(now_us));
+                self.step(id, |node, now_us, _| {
+                    _ = node.request_bootstrap(now_us, Default::default())
+                });
             }
             for id in 0..self.hosts.len() {
                 let lsn = self.hosts[id].disk.lsn;

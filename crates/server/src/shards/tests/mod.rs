@@ -88,7 +88,7 @@ fn create_replica(shards: &Shards, shard: ShardId, nodes: NodeId) {
     let owners = vec![(0..nodes).collect(); shards.host.settings.shards.into()];
     shards.set_surroundings(Geography::default(), owners, Arc::default());
     let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
-    shards.bootstrap(vec![(shard, voters.collect())], true).unwrap();
+    shards.bootstrap(vec![(shard, voters.collect())], None, true).unwrap();
 }
 
 fn start_node(dir: &Path, node: NodeId, nodes: NodeId) -> Arc<Shards> {
