@@ -109,6 +109,9 @@ pub enum Op {
     RetireSession(SessionId),
     /// Begins a leader's first entry that has any data. See [`crate::lineage`].
     Nonce(u64),
+    /// The entry's effects change the shard's gate. They go to the store at once, since that is
+    /// where a node looks to say whether it is ready.
+    GateChanged,
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

@@ -209,6 +209,7 @@ impl State {
             Op::Age(age_ms) => self.age_ms = age_ms,
             Op::Digest(_)
             | Op::Nonce(_)
+            | Op::GateChanged
             | Op::BackupMarker(_)
             | Op::BackupConfirmation(_)
             | Op::Handoff { .. } => {}

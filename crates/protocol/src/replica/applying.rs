@@ -142,7 +142,7 @@ impl Replica {
         }
 
         let mut marker = None;
-        let mut refuses_more = false;
+        let (mut refuses_more, mut is_urgent) = (false, false);
         for op in entry::ops(&entry.data) {
             match op {
                 Op::Write { id, .. } => core.witness.drop_request(id),
@@ -159,6 +159,7 @@ impl Replica {
                 Op::Digest(id) => marker = Some(Marker::Digest(id)),
                 Op::BackupMarker(id) => marker = Some(Marker::Backup(id)),
                 Op::BackupConfirmation(id) => marker = Some(Marker::BackupConfirmation(id)),
+                Op::GateChanged => is_urgent = true,
                 Op::Handoff { .. }
                 | Op::Age(_)
                 | Op::Nonce(_)
@@ -180,7 +181,7 @@ impl Replica {
         if applier.due_us.is_none() {
             applier.set_limits(core, cx.now);
         }
-        if marker.is_some() || applier.bytes >= applier.full_bytes {
+        if marker.is_some() || is_urgent || applier.bytes >= applier.full_bytes {
             applier.issue(core, cx, marker);
         }
     }

@@ -11,7 +11,8 @@ use super::server::Server;
 const READ_WITHIN: Duration = Duration::from_millis(500);
 
 impl Server {
-    /// It reads the store, which is a moment behind the log. `None` if the disk does not answer.
+    /// It reads the store, which is given a change of the gate once that is committed.
+    /// `None` if the disk does not answer.
     pub async fn is_restoring(&self) -> Option<bool> {
         let (disk, replicas) = (self.disk.clone(), self.shards.statuses());
         let read = tokio::task::spawn_blocking(move || {

@@ -13,6 +13,7 @@ use onetrip_commands::{Key, deletes_a_key, tag_of_cell, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
+use crate::entry::Op;
 use crate::ids::{Index, RequestId};
 use crate::message::{Advice, Class, ClientBody, CommitRule, Position, Request, WriteResult};
 use crate::replica::leader::parked::{Blocker, Write};
@@ -194,6 +195,7 @@ impl Pipeline<'_, '_> {
         if Gate::is_command(&request.command)
             && self.shard.gate.refresh(self.cx, &self.shard.tail, index)
         {
+            self.shard.tail.log(self.core, Op::GateChanged);
             self.shard.peeked.forget_all();
         }
 
