@@ -9,44 +9,40 @@ file was never synced, though the cursor was.
 
 A change counted as delivered once the kernel had taken it.
 
+## The first fix, which guessed
+
+0.1.0 synced a file before it saved the cursor. For a pipe it watched how much the reader had taken,
+held each batch's last line back until the others had gone, and at the end of a run wanted the
+reader to stay for 250 ms. That left open every reader that queues, and every one that dies later.
+
+No better guess exists. Two readers may each read everything and wait for the program to end. One
+then uses the lines and the other dies, and until then they have made the same system calls.
+
 ## The fix
 
-Before the cursor is saved, a file is synced, and a pipe or socket must be empty with its reader
-still there. A batch's last line is written only once the others have been taken, so that a reader
-with a buffer has dealt with them by the time that it takes that one.
+The program no longer guesses, and all the watching of pipes is deleted.
 
-A reader could still lose a batch's last line, which in a quiet feed is every line. So while the
-program runs, the saved cursor now stays before a batch until the reader has taken a later one. At
-the end of a run none follows, and the reader must stay for 250 ms after it has taken the last line.
+- A cursor file moves behind a sync of a regular file, or behind the exit code 0 of `--exec`.
+- With `--from`, nothing is saved. Each batch ends with a line that holds its cursor.
+- `--cursor` with a pipe or a socket is refused before anything is printed. There are two
+  exceptions, in which no saved cursor passes a change. A run that only takes its first cursor
+  works. And `--backup` prints the backup's keys and then fails without saving, since scripts use
+  that to look into a backup.
+
+We weighed printing to the pipe and never moving the file. That loses nothing, but an unchanged
+script would silently get every change again on each run, until its cursor left the retention. A
+terminal still counts as delivered, since its reader is a person and the README's example prints to
+one.
 
 ## The test
 
-`a_cursor_passes_no_change_that_a_dead_consumer_left_unused`,
-`a_following_cursor_passes_a_change_only_once_the_consumer_has_come_back_for_more`,
-`lines_are_not_delivered_to_a_reader_that_dies_before_the_last` and
-`the_last_line_is_not_delivered_to_a_reader_that_dies_soon_after_taking_it`. The order of the syncs
-was checked with strace, and has no test.
+`a_cursor_passes_no_change_that_a_dead_consumer_left_unused` has a reader that takes every line and
+fails a second later, which is the case that was open.
+`a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded` and
+`a_file_gets_each_change_once_over_many_runs` cover the rest. The lab's own consumer reads a pipe
+with `--from`, so the fault check covers that way.
 
 ## The cost
 
-Up to five more syncs a second, or a wait of a millisecond or more for each page. The program no
-longer ends before its output has been read, and a run that printed to a pipe takes 250 ms longer.
-A follower that is killed, or whose reader goes, repeats its last batch however old that is. If that
-batch has left the retention meanwhile, it gets `FEEDGAP`.
-
-## What is still open, and why no fix exists
-
-Take two readers. Each reads all that there is, waits for the program to end, and only then uses the
-lines, as Python's `subprocess.run` does. One succeeds, and the other dies before it has used them.
-They make the same system calls until the program has ended, so it leaves the same cursor for both.
-The next run must print nothing after the first, and everything after the second, and cannot tell
-which it follows. The same holds for a reader with just the last line in hand. Only the consumer can
-say that it is done, by keeping the cursor itself or by renaming a copy of it.
-
-We weighed three ways to see more. A blank line after the last would show that the reader has come
-back, but is no JSON. Closing the pipe and waiting for the reader's end does not tell success from
-failure, and the reader may be our parent. The kernel shows whether a process is asleep in a read,
-but only to its own user, and says nothing of one that polls. None helps a reader that queues.
-
-The README's [known issues](../../README.md#known-issues) have the entry.
-`known-issues/D19-reader-of-a-pipe-loses-its-last-line.py` shows it, and is expected to fail.
+`onetrip feed --cursor FILE | program` fails, with a message that names the alternatives. `--exec`
+starts up to five processes a second.

@@ -148,8 +148,8 @@ impl Gate {
     }
 
     /// Takes a step in emptying a shard whose gate is clearing for that restore, and after the last
-    /// sets the gate to loading. Answers OK once it is loading, 1 if the step got somewhere, 0 if it
-    /// has to wait, and an error in any other state.
+    /// sets the gate to loading. Answers OK once it is loading, 1 if the step got somewhere, 0 if
+    /// it has to wait, and an error in any other state.
     pub fn clear(&self, restore: u64) -> Command {
         self.command([&[kind::RESTORE, CLEAR][..], &restore.to_be_bytes()].concat())
     }

@@ -126,8 +126,9 @@ fn a_restore_in_place_of_the_data_keeps_users_out_even_if_it_breaks_off() {
         });
         tool.kill().unwrap();
         tool.wait().unwrap();
-        cluster.apply(Fault::kill(&names));
-        cluster.apply(Fault::start(&names));
+        // The first node has the connections that watch keys.
+        cluster.apply(Fault::kill(&names[1..]));
+        cluster.apply(Fault::start(&names[1..]));
         assert_closed(&cluster);
         run(&cluster, "restore --from backup").unwrap();
     });

@@ -56,8 +56,8 @@ pub enum Request {
     /// Changes nothing, and answers [`Readiness`].
     Prepare,
     /// Answers [`Begun`]. `file` is the backup's checksum. Refused unless the cluster is empty, has
-    /// a part of this very backup, or still has the first gate that it `replaces`. So a late copy of
-    /// this request cannot empty the cluster again.
+    /// a part of this very backup, or still has the first gate that it `replaces`. So a late copy
+    /// of this request cannot empty the cluster again.
     BeginRestore { file: u64, replaces: Option<GateState> },
     /// Chunks of cells, each with the shard that they belong to. Repeating it is harmless.
     Restore { id: u64, chunks: Vec<(ShardId, Bytes)> },

@@ -136,8 +136,8 @@ impl<R: Runner> Gates<'_, R> {
                 self.run_all_ok(vec![self.gate(0).change(states[0], clearing)]).await?
             }
             Some(_) => bail!(
-                "this cluster has a part of another backup; nothing was changed. Restore that file \
-                 again, or pass --replace"
+                "this cluster has a part of another backup; nothing was changed. Restore that \
+                 file again, or pass --replace"
             ),
             None => match self.decide(&states, attempt, clearing).await {
                 Ok(true) => {}

@@ -148,7 +148,14 @@ async fn restores_that_replace_the_data_and_each_other_empty_no_shard_while_one_
         tokio::join!(twice(7, 10), twice(7, 20), twice(8, 30));
 
         cluster.borrow_mut().chance_of_failure = 0.0;
-        let Ok(Begun::Write { restore, .. }) = replace(9, 40).await else { panic!("{seed}") };
+        let mut attempts = 40..45;
+        // An earlier attempt's delayed command may take the first gate just before this one does.
+        let restore = loop {
+            match replace(9, attempts.next().expect("it is overtaken for ever")).await {
+                Ok(Begun::Write { restore, .. }) => break restore,
+                other => assert!(other.is_err_and(|why| why.to_string().contains("another"))),
+            }
+        };
         while !cluster.borrow().delayed.is_empty() {
             cluster.borrow_mut().run_one_delayed();
         }
