@@ -28,6 +28,7 @@ fn pins_node_messages() {
     pins.sent::<backup::Request>("backup::Request");
     pins.sent::<backup::Plan>("backup::Plan");
     pins.sent::<backup::Begun>("backup::Begun");
+    pins.sent::<backup::Readiness>("backup::Readiness");
     pins.check();
 }
 

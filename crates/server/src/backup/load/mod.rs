@@ -195,8 +195,8 @@ impl<R: Runner> Gates<'_, R> {
         Ok(self.inspect(&starts).await?.into_iter().map(|found| found.state).collect())
     }
 
-    /// Takes the gates from their `states` to reserved, and the first on to `clearing`. False if the
-    /// shards are not settled yet.
+    /// Takes the gates from their `states` to reserved, and the first on to `clearing`. False if
+    /// the shards are not settled yet.
     async fn decide(
         &self,
         states: &[GateState],
