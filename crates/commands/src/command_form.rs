@@ -4,8 +4,7 @@
 //! are a fifth of a typical request, which goes to three regions and their disks. So a key in the
 //! list may point at its name in the program, and a token at the earlier key whose tag it has.
 //!
-//! Only a command's first few keys may, and only to short names. That bounds the search, and what a
-//! hostile client can make of a few bytes.
+//! Only a command's first few keys may, and only to short names. That bounds the search.
 
 use std::fmt;
 
@@ -14,7 +13,7 @@ use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::key::Space;
-use crate::{Command, Key, bounded};
+use crate::{Command, Key};
 
 /// How many of a command's keys may point elsewhere.
 const POINTING_KEYS: usize = 16;
@@ -167,7 +166,7 @@ impl<'de> Visitor<'de> for KeysBeside<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Key>, A::Error> {
-        let mut keys = Vec::with_capacity(bounded::admit(&list, bounded::MAX_ITEMS)?);
+        let mut keys = Vec::with_capacity(list.size_hint().unwrap_or(0));
         while let Some(listed) = list.next_element::<Listed>()? {
             keys.push(
                 listed
@@ -213,7 +212,7 @@ mod tests {
     }
 
     #[test]
-    fn keys_that_point_nowhere_or_are_too_many_are_refused() {
+    fn keys_that_point_nowhere_are_refused() {
         let decodes = |keys: Vec<Listed>| {
             postcard::from_bytes::<Command>(&encode(&(false, &b"\x01k\x09"[..], keys))).is_ok()
         };
@@ -225,6 +224,5 @@ mod tests {
         }
         assert!(!decodes(vec![Listed::Token(0, b"t")]));
         assert!(!decodes(vec![Listed::Whole(&[0; 200]), Listed::Token(0, b"t")]));
-        assert!(!decodes((0..=bounded::MAX_ITEMS).map(|_| Listed::Whole(b"")).collect()));
     }
 }

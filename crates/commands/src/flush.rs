@@ -59,8 +59,7 @@ impl Flush {
         }
     }
 
-    /// Whether it is a [`Flush::command`]. Its key is one that only nodes may name, so no client
-    /// can forge it.
+    /// Whether it is a [`Flush::command`].
     pub fn is_command(command: &Command) -> bool {
         command.program.first() == Some(&kind::FLUSH)
             && matches!(&command.keys[..], [key] if key.is_system())

@@ -17,6 +17,8 @@ pub const REQUEST_BYTES: usize = 4 << 20;
 /// Each takes the leader some microseconds, from the store to the log, and all of them are in one
 /// turn.
 pub const REQUEST_KEYS: usize = 10_240;
+/// In one step of a transaction: a request's keys, and as many hidden ones again.
+pub(crate) const STEP_KEYS: usize = 2 * REQUEST_KEYS;
 /// Its arguments, with each command counting as four.
 pub const REQUEST_WORDS: usize = 1 << 18;
 pub const REPLY_BYTES: usize = 8 << 20;

@@ -65,24 +65,6 @@ impl Reply {
         })
     }
 
-    /// Whether `encoded` would decode to an array, a set, a map or pairs.
-    pub(crate) fn is_list(encoded: &[u8]) -> bool {
-        matches!(encoded.first(), Some(8..=11))
-    }
-
-    /// Whether decoding `encoded` could make more items than the answer to any request has.
-    pub(crate) fn has_too_many_items(encoded: &[u8]) -> bool {
-        // Each has a size of at least 6, and the limit leaves out a block's own array.
-        const MOST: usize = 1 + limits::REPLY_BYTES / 6;
-        let mut reader = Reader(encoded);
-        let skip_item = || match reader.byte()? {
-            1..=4 => reader.bytes().map(drop),
-            5 | 8..=11 => reader.number().map(drop),
-            _ => Some(()),
-        };
-        encoded.len() > MOST && std::iter::from_fn(skip_item).nth(MOST).is_some()
-    }
-
     /// No less than the encoded size.
     pub fn size(&self) -> usize {
         match self {

@@ -124,28 +124,6 @@ pub(crate) fn is_at_rest(header: &Header) -> bool {
     matches!(header.value, Value::String(_)) && header.holder.is_none() && header.claimant.is_none()
 }
 
-/// Whether it is a header as [`keep_reply`] leaves it. A packed token has no cell that an expiry or
-/// the sweep of garbage could change.
-pub(crate) fn is_newly_kept(header: &Header) -> bool {
-    let Header { value, timer, expire_at_ms, mark, generation, .. } = header;
-    matches!(
-        (value, timer, expire_at_ms, mark, generation),
-        (Value::String(_), Some(_), None, None, 0)
-    )
-}
-
-/// Whether a request could have left a reply of this size. Each repeat has a gateway decode it.
-pub(crate) fn has_possible_reply(header: &Header) -> bool {
-    let Value::String(kept) = &header.value else { return false };
-    !kept.get(size_of::<u64>()..).is_some_and(Reply::has_too_many_items)
-}
-
-/// Whether [`refuse`] would keep a list, where an error belongs.
-pub(crate) fn refuses_with_list(mut body: Reader) -> bool {
-    let mut skip_to_error = || Some((body.number()?, body.number()?, body.take(8)?, body.bytes()?));
-    skip_to_error().is_some() && Reply::is_list(body.0)
-}
-
 /// The cell of the token's header while it is loose.
 pub fn loose_cell(key: &Key) -> Cell {
     layout::header_cell(key)

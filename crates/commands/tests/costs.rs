@@ -197,7 +197,7 @@ fn a_lock_does_not_copy_a_long_id_into_countless_headers() {
     let mut shard = Shard::default();
     let keys: Vec<_> = (0..4_000).map(|key| Key::user(key.to_string().as_bytes())).collect();
     let id = AttemptId::new(&[b't'; 4_000], 1, 1, 1);
-    let mut lock = Step::Lock {
+    let lock = Step::Lock {
         id,
         is_early: false,
         may_offer: false,
@@ -208,8 +208,6 @@ fn a_lock_does_not_copy_a_long_id_into_countless_headers() {
     .on(keys, 0);
     assert_eq!(cost(&mut shard, &lock), (0, 0));
     assert_eq!(StepReply::decode(&shard.submit(&lock).encode()), Some(StepReply::TooLarge));
-    lock.read_only = true;
-    assert_error(shard.submit(&lock), "malformed");
 }
 
 #[test]
@@ -222,32 +220,6 @@ fn the_fields_that_a_request_writes_are_counted_once_each() {
     let most = limits::REQUEST_FIELDS;
     assert_error(set(most + 1, most + 1), "the number of fields written");
     assert_eq!(set(most + 100, most), Reply::Int(most as i64));
-}
-
-#[test]
-fn a_forged_step_with_countless_fields_is_refused() {
-    const DECIDE: u8 = 1;
-    const RELEASE: u8 = 3;
-    let (id, small_hash) = (AttemptId::new(b"a", 1, 1, 1), Some(&[2u8, 0][..]));
-    let keys: Vec<_> = (0..100u8).map(|name| Key::user(&[name])).collect();
-    let send = |step: Vec<u8>, keys: &[Key]| {
-        let scan = Step::ScanLedger.on(keys.into(), 0);
-        let program = [&scan.program[..scan.program.len() - 1], &step].concat().into();
-        Shard::default().submit(&Command { program, read_only: false, ..scan })
-    };
-    let fields = |count: u16| (0..count).map(|n| (n.to_string(), Some("v"))).collect::<Vec<_>>();
-    let decide = |fields| {
-        let carried: Vec<_> = keys.iter().map(|key| (key, small_hash, &fields, true)).collect();
-        send(postcard::to_stdvec(&(DECIDE, &id, "", "", carried)).unwrap(), &[id.key().clone()])
-    };
-    let release = |fields| {
-        let changes: Vec<_> = keys.iter().map(|key| (key, Some((small_hash, &fields)))).collect();
-        send(postcard::to_stdvec(&(RELEASE, &id, changes)).unwrap(), &keys)
-    };
-    // With as many as an honest step can have, they are understood.
-    assert!(!decide(fields(1_300)).is_error() && !release(fields(300)).is_error());
-    assert_error(decide(fields(2_000)), "malformed");
-    assert_error(release(fields(400)), "malformed");
 }
 
 /// Cells among which a scan pauses before each one, as if thousands of deleted ones lay between

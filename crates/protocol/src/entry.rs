@@ -104,7 +104,7 @@ pub enum Op {
     Expiring(u64),
     /// The leader's date is this far beyond the shard's age.
     DateLead(u64),
-    /// Forgets all of an idle session but its name. It claims to be born in the future, so the
+    /// Forgets all of an idle session but its name. It is dated in the future, so the
     /// horizon cannot move past it yet.
     RetireSession(SessionId),
     /// Begins a leader's first entry that has any data. See [`crate::lineage`].

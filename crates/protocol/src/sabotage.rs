@@ -115,8 +115,6 @@ breaks! {
     TrustAnyLogEnd,
     /// A new leader skips a record whose holder has gone quiet.
     SkipMissingBody,
-    /// A new leader takes all records under one id for one request, whatever their keys.
-    RecordsMatchByIdAlone,
     /// A witness answers recovery before the new term is on its disk.
     ListBeforeNewTerm,
     /// A witness drops a record once the request is appended.

@@ -324,11 +324,6 @@ impl State {
         self.stored_runs + self.needless.len()
     }
 
-    /// How many runs of consecutive writes one session has with their replies in cells.
-    pub fn runs_of(&self, id: SessionId) -> usize {
-        self.sessions.get(&id).map_or(0, |session| session.stored.runs())
-    }
-
     /// The writes whose replies' cells are to be deleted, in that order.
     pub fn needless_replies(&self) -> impl Iterator<Item = RequestId> {
         self.needless

@@ -30,7 +30,7 @@ stats! {
     OnceRepeats LateSendsRefused TokensFoundInUse TokensUsedAgain WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
-    HostileMessages ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
+    ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
     RollBacksUnseen RestartsInOutages TermsForRestarts StartsAsLeft StoppedDisksPutBack
     Elections RecoveryQuestions RecoveredWrites ReplaysCompared RepeatedWrites OrphanOffers
     PreVoteCatchUps HandoffsAccepted Forwarded

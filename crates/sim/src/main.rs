@@ -23,9 +23,6 @@ struct Arguments {
     /// Default: one for each core.
     #[arg(long, global = true)]
     threads: Option<usize>,
-    /// Adds a client that sends malformed and lying messages to each schedule.
-    #[arg(long, global = true)]
-    hostile: bool,
     /// Adds a stream of handoffs, moves and clocks that are hours wrong to each schedule.
     #[arg(long, global = true)]
     restless: bool,
@@ -103,11 +100,9 @@ fn main() -> ExitCode {
     let threads = arguments
         .threads
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let Arguments {
-        hostile, restless, harsh, flushes, forgetful, meddling, assorted, lists, ..
-    } = arguments;
+    let Arguments { restless, harsh, flushes, forgetful, meddling, assorted, lists, .. } =
+        arguments;
     let options = Options {
-        hostile,
         restless,
         harsh,
         flushes,

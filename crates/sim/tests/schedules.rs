@@ -17,17 +17,10 @@ fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
 #[test]
 fn schedules_keep_every_promise_and_reach_every_rare_path() {
     let coverage = run_all(0..500, Options::default());
-    let needs_an_option =
-        [Stat::HostileMessages, Stat::AbortsExpired, Stat::DecisionsTooOld, Stat::Flushes];
+    let needs_an_option = [Stat::AbortsExpired, Stat::DecisionsTooOld, Stat::Flushes];
     for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
     }
-}
-
-#[test]
-fn a_hostile_client_harms_only_itself() {
-    let coverage = run_all(0..200, Options { hostile: true, ..Options::default() });
-    assert!(coverage.total(Stat::HostileMessages) > 100_000);
 }
 
 #[test]

@@ -1,17 +1,11 @@
-//! Random steps of transactions: mostly the next that a coordinator would send, and else any, or a
-//! forged one.
+//! Random steps of transactions: mostly the next that a coordinator would send, and else any.
 
-use bytes::Bytes;
+use onetrip_commands::Command;
 use onetrip_commands::transaction::{
     AttemptId, Carried, Change, Commit, Seen, Step, StepReply, Wanted,
 };
-use onetrip_commands::{Command, Key};
 use rand::Rng;
 use rand::rngs::StdRng;
-
-/// The places of these steps in [`Step`], by which they are encoded.
-const DECIDE: u8 = 1;
-const RELEASE: u8 = 3;
 
 /// One transaction at a time. The one shard plays both the locked one and the deciding one.
 #[derive(Default)]
@@ -40,7 +34,6 @@ enum Next {
     Peek,
     Evaluate,
     ForLeaders,
-    Forge,
 }
 
 impl Coordinator {
@@ -58,10 +51,7 @@ impl Coordinator {
             self.next = if request.read_only && random.random() { Peek } else { Lock };
             self.request = Some(request);
         }
-        let any = [
-            Lock, Decide, Release, Forget, Resolve, ScanLedger, Peek, Evaluate, ForLeaders, Forge,
-            Forge,
-        ];
+        let any = [Lock, Decide, Release, Forget, Resolve, ScanLedger, Peek, Evaluate, ForLeaders];
         let kind = if random.random_ratio(1, 4) {
             any[random.random_range(0..any.len())]
         } else {
@@ -107,7 +97,6 @@ impl Coordinator {
                 1 => (Step::Read { requests, wanted, busiest: 0 }, record),
                 _ => (Step::Unassisted, record),
             },
-            Forge => return forged(random, id, far, requests, now_ms),
         };
         if kind == self.next {
             self.next = match kind {
@@ -142,55 +131,5 @@ impl Coordinator {
             StepReply::Done => "step: done",
             _ => "step: other",
         }
-    }
-}
-
-/// A step with values or changes that no shard gave: up to a million fields, under any header.
-fn forged(
-    random: &mut StdRng,
-    id: AttemptId,
-    far: &[Key],
-    requests: Vec<Command>,
-    now_ms: u64,
-) -> Command {
-    let count = 1 << random.random_range(0..16);
-    let mut invented: Vec<_> =
-        (0..count).map(|n: u32| Key::user(n.to_string().as_bytes())).collect();
-    invented.sort();
-    let keys = if random.random_ratio(1, 4) { &invented } else { far };
-    let header: Option<Bytes> = match random.random_range(0..4) {
-        0 => None,
-        1 => Some((0..random.random_range(0..12)).map(|_| random.random::<u8>()).collect()),
-        // That of a small hash.
-        _ => Some(Bytes::from_static(&[2, 0])),
-    };
-    let (most, value) =
-        (2 << random.random_range(0..20), random.random::<bool>().then_some(&b"v"[..]));
-    let fields = 0..random.random_range(most / 2..most) / keys.len().max(1) as u32;
-    let fields: Vec<_> = fields.map(|n| (Bytes::from(n.to_string()), value)).collect();
-
-    // A ledger scan is encoded in one byte, so what comes before that is what any step begins with.
-    let mut program = Step::ScanLedger.on(Vec::new(), now_ms).program.to_vec();
-    program.pop();
-    let record = vec![id.key().clone()];
-    let (program, keys) = match random.random_range(0..5) {
-        0 | 1 => {
-            let carried: Vec<_> = keys.iter().map(|key| (key, &header, &fields, true)).collect();
-            let near = requests[0].keys.iter().filter(|key| keys.binary_search(key).is_err());
-            let near = near.chain(&record).cloned().collect();
-            (postcard::to_extend(&(DECIDE, &id, &[(); 0][..], &requests, carried), program), near)
-        }
-        2 | 3 => {
-            let changes: Vec<_> = keys.iter().map(|key| (key, Some((&header, &fields)))).collect();
-            (postcard::to_extend(&(RELEASE, &id, changes), program), keys.to_vec())
-        }
-        _ => {
-            let record = |n| AttemptId::new(b"a", now_ms, 0, n).key().clone();
-            return Step::Forget.on((0..count.into()).map(record).collect(), now_ms);
-        }
-    };
-    Command {
-        program: program.expect("writing to memory cannot fail").into(),
-        ..Step::Forget.on(keys, now_ms)
     }
 }

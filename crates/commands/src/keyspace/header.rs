@@ -5,9 +5,9 @@ use bytes::Bytes;
 use super::collection::{Kind, Summary};
 use super::list::Ids;
 use super::timer::Timer;
+use crate::Key;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
-use crate::{Key, limits};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it
 /// is watched or locked, or has garbage.
@@ -115,11 +115,6 @@ const TOLD_TIME: u8 = u8::MAX - 1;
 impl Header {
     pub fn is_overdue(&self, now_ms: u64) -> bool {
         self.holder.is_none() && self.expire_at_ms.is_some_and(|at_ms| at_ms < now_ms)
-    }
-
-    /// Whether a command could have set it. Replies and the feed give times as signed numbers.
-    pub fn has_possible_expiry(&self) -> bool {
-        self.expire_at_ms.is_none_or(|at_ms| i64::try_from(at_ms).is_ok())
     }
 
     /// `None` if the key needs no cell.
@@ -279,14 +274,6 @@ impl Value {
     /// Whether it is kept in field cells, whose names depend on the header's generation.
     pub fn has_cells(&self) -> bool {
         self.is_hash() || self.is_long_string() || self.is_collection() || self.is_list()
-    }
-
-    /// Whether it is no longer a string than a user may store.
-    pub fn is_within_limits(&self) -> bool {
-        match self {
-            Value::LongString { length } => *length <= limits::VALUE_BYTES,
-            other => other.string_bytes() <= limits::VALUE_BYTES,
-        }
     }
 
     /// Those that are in the header itself.

@@ -165,8 +165,7 @@ impl Gate {
         self.command(program)
     }
 
-    /// Whether it is one of those four. Its key is one that only nodes may name, so no client can
-    /// forge it.
+    /// Whether it is one of those four.
     pub fn is_command(command: &Command) -> bool {
         command.program.first() == Some(&kind::RESTORE)
             && matches!(&command.keys[..], [key] if key.is_system())

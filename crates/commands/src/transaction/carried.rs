@@ -11,11 +11,10 @@ use bytes::Bytes;
 use super::rehearsal::{Rehearser, Room};
 use super::wanted::{Parts, Wanted};
 use crate::date::Date;
-use crate::key::Space;
 use crate::keyspace::string::STRING_FIELD;
 use crate::keyspace::{Fields, Header, Slot, Value, layout};
 use crate::meter::Meter;
-use crate::{Key, Reply, limits, token};
+use crate::{Key, Reply, limits};
 
 /// A hash this small travels whole even if nobody asked, until a step has read the second amount.
 const SMALL_HASH_BYTES: usize = 12 << 10;
@@ -58,45 +57,6 @@ impl Change {
     pub(super) fn size(&self) -> usize {
         let Some((header, edits)) = &self.update else { return self.key.as_bytes().len() };
         self.key.as_bytes().len() + header.as_ref().map_or(0, Bytes::len) + fields_size(edits)
-    }
-
-    /// Whether a decision could have made them. A writer may put any value in a user's key, but not
-    /// a header or a size that the rest of the node does not expect.
-    pub(super) fn are_possible(changes: &[Change]) -> bool {
-        // The name of each field's cell repeats its key.
-        let name_bytes = changes.iter().map(|Change { key, update, .. }| {
-            update.as_ref().map_or(0, |(_, edits)| edits.len() * key.as_bytes().len())
-        });
-        name_bytes.sum::<usize>() <= 3 * limits::EFFECT_BYTES
-            && changes.iter().all(Change::is_possible)
-    }
-
-    fn is_possible(&self) -> bool {
-        let Some((header, edits)) = &self.update else { return self.key.is_lockable() };
-        let Some(header) = header.as_ref().map_or(Some(Header::default()), Header::decode) else {
-            return false;
-        };
-        let is_possible_edit = |(field, value): (&Bytes, &Option<Bytes>)| {
-            field.len() <= LONGEST_FIELD_BYTES
-                && value.as_ref().is_none_or(|value| {
-                    header.value.has_cells() && value.len() <= limits::VALUE_BYTES
-                })
-        };
-        match self.key.space() {
-            // Any change takes a watch mark off, with its timer.
-            Some(Space::User) => {
-                (header.mark.is_none() && header.timer.is_none())
-                    && header.has_possible_expiry()
-                    && header.value.is_within_limits()
-                    && edits.iter().all(is_possible_edit)
-            }
-            Some(Space::Token) => {
-                edits.is_empty()
-                    && token::is_newly_kept(&header)
-                    && token::has_possible_reply(&header)
-            }
-            _ => false,
-        }
     }
 
     /// The same key, with nothing to write.

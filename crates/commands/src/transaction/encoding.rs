@@ -9,8 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{Carried, Change};
 use crate::keyspace::Fields;
 
-#[derive(Deserialize)]
-struct Bounded(#[serde(deserialize_with = "crate::bounded::fields")] Fields);
+/// A map is encoded as a list of pairs, and building it from all of them at once is far quicker.
+type Pairs = Vec<(Bytes, Option<Bytes>)>;
 
 /// What follows the fields of a [`Carried`].
 #[derive(Serialize, Deserialize)]
@@ -41,13 +41,13 @@ impl Serialize for Carried {
 
 impl<'de> Deserialize<'de> for Carried {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Carried, D::Error> {
-        let (key, header, Bounded(fields), extent) = Deserialize::deserialize(from)?;
+        let (key, header, fields, extent): (_, _, Pairs, _) = Deserialize::deserialize(from)?;
         let (told_ms, whole) = match extent {
             Extent::Part => (None, false),
             Extent::Whole => (None, true),
             Extent::Told { told_ms, whole } => (Some(told_ms), whole),
         };
-        Ok(Carried { key, header, fields, whole, told_ms })
+        Ok(Carried { key, header, fields: Fields::from_iter(fields), whole, told_ms })
     }
 }
 
@@ -63,12 +63,16 @@ impl Serialize for Change {
 
 impl<'de> Deserialize<'de> for Change {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Change, D::Error> {
-        let (key, update): (_, Update<(Option<Bytes>, Bounded)>) = Deserialize::deserialize(from)?;
+        let (key, update): (_, Update<(Option<Bytes>, Pairs)>) = Deserialize::deserialize(from)?;
         let (told_ms, update) = match update {
             Update::None => (None, None),
             Update::Some(update) => (None, Some(update)),
             Update::Told { told_ms, update } => (Some(told_ms), update),
         };
-        Ok(Change { key, update: update.map(|(header, Bounded(edits))| (header, edits)), told_ms })
+        Ok(Change {
+            key,
+            update: update.map(|(header, edits)| (header, Fields::from_iter(edits))),
+            told_ms,
+        })
     }
 }

@@ -44,9 +44,8 @@ impl Step {
         Step::decode(body(command)?)
     }
 
-    /// The encoding would let a tag take several bytes, and so hide it from the functions below.
     pub(super) fn decode(body: &[u8]) -> Option<Step> {
-        body.first().filter(|&&tag| tag < 0x80).and_then(|_| crate::bounded::decode(body))
+        postcard::from_bytes(body).ok()
     }
 
     /// Whether the command is a [`Step::DecideEarly`] or a [`Step::Read`], whose answers wait for
@@ -109,21 +108,7 @@ impl Step {
         postcard::from_bytes::<AttemptId>(rest).is_ok_and(|id| id.only_reads())
     }
 
-    /// Whether every attempt that a [screened](Command::screen) command names was begun by
-    /// `client`. An attempt's id is no secret: a lock that is in the way gives it away.
-    pub fn names_only_attempts_of(command: &Command, client: u64) -> bool {
-        let is_own = |record: &Key| AttemptId::is_key_of(record, client);
-        match body(command) {
-            Some([tag::LOCK | tag::RELEASE, rest @ ..]) => {
-                postcard::from_bytes::<AttemptId>(rest).is_ok_and(|id| is_own(id.key()))
-            }
-            // Any other step has its attempts' records among its keys.
-            _ => command.keys.iter().filter(|key| super::is_record(key)).all(is_own),
-        }
-    }
-
-    /// `None` unless the command is a lock or a decision. One that claims to be a read is neither,
-    /// since it will not be run.
+    /// `None` unless the command is a lock or a decision.
     pub fn heading(command: &Command) -> Option<Heading> {
         let (id, is_early, may_offer) = match body(command)? {
             [tag::LOCK, rest @ ..] => postcard::from_bytes(rest).ok()?,
@@ -134,7 +119,7 @@ impl Step {
         };
         let takes_locks = body(command)?[0] == tag::LOCK;
         Some(Heading { id, takes_locks, is_early, may_offer })
-            .filter(|heading| heading.id.is_well_formed() && !command.read_only)
+            .filter(|heading| heading.id.is_well_formed())
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttemptId, Run, Stop, encode, require};
 use crate::keyspace::layout::LEDGER;
-use crate::{Cell, Cells, Key, bounded, limits};
+use crate::{Cell, Cells, Key, limits};
 
 /// A scan tells of about this much. The next one gets further, once these are dealt with.
 const SCAN_BYTES: usize = 1 << 20;
@@ -178,7 +178,7 @@ impl Run<'_> {
         let mut entry = at.map(|at| Entry::of(bucket.remove(at))).unwrap_or_default();
         update(&mut entry);
         // A lock resolver must be able to name them all in one release.
-        require(entry.keys.len() < bounded::MAX_ITEMS)?;
+        require(entry.keys.len() < limits::STEP_KEYS)?;
         let at = at.unwrap_or(bucket.len());
         bucket.splice(at..at, entry.listed_as(id));
         let after = (!bucket.is_empty()).then(|| encode(&bucket));

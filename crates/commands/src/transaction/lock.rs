@@ -15,11 +15,6 @@ use crate::lua::Interpreter;
 use crate::meter::Meter;
 use crate::{Key, limits};
 
-/// A release writes each header again, with any string that stays in it. Once those come to this
-/// much, it leaves further such keys locked and in the ledger, for a lock resolver. An honest
-/// lock's strings come to less, even if each has grown beneath it, so none of its changes is lost.
-const REWRITTEN_BYTES: usize = 3 * limits::EFFECT_BYTES;
-
 /// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
 /// way.
 pub fn wait_for(
@@ -99,22 +94,14 @@ impl Run<'_> {
         let mut updates: BTreeMap<_, _> =
             named.filter_map(|change| Some((change.key, change.update?))).collect();
         require(updates.is_empty() || !id.only_reads())?;
-        // No decision makes more. Its last request names up to the limit, and a long string is one
-        // more for each key. The batch's earlier requests and the deletions of small hashes are
-        // bounded in steps, to less.
-        let edits: usize = updates.values().map(|(_, edits)| edits.len()).sum();
-        require(edits <= 2 * limits::REQUEST_FIELDS + self.keys.len())?;
         let (mut others_bytes, mut listed) = (0, None);
-        let (mut rewritten_bytes, mut given_up) = (0, Vec::with_capacity(self.keys.len()));
+        let mut given_up = Vec::with_capacity(self.keys.len());
         for key in self.keys {
             let update = updates.remove(key).map(|(header, edits)| {
                 let header = header.map_or(Some(Header::default()), |it| Header::decode(&it));
                 header.map(|header| (header, edits)).ok_or(Stop::Malformed)
             });
             let update = update.transpose()?;
-            if update.is_none() && rewritten_bytes > REWRITTEN_BYTES {
-                continue;
-            }
             // An attempt that was too large names keys that it never took, and reading them all has
             // no bound.
             if others_bytes > limits::TRANSACTION_BYTES
@@ -131,21 +118,11 @@ impl Run<'_> {
                 .any(|attempt| attempt.as_ref() == Some(id))
             {
                 others_bytes += slot.header.value.string_bytes();
-            } else if let bytes @ 1.. = slot.header.value.string_bytes()
-                && update.as_ref().is_none_or(|(header, edits)| header.value.stayed_behind(edits))
-            {
-                if rewritten_bytes > REWRITTEN_BYTES {
-                    continue;
-                }
-                rewritten_bytes += bytes;
             }
             given_up.push(key.clone());
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some() {
-                // No decision changes a token that has its reply. A forged one would have that
-                // token's write run again.
-                let is_used_token = key.is_token() && slot.exists();
-                if let Some((header, edits)) = update.filter(|_| !is_used_token) {
+                if let Some((header, edits)) = update {
                     slot.adopt(header, edits);
                 }
                 if let Some(&told_ms) = times_ms.get(key) {

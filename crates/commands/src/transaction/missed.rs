@@ -44,7 +44,6 @@ const FORESEEN_BYTES: usize = limits::TRANSACTION_BYTES / 4;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Missed {
     /// In the order of their keys.
-    #[serde(deserialize_with = "crate::bounded::list")]
     hashes: Vec<Hash>,
     /// How many tries have found something missing.
     tries: u8,
@@ -55,7 +54,6 @@ pub struct Missed {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Hash {
     key: Key,
-    #[serde(deserialize_with = "crate::bounded::list")]
     names: BTreeSet<Bytes>,
 }
 

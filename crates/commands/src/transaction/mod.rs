@@ -29,7 +29,6 @@ pub(crate) mod ledger;
 mod lock;
 mod missed;
 mod rehearsal;
-mod screening;
 mod snapshot;
 mod staging;
 mod stand_in;
@@ -40,14 +39,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::beneath::{Beneath, without_locks};
-pub(crate) use self::carried::FIELD_OVERHEAD;
 pub use self::carried::{Carried, Change};
 pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
 pub use self::missed::Tries;
 pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED, hash};
-pub(crate) use self::screening::screen;
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
 pub use self::wanted::Wanted;
@@ -120,12 +117,6 @@ impl AttemptId {
             && key.as_bytes().len() == key.tag_range().end + ATTEMPT_NAME_BYTES
     }
 
-    /// Whether `record` is that of an attempt which `client` began.
-    fn is_key_of(record: &Key, client: u64) -> bool {
-        AttemptId::is_valid_key(record)
-            && record.as_bytes()[record.tag_range().end + 6..].starts_with(&client.to_be_bytes())
-    }
-
     fn born_ms(&self) -> u64 {
         self.name().iter().take(6).fold(0, |ms, &byte| ms << 8 | u64::from(byte))
     }
@@ -156,12 +147,9 @@ pub enum Step {
     Decide {
         id: AttemptId,
         /// Attempts that must have committed in full, because they came earlier in a pipeline.
-        #[serde(deserialize_with = "crate::bounded::list")]
         after: Vec<AttemptId>,
         /// Run in this order, each atomically.
-        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
-        #[serde(deserialize_with = "crate::bounded::list")]
         carried: Vec<Carried>,
     },
     /// Aborts the attempt whose record is the one key, unless it has committed.
@@ -170,7 +158,6 @@ pub enum Step {
     /// still locked.
     Release {
         id: AttemptId,
-        #[serde(deserialize_with = "crate::bounded::list")]
         changes: Vec<Change>,
     },
     /// Deletes the records that are its keys. Of a commit, only once every lock is released. Of an
@@ -181,14 +168,11 @@ pub enum Step {
     /// so that its session's other steps on a busy key need not wait behind it.
     DecideEarly {
         id: AttemptId,
-        #[serde(deserialize_with = "crate::bounded::list")]
         after: Vec<AttemptId>,
-        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
     },
     /// Runs requests that only read, with no locks. Its one key is any that nobody writes.
     Read {
-        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
         wanted: Wanted,
         /// The shard whose keys are the likeliest to change.
@@ -200,9 +184,7 @@ pub enum Step {
     },
     /// Runs requests that only read, on what was seen in all their shards at one instant.
     Evaluate {
-        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
-        #[serde(deserialize_with = "crate::bounded::list")]
         seen: Vec<Seen>,
         at: LastPeek,
     },
@@ -212,11 +194,8 @@ pub enum Step {
     /// follows no other.
     Stage {
         id: AttemptId,
-        #[serde(deserialize_with = "crate::bounded::list")]
         receipts: Vec<Receipt>,
-        #[serde(deserialize_with = "crate::bounded::list")]
         requests: Vec<Command>,
-        #[serde(deserialize_with = "crate::bounded::list")]
         carried: Vec<Carried>,
     },
     /// Says whether that lock is in the log. Its one key is the receipt's. It is no read, so that

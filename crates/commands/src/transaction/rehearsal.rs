@@ -28,7 +28,7 @@ use crate::ops::{Pop, Scope, destinations};
 use crate::program::{Args, Call, Program};
 use crate::table::{COMMANDS, Verb};
 use crate::wire::{Put, Reader};
-use crate::{Cells, Key, Moment, Reply, bounded, limits};
+use crate::{Cells, Key, Moment, Reply, limits};
 
 /// This many members of each input of a union, an intersection or a difference travel before
 /// anybody asks.
@@ -138,7 +138,7 @@ impl Rehearsal {
         let replaced: BTreeSet<_> = more.iter().map(|new| (new.request, &new.key)).collect();
         all.retain(|old| !replaced.contains(&(old.request, &old.key)));
         all.extend_from_slice(more);
-        all.truncate(bounded::MAX_ITEMS);
+        all.truncate(limits::STEP_KEYS);
     }
 
     /// `None` if the calls are malformed. Their errors do not matter, unless they halt the meter.

@@ -18,19 +18,14 @@ use crate::{Command, Effects, Key, limits};
 /// One shard's keys, as a peek found them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
-    #[serde(deserialize_with = "crate::bounded::list")]
     values: Vec<Carried>,
     /// The keys that are locked, each with its holder.
-    #[serde(deserialize_with = "crate::bounded::list")]
     locks: Vec<(Key, AttemptId)>,
     /// What the records among the keys say has been committed.
-    #[serde(deserialize_with = "crate::bounded::list")]
     commits: Vec<(AttemptId, Change)>,
     /// The locks on which the staged ones among those depend.
-    #[serde(deserialize_with = "crate::bounded::list")]
     receipts: Vec<Receipt>,
     /// What the records of receipts among the keys say.
-    #[serde(deserialize_with = "crate::bounded::list")]
     receipts_up_to: Vec<(Key, u64)>,
     /// The date by which none of the values had expired.
     date_ms: u64,

@@ -28,13 +28,6 @@ pub struct StandIn<'a> {
 impl<'a> StandIn<'a> {
     pub fn new(carried: &'a Carried) -> Option<StandIn<'a>> {
         let header = carried.header.as_ref().map_or(Some(Header::default()), Header::decode)?;
-        // A command may make room for a long string by the length that its header claims, or give
-        // its time to live to a key of this shard.
-        if header.value.is_long_string() && !header.value.is_within_limits()
-            || !header.has_possible_expiry()
-        {
-            return None;
-        }
         Some(StandIn {
             carried,
             prefix_length: layout::field_cell(

@@ -18,12 +18,9 @@ const GUESS_BYTES: usize = 128;
 /// What to read of the keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
-    #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) fields: BTreeSet<Bytes>,
-    #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) whole: BTreeSet<Key>,
     pub(super) parts: Parts,
-    #[serde(deserialize_with = "crate::bounded::list")]
     pub(super) rehearsals: Vec<Rehearsal>,
     pub(super) missed: Missed,
 }

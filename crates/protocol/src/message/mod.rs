@@ -30,7 +30,7 @@ pub use self::answers::{
     Advice, ClientBody, CommitRule, FastPath, Position, Quorum, ToClient, WriteResult,
 };
 pub use self::peers::{
-    Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage, digest_keys,
+    Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };
 use crate::client::Role;
 use crate::codec;
@@ -45,7 +45,6 @@ pub struct Request<C = Command> {
     /// Every write of the session below this has completed, so its stored reply can go.
     pub completed_below: Seq,
     /// The session's newest incomplete write on each key and in each line. These are logged first.
-    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
     /// Where the client is, which draws the tag's home there.
     pub region: Region,
@@ -66,7 +65,6 @@ pub struct Origin {
     pub completed_below: Seq,
     /// The incomplete writes that its connection pipelined right before it. Each shares a tag with
     /// it.
-    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
 }
 
@@ -103,7 +101,7 @@ impl<C: AsRef<[Key]>> Request<C> {
         self.command.as_ref()
     }
 
-    /// Whether an honest client could have made it. Replicas ignore any other.
+    /// Whether a client could have made it. Replicas ignore any other, which might stop them all.
     pub fn is_well_formed(&self, regions: usize) -> bool {
         let keys = self.keys();
         usize::from(self.region) < regions
@@ -126,7 +124,6 @@ pub struct Read {
     /// passes. Each write below it on these keys is either complete or behind one in `follows`.
     pub began_at: Seq,
     /// The session's incomplete writes that must run before the read.
-    #[serde(deserialize_with = "onetrip_commands::bounded::list")]
     pub follows: SmallVec<[Seq; 2]>,
     /// Set if a gateway forwarded it behind writes of its own.
     pub origin: Option<Origin>,

@@ -1,11 +1,7 @@
 //! What the replicas of a shard tell each other, and the lane that each message takes.
 
-use std::hash::Hasher;
-
 use bytes::Bytes;
-use onetrip_commands::Key;
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
 
 use super::ToReplica;
 use crate::ids::{ClientId, Index, NodeId, ReplicaId, RequestId, Term};
@@ -87,7 +83,7 @@ pub enum PeerBody {
         /// The new leader's term. The witness answers only once that is on its disk, so it accepts
         /// nothing more in an older one.
         term: Term,
-        /// The new leader's present run. No client knows it, so it also salts the list's digests.
+        /// The new leader's present run.
         boot: BootId,
         /// The term whose records are wanted.
         of_term: Term,
@@ -207,22 +203,8 @@ pub struct RecordPage {
 pub struct ListedRecord {
     /// The request's id.
     pub id: RequestId,
-    /// The [`digest_keys`] of its keys. A hostile client may give each witness another request
-    /// under one id, and a witness keeps rivals only off the keys that it was given.
-    #[serde(with = "postcard::fixint::le")]
-    pub keys: u64,
     /// The length of the encoded request.
     pub bytes: u32,
-}
-
-/// Stands for a request's keys. Whoever does not know `salt` cannot find two lists with one digest.
-pub fn digest_keys(salt: BootId, keys: &[Key]) -> u64 {
-    let mut hasher = SipHasher13::new_with_keys(salt, 0);
-    for key in keys.iter().map(Key::as_bytes) {
-        hasher.write(&(key.len() as u64).to_le_bytes());
-        hasher.write(key);
-    }
-    hasher.finish()
 }
 
 /// Each lane has its own connection, so that bulk never delays the rest.

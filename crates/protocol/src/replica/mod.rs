@@ -59,7 +59,6 @@ use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId
 use crate::message::{
     ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, Request, ToClient, ToReplica, View,
 };
-use crate::node::BootId;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::State;
@@ -134,15 +133,9 @@ impl Core {
         self.standing.is_sure(&self.committed)
     }
 
-    /// A page of the list of our witness's records of `term`, for the leader whose run is `boot`.
-    fn list_records(
-        &self,
-        term: Term,
-        after: Option<RequestId>,
-        wanted: usize,
-        boot: BootId,
-    ) -> RecordPage {
-        let (records, more) = self.witness.list(term, after, self.settings.page_ids(wanted), boot);
+    /// A page of the list of our witness's records of `term`.
+    fn list_records(&self, term: Term, after: Option<RequestId>, wanted: usize) -> RecordPage {
+        let (records, more) = self.witness.list(term, after, self.settings.page_ids(wanted));
         RecordPage { after, records, more, is_sure: self.is_sure() }
     }
 
@@ -261,9 +254,7 @@ impl Replica {
             ToReplica::Write { request: bytes, record, execute } => {
                 let bytes = bytes.as_ref();
                 let Ok(request) = codec::decode::<Request<CommandRef>>(bytes) else { return };
-                if request.id.session.client != from
-                    || !request.is_well_formed(core.settings.regions)
-                {
+                if !request.is_well_formed(core.settings.regions) {
                     return;
                 }
                 if record {
@@ -281,7 +272,6 @@ impl Replica {
                     (None, _) => {}
                 }
             }
-            ToReplica::Read { read, .. } if read.session.client != from => {}
             ToReplica::Read { read, view } => match &mut self.leader {
                 Some(leader) => leader.handle_read(core, cx, read, view, class),
                 None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }, class),
@@ -367,8 +357,8 @@ impl Replica {
     fn offer_orphans(&mut self, cx: &mut Context) {
         let core = &mut self.core;
         let mut ids = core.witness.orphans(core.term(), cx.now, core.settings.orphan_after_us);
-        // A lying client can declare a write complete that was never logged. No entry will free
-        // that record.
+        // No entry will free the record of a write that was never logged, and that its session has
+        // gone past.
         ids.extract_if(.., |id| !core.committed.is_new(*id))
             .for_each(|id| core.witness.drop_request(id));
         if broken(Break::DropOnTimer) {

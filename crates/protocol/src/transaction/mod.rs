@@ -37,7 +37,6 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_commands::restore::{Gate, RESTORING};
-use onetrip_commands::screening::GATEWAYS_ANSWER;
 use onetrip_commands::transaction::StepReply;
 use onetrip_commands::{Command, Key};
 
@@ -137,11 +136,6 @@ impl<T> Context<'_, T> {
 
     /// Steps on a key stay in order in any stream, which only says whose room they take.
     fn send_in(&mut self, stream: u64, purpose: Purpose, shard: ShardId, command: Command) {
-        // Only nodes resolve locks. A user's client that sent any other step off the list would be
-        // disconnected each time that it tried.
-        if !matches!(purpose, Purpose::Resolve(_) | Purpose::Verify(_) | Purpose::ScanLedger) {
-            debug_assert_eq!(command.screen().err().filter(|&why| why != GATEWAYS_ANSWER), None);
-        }
         self.host.submit(shard, stream, command, Token::Step(Ticket { purpose, shard }));
     }
 }

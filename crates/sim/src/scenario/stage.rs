@@ -11,7 +11,6 @@ use super::calls::Calls;
 use super::words::Words;
 use crate::check::Violation;
 use crate::ending::settle_and_check;
-use crate::faults::intruder;
 use crate::setup::Setup;
 use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
 
@@ -190,10 +189,6 @@ impl<'a> Stage<'a> {
                 self.run(time_us, |_| false)?;
                 self.world.machines[usize::from(node)].clock.started_us += time_us;
                 self.world.resume(node);
-            }
-            "forge" => {
-                let (key, _at, node) = (words.word(), words.word(), words.word());
-                intruder::record_two_bodies(&mut self.world, key, words.node(node));
             }
             "status" => self.print_status(),
             "end" => self.end()?,

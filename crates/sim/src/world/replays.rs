@@ -16,7 +16,6 @@ use onetrip_protocol::message::{ClientBody, CommitRule, FastPath, ToClient};
 use onetrip_protocol::replica::Run;
 
 use crate::check::{Promise, Violation};
-use crate::faults::intruder;
 
 /// A write in one term.
 type Attempt = (ShardId, RequestId, Term);
@@ -67,14 +66,7 @@ impl Replays {
     pub fn check(&self) -> Result<u64, Violation> {
         self.check_none_was_dropped()?;
         let mut compared = 0;
-        // Replay puts a session's writes in the order of their numbers. The hostile client sends
-        // them in any order without saying what each follows, and so spoils its own keys, which is
-        // all that it may do.
-        let honest = self
-            .replays
-            .iter()
-            .filter(|(_, run)| run.request.id.session.client != intruder::CLIENT);
-        for (shard, replay) in honest {
+        for (shard, replay) in &self.replays {
             let id = replay.request.id;
             let earlier =
                 self.first_runs.range((*shard, id, 0)..(*shard, id, replay.view.version.term));
@@ -124,8 +116,7 @@ impl Replays {
     /// A write that a recovery has dropped runs afresh when its client repeats it. That hides the
     /// loss from the client, unless it had been told a reply or another write came between.
     fn check_none_was_dropped(&self) -> Result<(), Violation> {
-        let is_honest = |(_, id, _): &&Attempt| id.session.client != intruder::CLIENT;
-        for &(shard, id, term) in self.fresh_runs.iter().filter(is_honest) {
+        for &(shard, id, term) in &self.fresh_runs {
             let mut earlier = self.first_runs.range((shard, id, 0)..(shard, id, term));
             if earlier.any(|(attempt, _)| self.could_be_acknowledged(*attempt)) {
                 let detail = format!("{id:?} in s{shard} was dropped, and ran anew in term {term}");

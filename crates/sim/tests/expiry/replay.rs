@@ -1,11 +1,9 @@
 //! An expiry changes nothing of what an acknowledged write comes to when it is replayed.
 
-use onetrip_commands::{Command, Key, Moment, Reply};
+use onetrip_commands::{Key, Reply};
 use onetrip_protocol::client::Path;
-use onetrip_protocol::ids::{ClientId, NodeId, RequestId, SessionId};
-use onetrip_protocol::message::{Request, ToReplica};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{EPOCH_MS, Filter, Host, Hosts, Kind, Message, World};
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
 
 use crate::{answer, call, in_cluster, outcome, send, wait};
 
@@ -133,61 +131,5 @@ fn a_read_before_the_barrier_does_not_make_an_acknowledged_decision_too_old() {
         let setup = Setup { shards: 2, ..Setup::calm(5) };
         let wallets = in_cluster(setup, |world| pay_before_an_abort_expires(world, read_after_ms));
         assert_eq!(wallets, Reply::Array(["70", "130"].map(Reply::bulk).into()));
-    }
-}
-
-/// A client gives the next leader's witness `forged` on the gold, dated `now_ms`, and the others
-/// the same on another key, under one id. Then a write keeps the gold. None if that write needs the
-/// odd witness.
-fn keep_gold_beside(
-    (forged, now_ms): (&[&str], u64),
-    world: &mut World,
-    (gateway, odd): (usize, NodeId),
-) -> Option<Reply> {
-    const FORGER: ClientId = 0;
-    call(world, gateway, "SET {p}gold 100 PX 2000");
-    wait(world, 1_000);
-    let id = RequestId { session: SessionId { client: FORGER, born_ms: EPOCH_MS }, seq: 1 };
-    for node in 0..5 {
-        let mut line = forged.to_vec();
-        line.insert(1, if node == odd { "{p}gold" } else { "{p}other" });
-        let command = Command::parse(&line, Moment { now_ms, seed: 0 }).unwrap();
-        let follows = Default::default();
-        let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
-        let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
-        let message = Message::Request(0, FORGER, write);
-        world.env.send(Host::of_client(FORGER), Host::Node(node), message);
-    }
-    wait(world, 300);
-    lose(world, &[Kind::Append], Hosts::ALL, 0);
-    send(world, gateway, 1, "PERSIST {p}gold");
-    assert_eq!(outcome(world, 1, 300)?, Ok((Reply::Int(1), Path::Fast)));
-    world.cut_power(world.leader(0).unwrap().0);
-    world.restart_gateway(gateway);
-    world.env.network.lift_filters(|_, _| true);
-    lose(world, &[Kind::Vote], Hosts::from_iter([Host::Node(odd)]).others(), 0);
-    wait(world, 6_000);
-    world.env.network.lift_filters(|_, _| true);
-    Some(call(world, gateway, "GET {p}gold"))
-}
-
-fn golds_beside(forged: (&[&str], u64)) -> Vec<Reply> {
-    let cases = (0..5).flat_map(|gateway| (0..5).map(move |odd| (gateway, odd)));
-    let gold = |case| in_cluster(Setup::calm(5), |world| keep_gold_beside(forged, world, case));
-    cases.filter_map(gold).collect()
-}
-
-#[test]
-fn a_forged_read_does_not_expire_a_key_that_an_acknowledged_write_kept() {
-    let golds = golds_beside((&["GET"], 2 * EPOCH_MS));
-    assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
-}
-
-/// Neither forged write changes a key that has no time to live any more.
-#[test]
-fn a_forged_write_is_not_replayed_ahead_of_an_acknowledged_one() {
-    for forged in [(&["INCRBY", "0"][..], 2 * EPOCH_MS), (&["EXPIRE", "0", "XX"], EPOCH_MS)] {
-        let golds = golds_beside(forged);
-        assert!(!golds.is_empty() && golds.iter().all(|it| *it == Reply::bulk("100")), "{golds:?}");
     }
 }

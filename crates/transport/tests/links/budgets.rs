@@ -2,8 +2,6 @@
 
 use std::io::{ErrorKind, Read, Write};
 
-use onetrip_commands::{Command, Key};
-use onetrip_protocol::codec;
 use onetrip_protocol::message::Lane;
 use onetrip_transport::*;
 use tokio::io::AsyncReadExt;
@@ -23,16 +21,6 @@ async fn a_node_gets_in_while_unauthenticated_connections_hold_every_permit() {
     let mut early = &unauthenticated[16];
     early.set_nonblocking(true).unwrap();
     assert_eq!(early.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
-}
-
-#[test]
-fn a_list_of_countless_keys_is_not_built() {
-    let command = Command {
-        keys: vec![Key::user(b""); 100_000],
-        read_only: true,
-        program: Default::default(),
-    };
-    assert!(codec::decode::<Command>(&codec::encode(&command)).is_err());
 }
 
 /// A task on the node's network thread counts the hellos that are answered between its own turns.

@@ -1,4 +1,4 @@
-//! Damaged and hostile bytes must be turned away, and never panic.
+//! Damaged bytes must be turned away, and never panic.
 
 use std::sync::Arc;
 

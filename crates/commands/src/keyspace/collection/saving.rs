@@ -80,7 +80,7 @@ impl Slot<'_> {
     }
 
     /// The edits that delete each cell of a small stored collection. `None` if they are too much
-    /// work to find, as in a tree that a client has forged, whose key must still be able to go.
+    /// work to find, as in a damaged tree, whose key must still be able to go.
     fn deletions_of(&self, summary: Summary, meter: &Meter) -> Result<Option<Fields>, Reply> {
         let trial = Meter::default();
         trial.set_brief(true);

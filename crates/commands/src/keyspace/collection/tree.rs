@@ -23,7 +23,7 @@ use crate::wire::Put;
 
 /// The root never moves: when it splits, its items go to two new nodes.
 const ROOT: u64 = 0;
-/// Far deeper than a real tree gets. It stops a forged one, with a cycle, from overflowing the
+/// Far deeper than a real tree gets. It stops a damaged one, with a cycle, from overflowing the
 /// stack.
 const MAX_DEPTH: usize = 32;
 

@@ -298,7 +298,7 @@ impl Leader {
         self.phase.tick(core, cx, &mut self.shard);
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);
-        self.maintenance.tick(core, cx, &self.phase, &mut self.shard, &mut self.throttles);
+        self.maintenance.tick(core, cx, &self.phase, &mut self.shard);
         self.voters_are_fit = membership::are_voters_fit(core, cx, &self.followers);
         self.rebalance(core, cx);
     }

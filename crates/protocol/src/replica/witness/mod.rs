@@ -27,8 +27,7 @@ use self::pool::{Pool, Record};
 use super::Damaged;
 use crate::codec;
 use crate::ids::{Now, RequestId, SessionId, Term};
-use crate::message::{ListedRecord, Request, digest_keys};
-use crate::node::BootId;
+use crate::message::{ListedRecord, Request};
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::{MAX_SESSIONS, State};
@@ -43,10 +42,6 @@ const MANY_SESSIONS: usize = 1024;
 /// Saved batches may take twice as many bytes as the records' memory, or this if it is more.
 const LEAST_SAVED_BYTES: usize = 1 << 20;
 const ORPHANS_PER_OFFER: usize = 256;
-/// A page of the list ends once so many bytes of keys have been digested, which takes some 20 ms.
-const KEY_BYTES_PER_PAGE: usize = 16 << 20;
-/// What a key is charged there beyond its length.
-const KEY_OVERHEAD: usize = 64;
 /// What the open batch keeps of the room that a burst has given it.
 const KEPT_BATCH_BYTES: usize = 64 << 10;
 
@@ -180,7 +175,7 @@ impl Witness {
             if !broken(Break::EvictWhenFull) {
                 return Err(Refusal::Full);
             }
-            self.list(term, None, 1, 0).0.into_iter().for_each(|it| self.drop_request(it.id));
+            self.list(term, None, 1).0.into_iter().for_each(|it| self.drop_request(it.id));
         }
         codec::encode_into(&(term, body.len()), &mut self.unsaved);
         self.unsaved.extend_from_slice(body);
@@ -276,18 +271,14 @@ impl Witness {
         term: Term,
         after: Option<RequestId>,
         limit: usize,
-        salt: BootId,
     ) -> (Vec<ListedRecord>, bool) {
-        let (mut page, mut key_bytes) = (Vec::new(), 0);
-        for (id, record) in self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after)) {
-            let (keys, bytes) = (record.keys(&self.arena), self.arena.get(record.body).len());
-            page.push(ListedRecord { id, keys: digest_keys(salt, &keys), bytes: bytes as u32 });
-            key_bytes += keys.iter().map(|key| KEY_OVERHEAD + key.as_bytes().len()).sum::<usize>();
-            if page.len() >= limit || key_bytes >= KEY_BYTES_PER_PAGE {
-                return (page, true);
-            }
-        }
-        (page, false)
+        let records = self.pools.get(&term).into_iter().flat_map(|pool| pool.iter(after));
+        let page = Vec::from_iter(records.take(limit).map(|(id, record)| ListedRecord {
+            id,
+            bytes: self.arena.get(record.body).len() as u32,
+        }));
+        let is_full = page.len() == limit;
+        (page, is_full)
     }
 
     /// The encoded request, if it was recorded in `term`.

@@ -22,7 +22,6 @@ use self::idle_replies::IdleReplies;
 use self::sessions::SessionCleanup;
 use self::sweeper::Sweeper;
 use super::phase::Phase;
-use super::pipeline::Throttles;
 use super::shard::Shard;
 use super::tail::{Tail, replies, tokens};
 use crate::ids::Now;
@@ -89,14 +88,7 @@ impl Maintenance {
     }
 
     /// Does a bounded amount of each job but the sweeps.
-    pub fn tick(
-        &mut self,
-        core: &mut Core,
-        cx: &mut Context,
-        phase: &Phase,
-        shard: &mut Shard,
-        throttles: &mut Throttles,
-    ) {
+    pub fn tick(&mut self, core: &mut Core, cx: &mut Context, phase: &Phase, shard: &mut Shard) {
         let now = cx.now;
         if may_run(core, now, phase, &shard.tail)
             || broken(Break::DropTokensBeforeBarrier) && phase.handoff().is_none()
@@ -111,7 +103,7 @@ impl Maintenance {
         let tail = &mut shard.tail;
         let logged_bytes = tail.bytes(core);
         self.idle_replies.move_to_cells(core, now, tail);
-        throttles.refuse_unborn_sessions(sessions::forget_excess(core, now, tail));
+        sessions::forget_excess(core, now, tail);
         replies::delete_needless(core, tail, CELLS_PER_TICK);
         if tail.bytes(core) > logged_bytes {
             tail.close_by(core, now, core.settings.batch_delay_us);

@@ -15,7 +15,7 @@ use crate::ids::{Regions, ReplicaId, RequestId};
 use crate::message::{Class, PeerBody, Request};
 use crate::replica::leader::parked::{Work, Write};
 use crate::replica::leader::phase::Phase;
-use crate::replica::leader::pipeline::Pipeline;
+use crate::replica::leader::pipeline::{Pipeline, refuses_session};
 use crate::replica::leader::tail::Tail;
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
@@ -54,7 +54,7 @@ pub fn adopt(pipeline: &mut Pipeline, bodies: &[Bytes]) {
         // A record does not say whose it is, so a read may be a reader's.
         let class = if request.command.read_only { Class::Readers } else { Class::Plain };
         let (now, session) = (pipeline.cx.now, request.id.session);
-        if pipeline.throttles.would_bloat(pipeline.core, tail, now, &request, class) {
+        if refuses_session(pipeline.core, tail, session, class) {
             // If it were only refused, its record would stay, and keep all later ones on the disk.
             pipeline.shard.tail.log(pipeline.core, Op::CloseSession(session));
             pipeline.shard.tail.close_by(pipeline.core, now, 0);

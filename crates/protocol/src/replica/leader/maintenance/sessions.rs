@@ -4,9 +4,9 @@
 //! state's horizon moves past its birth, so that it cannot pass for a new one. A repeat in it is
 //! then refused. So forgetting can cost a client an answer, but never runs a write twice.
 //!
-//! A session that claims to be born in the future cannot be forgotten yet, or the horizon would
-//! shut out every honest client. It is *retired* instead, which keeps only its name, and the
-//! [throttles](crate::replica::leader::pipeline::Throttles) bound how many of those there are.
+//! A gateway that has yet to learn the cluster's time may date a session in the future. That cannot
+//! be forgotten yet, or the horizon would shut out every other client. It is *retired* instead,
+//! which keeps only its name.
 
 use crate::entry::Op;
 use crate::ids::{Index, Now, SessionId};
@@ -96,24 +96,21 @@ impl SessionCleanup {
     }
 }
 
-/// Forgets the sessions that were used least recently, if there are too many. Returns whether many
-/// claim to be born in the future, and so cannot be forgotten until it comes.
-pub fn forget_excess(core: &Core, now: Now, tail: &mut Tail) -> bool {
+/// Forgets the sessions that were used least recently, if there are too many.
+pub fn forget_excess(core: &Core, now: Now, tail: &mut Tail) {
     let state = tail.state();
-    if state.sessions().len() <= MAX_SESSIONS / 4 {
-        return false;
+    if state.sessions().len() <= MAX_SESSIONS {
+        return;
     }
-    // Forgetting an unborn one would move the horizon past every honest client's next session.
+    // Forgetting an unborn one would move the horizon past every other client's next session.
     let date_ms = tail.session_date_ms(now);
     let is_born = |(_, id): &(Index, SessionId)| id.born_ms < date_ms;
     let born_count = state.sessions().filter(is_born).count();
-    let has_many_unborn = state.sessions().len() - born_count > MAX_SESSIONS / 4;
     if born_count > MAX_SESSIONS {
         let mut born: Vec<_> = state.sessions().filter(is_born).collect();
         let (oldest, ..) = born.select_nth_unstable(born_count - MAX_SESSIONS / 8 * 7);
         oldest.iter().for_each(|&(_, id)| tail.log(core, Op::ForgetSession(id)));
     }
-    has_many_unborn
 }
 
 fn end_of_ttl_us(core: &Core, now: Now) -> u64 {

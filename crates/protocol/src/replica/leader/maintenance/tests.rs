@@ -1,8 +1,7 @@
 use onetrip_commands::{Cells, Reply, tag_cell};
 
 use crate::codec;
-use crate::entry::Op;
-use crate::ids::{Regions, RequestId, SessionId};
+use crate::ids::Regions;
 use crate::message::{Class, Execute, PeerBody, Request, WriteResult};
 use crate::replica::leader::Leader;
 use crate::replica::leader::testing::{Host, Leading, TERM, at, id, request, voter};
@@ -12,9 +11,9 @@ use crate::state::{DedupStatus, MAX_SESSIONS};
 fn maintain(shard: &mut Leading, now_us: u64) {
     shard.host.now = at(now_us);
     shard.step(|leader, core, cx| {
-        let Leader { maintenance, phase, shard, throttles, .. } = leader;
+        let Leader { maintenance, phase, shard, .. } = leader;
         maintenance.sweep_if_due(core, cx, phase, shard);
-        maintenance.tick(core, cx, phase, shard, throttles);
+        maintenance.tick(core, cx, phase, shard);
     });
     shard.commit();
 }
@@ -96,15 +95,9 @@ fn reads_that_only_witnesses_got_take_no_room_from_writes() {
 
 #[test]
 fn an_orphan_that_may_not_run_has_its_session_closed() {
-    fn unborn(client: u64) -> SessionId {
-        SessionId { client, born_ms: 1 << 50 }
-    }
-    let mut shard = Leading::elected(Host::with_state(|state| {
-        (1..10_000).for_each(|client| state.apply(TERM, 1, Op::CloseSession(unborn(client))));
-    }));
-    shard.commit();
-    maintain(&mut shard, 1);
-    let id = RequestId { session: unborn(0), seq: 1 };
+    let mut shard = Leading::serving();
+    shard.host.core.settings.bounds.readers_sessions = 0;
+    let id = id(1, 1);
     adopt(&mut shard, [request(id, "GET gold")]);
     let status = shard.leader.shard.tail.state().dedup_status(id);
     assert_eq!(status, DedupStatus::Decided(WriteResult::SessionClosed));

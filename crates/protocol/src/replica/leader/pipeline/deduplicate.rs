@@ -46,9 +46,7 @@ impl Pipeline<'_, '_> {
             return Ok(Deduplicated::Handled);
         }
         match tail.state().dedup_status(id) {
-            DedupStatus::New
-                if self.throttles.would_bloat(self.core, tail, now, request, class) =>
-            {
+            DedupStatus::New if super::refuses_session(self.core, tail, id.session, class) => {
                 self.refuse_in(class, id.session.client);
             }
             DedupStatus::New => return self.check_order(request),

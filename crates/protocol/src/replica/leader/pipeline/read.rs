@@ -18,10 +18,9 @@ impl Pipeline<'_, '_> {
         class: Class,
         mode: ExecutionMode,
     ) -> Result<(), Blocker> {
-        let (tail, now) = (&self.shard.tail, self.cx.now);
+        let tail = &self.shard.tail;
         // If it waits in vain for a write, its session is closed, and so enters the state.
-        if !read.follows.is_empty()
-            && self.throttles.refuses_session(self.core, tail, now, read.session, class)
+        if !read.follows.is_empty() && super::refuses_session(self.core, tail, read.session, class)
         {
             self.refuse_in(class, read.session.client);
             return Ok(());

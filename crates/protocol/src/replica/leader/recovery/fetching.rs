@@ -8,14 +8,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::CommandRef;
 
 use super::backlog::Bodies;
 use crate::codec;
 use crate::ids::{Regions, ReplicaId, RequestId};
-use crate::message::{PeerBody, Request, digest_keys};
+use crate::message::PeerBody;
 use crate::replica::{Context, Core};
-use crate::sabotage::{Break, broken};
 use crate::settings::FULL_MESSAGE_BYTES;
 
 /// A round of fetches, or a page of a list, may be this many times what the last one brought.
@@ -25,21 +23,8 @@ pub const GROWTH: usize = 4;
 #[derive(Clone, Copy, Default)]
 pub struct Held {
     pub holders: Regions,
-    /// The digest of its keys.
-    pub keys: u64,
-    /// The length of its longest record.
+    /// The length of its record.
     pub bytes: u32,
-    /// The lists disagree on its keys.
-    pub is_forged: bool,
-}
-
-impl Held {
-    /// Whether `body` is the request that was listed, and not another under its id.
-    pub fn is(&self, core: &Core, body: &[u8]) -> bool {
-        let request = codec::decode::<Request<CommandRef>>(body);
-        request.is_ok_and(|request| digest_keys(core.standing.boot, request.keys()) == self.keys)
-            || broken(Break::RecordsMatchByIdAlone)
-    }
 }
 
 /// The fetches that follow one listing.
@@ -98,7 +83,7 @@ impl Fetching {
                 break;
             }
             // What was sent as we were elected is in our own term's records.
-            if let Some(body) = core.witness.body_of_term(term, id).filter(|it| held.is(core, it)) {
+            if let Some(body) = core.witness.body_of_term(term, id) {
                 found.push((id, Bytes::copy_from_slice(body)));
                 continue;
             }
@@ -121,13 +106,12 @@ impl Fetching {
     }
 
     /// Takes the answer to a fetch of any round. True if it had something that was missing.
-    pub fn take(&mut self, core: &Core, answer: Vec<Bytes>, bodies: &mut Bodies) -> bool {
+    pub fn take(&mut self, answer: Vec<Bytes>, bodies: &mut Bodies) -> bool {
         let received = self.received;
         for body in answer {
             if let Ok((id, _)) = codec::decode_prefix::<RequestId>(&body)
-                && self.missing.get(&id).is_some_and(|held| held.is(core, &body))
+                && self.missing.remove(&id).is_some()
             {
-                self.missing.remove(&id);
                 bodies.fetched.insert(id, body);
                 self.received += 1;
             }

@@ -11,10 +11,6 @@
 //! The witnesses first send the ids of their records, which are small. Most of those are in our log
 //! or our own witness already, so only the rest have their bodies [fetched](super::fetching).
 //! A list's pages grow as long as they get through, so that a long one takes few round trips.
-//!
-//! With each id comes a digest of the record's keys. An honest client gives every witness the same
-//! request, so an id that has two digests is a forger's, to whom we owe nothing. Counting all its
-//! holders could let it pass for a write with a quorum, ahead of a completed one on its keys.
 
 use std::collections::BTreeMap;
 
@@ -151,7 +147,7 @@ impl Recovery {
     pub fn list_own_records(&mut self, core: &Core, cx: &mut Context, state: &State) {
         let Some(wanted) = self.own_wanted.take() else { return };
         let after = self.listed_to[usize::from(core.id.region())];
-        let page = core.list_records(self.bodies.of_term, after, wanted, core.standing.boot);
+        let page = core.list_records(self.bodies.of_term, after, wanted);
         self.handle_list(core, cx, state, core.id, page);
     }
 
@@ -179,9 +175,8 @@ impl Recovery {
             (self.answered, self.doubted) = (self.answered.without(it), self.doubted.without(it));
         }
         self.listed_to[usize::from(region)] = records.last().map(|it| it.id).filter(|_| more);
-        for &ListedRecord { id, keys, bytes } in records.iter().filter(|it| state.is_new(it.id)) {
-            let held = self.held.entry(id).or_insert(Held { keys, ..Held::default() });
-            held.is_forged |= held.keys != keys && !broken(Break::RecordsMatchByIdAlone);
+        for &ListedRecord { id, bytes } in records.iter().filter(|it| state.is_new(it.id)) {
+            let held = self.held.entry(id).or_default();
             (held.holders, held.bytes) = (held.holders.with(region), held.bytes.max(bytes));
         }
         let wanted = GROWTH * records.len();
@@ -210,16 +205,11 @@ impl Recovery {
         let quorums: Vec<_> =
             homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
         let silent = Regions::all(state.voters.len()).without(answered);
-        self.held.retain(|_, &mut Held { holders, is_forged, .. }| {
-            !is_forged
-                && holders.iter().any(|region| answered.contains(region))
+        self.held.retain(|_, &mut Held { holders, .. }| {
+            holders.iter().any(|region| answered.contains(region))
                 && (quorums.iter().any(|it| it.shortfall(holders.union(silent)) <= forgetful)
                     || broken(Break::ReplayAnyRecord))
         });
-        // What was fetched after an earlier listing may be another request under the same id.
-        self.bodies
-            .fetched
-            .retain(|id, body| self.held.get(id).is_none_or(|held| held.is(core, body)));
         let is_listed_here =
             |held: &Held| self.voters.contains(&core.id) && held.holders.contains(core.id.region());
         let missing: BTreeMap<_, _> = (self.held.iter())
@@ -257,7 +247,7 @@ impl Recovery {
                 }))
             }
             Step::Fetching(fetching) => {
-                let is_progress = fetching.take(core, bodies, &mut self.bodies);
+                let is_progress = fetching.take(bodies, &mut self.bodies);
                 if fetching.is_round_over() {
                     self.fetch(core, cx);
                 } else if is_progress {

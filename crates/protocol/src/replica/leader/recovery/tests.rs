@@ -2,12 +2,10 @@ use onetrip_commands::Reply;
 
 use crate::codec;
 use crate::ids::Region;
-use crate::message::{
-    CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage, Request, digest_keys,
-};
+use crate::message::{CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage, Request};
 use crate::replica::leader::Leader;
 use crate::replica::leader::phase::Phase;
-use crate::replica::leader::testing::{Answer, Host, Leading, TERM, command, id, request, voter};
+use crate::replica::leader::testing::{Answer, Host, Leading, TERM, id, request, voter};
 use crate::settings::ReplicaSettings;
 
 /// A new leader whose log ends with the last term's barrier, and whose own witness holds nothing.
@@ -22,11 +20,8 @@ fn hear(shard: &mut Leading, from: Region, body: PeerBody) -> Vec<Answer> {
 }
 
 fn list(held: &[&Request]) -> PeerBody {
-    let listed = |request: &&Request| ListedRecord {
-        id: request.id,
-        keys: digest_keys(0, request.keys()),
-        bytes: request.encode().len() as u32,
-    };
+    let listed =
+        |request: &&Request| ListedRecord { id: request.id, bytes: request.encode().len() as u32 };
     let records = held.iter().map(listed).collect();
     let page = RecordPage { after: None, records, more: false, is_sure: true };
     PeerBody::RecordIds { term: TERM, boot: 0, page }
@@ -64,38 +59,6 @@ fn a_write_is_dropped_with_the_one_that_it_follows() {
     assert_eq!(shard.read("GET gold"), [(Reply::Nil, CommitRule::Ordered)]);
 }
 
-#[test]
-fn a_write_that_is_listed_with_different_keys_is_not_replayed() {
-    let mut shard = elected();
-    let [gold, other] = ["SET gold 10", "SET other 10"].map(|line| request(id(1, 1), line));
-    hear(&mut shard, 1, list(&[&gold]));
-    hear(&mut shard, 2, list(&[&other]));
-    assert_eq!(shard.read("GET gold"), [(Reply::Nil, CommitRule::Ordered)]);
-}
-
-#[test]
-fn only_a_body_with_the_listed_keys_is_replayed() {
-    let mut shard = elected();
-    let [gold, other] = ["SET gold 10", "SET other 10"].map(|line| request(id(1, 1), line));
-    // The other body comes as a record of the new term, as a late answer, and as the answer.
-    assert!(shard.host.core.witness.record(TERM, gold.id, gold.keys(), &gold.encode()).is_ok());
-    hear(&mut shard, 3, bodies(&[&gold]));
-    hear(&mut shard, 1, list(&[&other]));
-    hear(&mut shard, 2, list(&[&other]));
-    hear(&mut shard, 1, bodies(&[&gold]));
-    assert_eq!(shard.read("GET gold"), []);
-    assert_eq!(hear(&mut shard, 1, bodies(&[&other])), [(Reply::Nil, CommitRule::Ordered)]);
-    assert_eq!(shard.read("GET other")[0].0, Reply::bulk("10"));
-}
-
-/// Nodes of different builds must agree, or they would take every completed write for a forgery.
-#[test]
-fn the_digest_of_keys_is_fixed_by_the_salt() {
-    let digest = |salt| digest_keys(salt, &command("DEL a b").keys);
-    assert_eq!(digest(1), 11_457_131_783_740_001_170);
-    assert_ne!(digest(1), digest(2));
-}
-
 /// Lets a new leader recover `count` writes of `line` that only two other witnesses hold. Returns
 /// how many round trips that took, and the most bytes that one of them brought.
 fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
@@ -111,7 +74,7 @@ fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
         for PeerMessage { to, body, .. } in questions.into_iter().filter(|it| it.to.node() <= 2) {
             let answer = match body {
                 PeerBody::ListRecords { term, boot, of_term, after, wanted } => {
-                    let page = holder.list_records(of_term, after, wanted, boot);
+                    let page = holder.list_records(of_term, after, wanted);
                     PeerBody::RecordIds { term, boot, page }
                 }
                 PeerBody::FetchRecords { term, of_term, ids, max_bytes } => {

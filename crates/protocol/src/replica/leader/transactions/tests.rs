@@ -121,19 +121,6 @@ fn absent_key() -> Vec<Carried> {
 }
 
 #[test]
-fn an_early_decision_that_claims_to_be_a_read_is_not_completed() {
-    for read_only in [false, true] {
-        let mut shard = leading();
-        let id = AttemptId::new(name_in(0).as_bytes(), shard.host.now.wall_ms, 1, 1);
-        let decision = Command { read_only, ..early_decision(&shard, &id) };
-        hear(&mut shard, ShardBody::Lock { id, news: LockNews::Granted(absent_key()) });
-        assert_eq!(shard.write(write_as(1, decision))[0].0.is_error(), read_only);
-        let value = if read_only { Reply::Nil } else { Reply::bulk("a") };
-        assert_eq!(shard.read(&format!("GET {}", name_in(0)))[0].0, value);
-    }
-}
-
-#[test]
 fn another_decision_under_its_id_does_not_end_a_staged_attempt() {
     for read_only in [false, true] {
         let mut shard = leading();

@@ -2,32 +2,24 @@
 //!
 //! - [`rate_limiter`] spaces out the requests that cost the thread much.
 //! - [`bulk`] slows a bulk load to the pace of the slowest follower.
-//! - [`Throttles::would_bloat`] refuses writes that would grow the replicated state without bound.
+//! - [`refuses_session`] keeps read-only users from filling the replicated state.
 
 mod bulk;
 mod rate_limiter;
 
 use self::bulk::BulkThrottle;
 use self::rate_limiter::RateLimiter;
-use crate::ids::{Index, Now, RequestId, SessionId};
-use crate::message::{Class, Request};
+use crate::ids::{Index, Now, SessionId};
+use crate::message::Class;
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
-
-/// The state notes which replies are in cells as runs of consecutive writes. Beyond this many runs
-/// in all, a session that has more than [`FREE_RUNS`] may leave no further gaps.
-const MAX_RUNS: usize = 32_768;
-const FREE_RUNS: usize = 4;
-/// An honest client's date may be this far ahead of its leader's.
-const DATES_DIFFER_BY_MS: u64 = 6_000;
 
 /// One shard's throttles.
 #[derive(Default)]
 pub struct Throttles {
     pub(super) costly: RateLimiter,
     pub(super) bulk: BulkThrottle,
-    refuses_unborn_sessions: bool,
 }
 
 impl Throttles {
@@ -52,43 +44,11 @@ impl Throttles {
     pub fn due_us(&self) -> Option<u64> {
         self.costly.due_us()
     }
+}
 
-    /// Sets whether to refuse new sessions that claim to be born in the future.
-    pub fn refuse_unborn_sessions(&mut self, refuses: bool) {
-        self.refuses_unborn_sessions = refuses;
-    }
-
-    /// Whether a new write would grow a part of the state that is full. Honest clients alone never
-    /// bring that about.
-    pub fn would_bloat(
-        &self,
-        core: &Core,
-        tail: &Tail,
-        now: Now,
-        request: &Request,
-        class: Class,
-    ) -> bool {
-        let (id, state) = (request.id, tail.state());
-        let leaves_gap = || {
-            id.seq > request.completed_below && state.is_new(RequestId { seq: id.seq - 1, ..id })
-        };
-        state.runs() > MAX_RUNS && state.runs_of(id.session) > FREE_RUNS && leaves_gap()
-            || self.refuses_session(core, tail, now, id.session, class)
-    }
-
-    /// Whether the session is new, and one too many of those that cannot be forgotten yet, or of
-    /// those that readers may begin.
-    pub fn refuses_session(
-        &self,
-        core: &Core,
-        tail: &Tail,
-        now: Now,
-        session: SessionId,
-        class: Class,
-    ) -> bool {
-        let is_unborn = || session.born_ms > tail.session_date_ms(now) + DATES_DIFFER_BY_MS;
-        let is_crowded = || tail.state().sessions().len() >= core.settings.bounds.readers_sessions;
-        (self.refuses_unborn_sessions && is_unborn() || class == Class::Readers && is_crowded())
-            && !tail.state().knows(session)
-    }
+/// Whether the session is new, and one too many of those that readers may begin.
+pub fn refuses_session(core: &Core, tail: &Tail, session: SessionId, class: Class) -> bool {
+    class == Class::Readers
+        && tail.state().sessions().len() >= core.settings.bounds.readers_sessions
+        && !tail.state().knows(session)
 }

@@ -1,4 +1,4 @@
-//! What the hostile client of the random schedules once found.
+//! Records that no entry will free, or that cannot be replayed, hold nothing up.
 
 use onetrip_commands::transaction::{AttemptId, Step, Wanted};
 use onetrip_commands::{Command, Executor, Key, Moment};
@@ -38,7 +38,7 @@ fn send_to_all(world: &mut World, seq: u64, command: Command, execute: bool) {
 }
 
 #[test]
-fn a_write_falsely_declared_complete_leaves_no_record() {
+fn a_write_that_its_session_has_gone_past_leaves_no_record() {
     let (setup, mut executor) = (Setup::calm(3), Executor::default());
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     let records = |world: &World| -> Vec<_> {
@@ -119,21 +119,6 @@ fn replay_decision_after(give_read: impl FnOnce(&mut World), nodes: &[NodeId]) -
     world.crash(world.leader(shard).unwrap().0);
     world.run_until(20_000_000);
     world.leader(shard).unwrap().1.counters
-}
-
-#[test]
-fn a_read_with_two_bodies_does_not_keep_anothers_decision_from_being_replayed() {
-    for odd_one in 0..5 {
-        let others = Vec::from_iter((0..5).filter(|&node| node != odd_one));
-        let give_read = |world: &mut World| {
-            record(world, &[odd_one], (CLIENT - 2, 1), command(&["MGET", "{a}held", "{x}free"]));
-            record(world, &others, (CLIENT - 2, 1), command(&["GET", "{x}other"]));
-        };
-        let counters = replay_decision_after(give_read, &others);
-        // The read is replayed only if the odd witness has no say, and then with the others' body.
-        assert!(counters.recovered_writes >= 2, "node {odd_one} had the other body");
-        assert_eq!(counters.stalled_replays, 0, "node {odd_one} had the other body");
-    }
 }
 
 /// Only a request of the same session can have a quorum beside the steps on their key.
