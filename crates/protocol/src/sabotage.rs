@@ -240,6 +240,8 @@ breaks! {
     ReplacedCountsAsLost,
     /// A node says that a replica is lost, though it has no note of that replica.
     UnnotedCountsAsLost,
+    /// A process goes on although a peer has heard more from it than it remembers.
+    ReceiptsUnchecked,
     /// A node leaves the note of a clean stop though a replica of it is doubted.
     DoubtedLeavesNote,
     /// That note counts although the log beside it is of another age.

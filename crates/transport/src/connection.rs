@@ -14,11 +14,13 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::Receipt;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
 use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
+use crate::receipts;
 use crate::turns::Flow;
 use crate::{Error, Frame, Stream};
 
@@ -41,6 +43,7 @@ pub(crate) async fn run(
         stream,
         output: Frames::default(),
         written: 0,
+        shown: None,
         looked_at: std::time::Instant::now(),
         looks_with_unsent: 0,
         read_bytes: MIN_READ_BYTES,
@@ -102,6 +105,8 @@ struct Connection {
     stream: Stream,
     output: Frames,
     written: usize,
+    /// The last receipt that this connection has carried.
+    shown: Option<Receipt>,
     /// When the kernel was last asked for unsent bytes, and how many times in a row it has had
     /// some.
     looked_at: std::time::Instant,
@@ -123,12 +128,14 @@ impl Connection {
         cx: &mut Context,
         receive: &mut impl FnMut(Frame) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Stream { socket, input, limit, .. } = &mut self.stream;
+        let Stream { socket, input, limit, peer, .. } = &mut self.stream;
         loop {
             let mut had_large_frame = false;
             while let Some(payload) = frame::take_payload(input, *limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
-                if !payload.is_empty() {
+                if let Some(receipt) = receipts::parse(&payload)? {
+                    peer.iter().for_each(|(node, receipts)| receipts.check(*node, receipt));
+                } else if !payload.is_empty() {
                     self.owes_answer = true;
                     receive(Frame::parse(payload)?)?;
                 }
@@ -176,8 +183,20 @@ impl Connection {
             return Ok(false);
         }
         self.output.write_headers();
+        self.put_receipt_first();
         self.write_output(cx)?;
         Ok(true)
+    }
+
+    /// A receipt changes with each heartbeat, so this moves the output some ten times a second.
+    fn put_receipt_first(&mut self) {
+        if !self.output.bytes.is_empty()
+            && let Some((node, receipts)) = &self.stream.peer
+            && let Some(receipt) = receipts.for_peer(*node)
+            && self.shown.replace(receipt) != Some(receipt)
+        {
+            self.output.bytes.splice(..0, receipts::frame_of(receipt));
+        }
     }
 
     /// True if nothing is left to write.

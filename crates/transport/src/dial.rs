@@ -20,7 +20,7 @@ use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
 use crate::link::Writer;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
-    ClientTls, Error, Frame, IoPool, Link, Preamble, Refusal, Security, Socket, Stream,
+    ClientTls, Error, Frame, IoPool, Link, Preamble, Receipts, Refusal, Security, Socket, Stream,
     WIRE_VERSION, Welcome, connection, socket,
 };
 
@@ -38,6 +38,7 @@ pub struct Dialer {
     region: Option<Region>,
     tls: Option<ClientTls>,
     pub(crate) traffic: Arc<Traffic>,
+    pub(crate) receipts: Arc<Receipts>,
     /// The most that waits on a log link. Other lanes get a part of it.
     pub(crate) queue_bytes: usize,
 }
@@ -77,6 +78,7 @@ impl Dialer {
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             traffic: Arc::default(),
+            receipts: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
         }
     }
@@ -145,6 +147,8 @@ impl Dialer {
             );
             stream.send(&codec::encode(&Hello { target, ..self.hello.clone() })).await?;
             let welcome = codec::decode::<Answer>(&stream.recv().await?)??;
+            welcome.receipt.inspect(|&receipt| self.receipts.check(welcome.from.node, receipt));
+            stream.peer = Some((welcome.from.node, self.receipts.clone()));
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);
             Ok((stream, welcome))

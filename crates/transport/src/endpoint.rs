@@ -17,8 +17,8 @@ use parking_lot::RwLock;
 
 use crate::dial::Route;
 use crate::{
-    Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NodeIdentity, Refusal, Security, Stream,
-    TrafficReport,
+    Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NodeIdentity, Receipts, Refusal,
+    Security, Stream, TrafficReport,
 };
 
 /// A future that a trait's method can return, and that can move to another thread.
@@ -138,6 +138,11 @@ impl Endpoint {
     /// Who this node is. Its cluster is known from the first map on.
     pub fn identity(&self) -> NodeIdentity {
         NodeIdentity { cluster: self.0.cluster.get().copied(), ..self.0.identity }
+    }
+
+    /// What its links show the peers, and what is done with theirs.
+    pub fn receipts(&self) -> &Arc<Receipts> {
+        &self.0.dialer.receipts
     }
 
     /// The threads that run its connections.

@@ -5,9 +5,11 @@
 //! item  = 4 * (shard + 1) + addressee: varint, length: varint, message
 //! ```
 //!
-//! On a link a payload is a run of items, and an empty one says "I hear you". Most messages are
-//! shorter than 20 bytes, which is why an item's header is of varints. [`NODE_CHANNEL`] plus one is
-//! zero.
+//! On a link a payload is a run of items, or a [receipt](crate::receipts). An empty one says "I
+//! hear you".
+//!
+//! Most messages are shorter than 20 bytes, which is why an item's header is of varints.
+//! [`NODE_CHANNEL`] plus one is zero.
 
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_protocol::codec::{self, Malformed, put_varint, take_varint};

@@ -6,6 +6,7 @@
 
 use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::Receipt;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Refusal, Secret};
@@ -87,6 +88,8 @@ pub struct Welcome {
     pub from: NodeIdentity,
     /// The id of the node's own client.
     pub client: ClientId,
+    /// What the node knows of the dialer.
+    pub receipt: Option<Receipt>,
 }
 
 /// Who a node is.

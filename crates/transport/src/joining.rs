@@ -63,7 +63,7 @@ async fn receive_control_link(
     };
     drop(permit);
     let from = NodeIdentity { cluster: None, node, region, boot: 0 };
-    stream.send(&codec::encode(&Answer::Ok(Welcome { from, client: 0 }))).await?;
+    stream.send(&codec::encode(&Answer::Ok(Welcome { from, client: 0, receipt: None }))).await?;
     stream.limit = MAX_FRAME_BYTES;
     let nothing_to_say = Link::new(0).add_writer(IoPool::current().pick().clone());
     connection::run(stream, Lane::Control, &nothing_to_say, |frame| {

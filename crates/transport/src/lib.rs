@@ -27,6 +27,7 @@ mod endpoint;
 mod error;
 mod fairness;
 mod frame;
+pub mod generation;
 mod hello;
 mod io_pool;
 mod joining;
@@ -36,6 +37,7 @@ mod log_limiter;
 mod pair;
 #[cfg(test)]
 mod pins;
+mod receipts;
 mod security;
 mod socket;
 mod stream;
@@ -56,6 +58,7 @@ pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
 pub use pair::Pairs;
+pub use receipts::Receipts;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User, Users,

@@ -37,6 +37,17 @@ enum Purpose {
     Call,
 }
 
+impl Purpose {
+    fn node(&self) -> Option<NodeId> {
+        match *self {
+            Purpose::Peer { node, .. }
+            | Purpose::Snapshot { node, .. }
+            | Purpose::Pair { node, .. } => Some(node),
+            Purpose::Call => None,
+        }
+    }
+}
+
 impl Endpoint {
     /// Starts accepting connections. Call it once.
     pub fn serve(
@@ -132,8 +143,11 @@ async fn handshake(
         WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?),
         offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
     };
+    let node = purpose.as_ref().ok().and_then(Purpose::node);
+    let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));
+    stream.peer = node.map(|node| (node, endpoint.receipts().clone()));
     let answer: Answer = match &purpose {
-        Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id() }),
+        Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id(), receipt }),
         Err(refusal) => Err(refusal.clone()),
     };
     stream.send(&codec::encode(&answer)).await?;

@@ -22,5 +22,7 @@ fn pins_links() {
     let mut frame = [&[0; HEADER_BYTES], batch.as_bytes()].concat();
     write_header(&mut frame);
     pins.bytes("frame", "three-items", frame);
+    let receipt = onetrip_protocol::node::Receipt { boot: 1, lsn: 2, sent_us: Some(3) };
+    pins.bytes("frame", "receipt", crate::receipts::frame_of(receipt));
     pins.check();
 }

@@ -104,6 +104,7 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        crate::generation::check();
         on_either!(self, inner => Pin::new(inner).poll_write(cx, bytes))
     }
 

@@ -1,15 +1,17 @@
 //! A connection that carries whole, checksummed chunks both ways and loses none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use onetrip_protocol::ids::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
 use crate::traffic::TrafficCounter;
-use crate::{Error, Socket};
+use crate::{Error, Receipts, Socket};
 
 /// A stream that makes no progress for this long has failed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -21,12 +23,14 @@ pub struct Stream {
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
     pub(crate) counter: TrafficCounter,
+    /// The node at the other end, if it has an id, and our receipts.
+    pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream { socket, input, limit, counter }
+        Stream { socket, input, limit, counter, peer: None }
     }
 
     /// Sends one chunk, which the other side receives whole. It may be empty.

@@ -7,7 +7,7 @@ use onetrip_lab::process::binary;
 use onetrip_lab::{Node, UpOptions};
 use tempfile::TempDir;
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, preload};
 use crate::membership::get;
 
 const DAY_S: i64 = 86_400;
@@ -15,12 +15,8 @@ const DAY_S: i64 = 86_400;
 /// Three regions, and the folder in which [`set_error`] says how wrong each node's date is.
 fn cluster_with_settable_dates() -> (TestCluster, TempDir) {
     let errors = tempfile::tempdir().unwrap();
-    let library = errors.path().join("wrong_clock.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/wrong_clock.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(built.unwrap().success());
     let env = vec![
-        format!("LD_PRELOAD={}", library.display()),
+        preload("wrong_clock", errors.path()),
         format!("WRONG_CLOCK={}", errors.path().display()),
     ];
     let cluster = TestCluster::with(|options| UpOptions {

@@ -1,6 +1,7 @@
 //! A cluster in a temporary folder, with steps that panic when they fail.
 
 use std::ops::Deref;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -108,6 +109,15 @@ pub fn outcome(command: &mut Command) -> Result<String, String> {
     let output = command.output().unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+/// Builds the library from the C file of that name into `dir`, and gives what makes nodes load it.
+pub fn preload(name: &str, dir: &Path) -> String {
+    let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = dir.join(format!("{name}.so"));
+    let built = Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    format!("LD_PRELOAD={}", library.display())
 }
 
 pub fn is_unsettled(reply: &Value) -> bool {

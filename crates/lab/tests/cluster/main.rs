@@ -23,6 +23,7 @@ mod old_disks;
 mod owners;
 mod pipelines;
 mod restore;
+mod snapshots;
 mod starting;
 mod tokens;
 mod tools;

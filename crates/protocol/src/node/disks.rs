@@ -62,10 +62,15 @@ impl Marks {
         }
     }
 
-    /// The highest LSN that this very process has reported, if that is its disk's mark.
-    pub fn reported_by(&self, node: NodeId, boot: Boot) -> Option<u64> {
-        let is_its = |mark: &&Mark| mark.disk == boot.disk && mark.boot == Some(boot.id);
-        Some(self.0.get(&node)?.iter().find(is_its)?.lsn)
+    /// The highest LSN that this very process has reported, or zero if it has left no mark.
+    pub fn reported_by(&self, node: NodeId, boot: BootId) -> u64 {
+        let mut marks = self.0.get(&node).into_iter().flatten();
+        marks.find(|mark| mark.boot == Some(boot)).map_or(0, |mark| mark.lsn)
+    }
+
+    /// Each node, and the process that has last reported on its newest disk.
+    pub fn last_boots(&self) -> impl Iterator<Item = (NodeId, BootId)> + '_ {
+        self.0.iter().filter_map(|(&node, marks)| Some((node, marks.last()?.boot?)))
     }
 
     /// Some node has heard that one run, on whatever disk.

@@ -2,7 +2,8 @@
 //!
 //! Nodes exchange [`Heartbeat`]s and nothing else. From them a node learns:
 //! - whether its empty disk is the start of a cluster or the loss of one copy (`bootstrap`);
-//! - whether its disk is an old copy that must not be used (`disks`);
+//! - whether its disk is an old copy that must not be used (`disks`), or its whole machine is
+//!   (`receipts`);
 //! - what date a majority's clocks show (`dates`);
 //! - the newest [`ClusterMap`], and so which replicas to create (`reconcile`);
 //! - who is up, who can work and reach whom, and how far apart the regions are (`peer`, `monitor`,
@@ -20,6 +21,7 @@ mod machine;
 mod map;
 mod monitor;
 mod peer;
+mod receipts;
 mod reconcile;
 mod released;
 #[cfg(test)]
@@ -30,4 +32,5 @@ pub use disks::{Boot, BootId, DiskId};
 pub use io::{Action, Heartbeat, Holding, NodeSettings, Phase, Record, Sample, Vitals};
 pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, MapChange, MapError, Member, MemberState};
+pub use receipts::{Receipt, Told};
 pub use released::RecordV4;

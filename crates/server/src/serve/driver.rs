@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 use onetrip_commands::restore::GateState;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::Now;
-use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample};
+use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample, Told};
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
+use parking_lot::Mutex;
 
 use super::fail_stop::FailStop;
 use super::folder::DataFolder;
@@ -36,6 +37,7 @@ pub struct Driver {
     pub node_file: NodeFileWriter,
     pub fail_stop: Arc<FailStop>,
     pub node: Node,
+    pub told: Arc<Mutex<Told>>,
     /// Asked for and not yet done.
     pub actions: Vec<Action>,
     /// Zero on the state machine's clock.
@@ -63,6 +65,7 @@ impl Driver {
                 if self.server.config.is_standalone {
                     self.node.request_bootstrap(now_us, Default::default());
                 }
+                self.server.endpoint.receipts().set(self.node.receipts());
                 self.node.tick(now_us, self.server.disk.lsn(), &mut self.actions);
                 self.act();
                 if now >= next_holdings && self.node.phase() == Phase::Running {
@@ -195,6 +198,7 @@ impl Driver {
     fn carry_out(&mut self, action: Action) -> Result<(), StorageError> {
         match action {
             Action::Send(to, heartbeat) => {
+                self.told.lock().note(&heartbeat);
                 self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat)))
             }
             Action::Save(record) => {

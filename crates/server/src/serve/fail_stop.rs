@@ -80,6 +80,17 @@ impl FailStop {
         if let Err(error) = folder.schedule_set_aside(&why.to_string()) {
             exit_with(format_args!("cannot set the data aside: {error:#}"));
         }
+        self.start_program_again()
+    }
+
+    /// Starts again, under the same process id, as after a crash.
+    pub fn restart(&self, why: impl Display) -> ! {
+        let _only_one = self.ending.lock();
+        tracing::warn!("{why}; starting again");
+        self.start_program_again()
+    }
+
+    fn start_program_again(&self) -> ! {
         let mut arguments = std::env::args_os();
         let mut command = Command::new(&self.program);
         let error = start_again(command.arg0(arguments.next().unwrap_or_default()).args(arguments));
@@ -98,7 +109,7 @@ fn start_again(command: &mut Command) -> std::io::Error {
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
     if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
-        tracing::info!("stopped; the next start sets the data aside");
+        tracing::info!("stopped; the next start goes on from here");
         exit_now(0);
     }
     command.exec()

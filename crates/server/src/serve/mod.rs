@@ -19,6 +19,7 @@ pub mod joining;
 mod node_file;
 mod process;
 mod reload;
+mod reverts;
 mod sampler;
 mod shutdown;
 
@@ -141,6 +142,7 @@ async fn start_node(
     let site = crate::http::serve(listen("http_listen", config.http_listen)?, joining::WAITING)?;
     let folder = Arc::new(DataFolder::open(&config)?);
     let fail_stop = Arc::new(FailStop::new(folder.clone(), config.regions.len())?);
+    reverts::heed_hypervisor(fail_stop.clone());
     let (saved_id, saved) = match folder.load()? {
         Found::Nothing => (None, None),
         Found::Saved(id, record) => (Some(id), Some(*record)),
@@ -177,6 +179,7 @@ async fn start_node(
         NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
     let endpoint = Endpoint::new(identity, security.clone(), pool, resources.link_bytes);
+    let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
         endpoint.set_map(&map, config.nodes.len());
@@ -199,6 +202,7 @@ async fn start_node(
         node_file,
         fail_stop,
         node,
+        told,
         actions,
         started: Instant::now(),
     };

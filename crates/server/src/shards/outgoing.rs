@@ -103,6 +103,8 @@ impl Outgoing {
         self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
+            // A reverted leader must not log other entries than it did the first time.
+            onetrip_transport::generation::check();
             let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
             let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
             let noting = changes_members.then(|| host.clone());

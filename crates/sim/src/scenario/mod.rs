@@ -44,7 +44,7 @@ pub fn perform(script: &str, traced: bool) -> Performance {
     let mut stage = Stage::new(World::new(&setup, Dice::new(0), &mut executor, traced));
     let mut text = String::new();
     let verdict = panics::catch(traced, || {
-        let mut lines = script.lines();
+        let (mut lines, mut obeyed) = (script.lines(), Vec::new());
         while let Some(line) = lines.next() {
             text += line;
             text += "\n";
@@ -53,7 +53,8 @@ pub fn perform(script: &str, traced: bool) -> Performance {
                 // What was printed last time runs up to the next empty line.
                 text += lines.find(|line| line.is_empty()).map_or("", |_| "\n");
             } else if is_command(line) {
-                stage.obey(Words::new(line))?;
+                obeyed.push(line);
+                obey_last(&mut stage, &obeyed)?;
             }
         }
         assert!(stage.has_ended, "a scenario's last command is `end`");
@@ -61,6 +62,21 @@ pub fn perform(script: &str, traced: bool) -> Performance {
     });
     text += &stage.output;
     Performance { text, verdict, trace: stage.world.finish().1 }
+}
+
+/// A `revert` takes its machine from a second performance, which ends at the snapshot.
+fn obey_last(stage: &mut Stage, commands: &[&str]) -> Result<(), Violation> {
+    let line = commands.last().expect("there is a command to obey");
+    let Some(node) = line.strip_prefix("revert ") else { return stage.obey(Words::new(line)) };
+    let taken = commands.iter().rposition(|it| it.strip_prefix("snapshot ") == Some(node));
+    let mut executor = Executor::default();
+    let mut past =
+        Stage::new(World::new(stage.world.env.setup, Dice::new(0), &mut executor, false));
+    for count in 1..=taken.expect("a snapshot comes before its revert") {
+        obey_last(&mut past, &commands[..count])?;
+    }
+    stage.world.revert(Words::new(line).node(node), past.world);
+    Ok(())
 }
 
 fn is_command(line: &str) -> bool {

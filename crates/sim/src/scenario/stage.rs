@@ -165,6 +165,7 @@ impl<'a> Stage<'a> {
                     self.world.env.network.add_filter(Filter::losing(&[], from, to));
                 }
             }
+            "snapshot" => {}
             "heal" => self.world.heal(),
             "once-ttl" => {
                 let life = words.word();

@@ -7,7 +7,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
-    Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Vitals,
+    Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Told, Vitals,
 };
 use onetrip_protocol::replica::{LastChange, Status, Surroundings};
 use onetrip_protocol::settings::TICK_US;
@@ -42,6 +42,8 @@ pub struct Machine {
     pub disk: Disk,
     /// The disk is an old copy and has yet to catch up, so the node is right to give it up.
     pub rolled_back: bool,
+    /// Its process has been put back in time.
+    pub is_reverted: bool,
     /// The highest LSN that peers may know of a disk that was rolled back.
     pub lost_lsn: u64,
     /// If set, the disk as it was before its last few syncs, and before some older ones.
@@ -65,6 +67,7 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
+    pub told: Told,
     pub replicas: BTreeMap<ShardId, Hosted>,
     /// By shard.
     pub surroundings: Vec<Surroundings>,
@@ -91,6 +94,7 @@ impl Machine {
             clock,
             disk: Disk::default(),
             rolled_back: false,
+            is_reverted: false,
             lost_lsn: 0,
             copies: None,
             next_disk_id: None,
@@ -128,6 +132,7 @@ impl Machine {
                 0,
                 &mut actions,
             ),
+            told: Told::new(random[1]),
             replicas: BTreeMap::new(),
             surroundings: vec![Surroundings::default(); env.setup.shards.into()],
             unnoted: Vec::new(),
@@ -153,7 +158,7 @@ impl Machine {
             .replicas
             .values()
             .for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
-        self.backlog = None;
+        (self.backlog, self.is_reverted) = (None, false);
         self.disk.crash(is_lucky.then_some(&mut env.dice));
     }
 
@@ -398,6 +403,7 @@ impl Machine {
                 Action::Send(to, _)
                     if !process.node.contacts().iter().any(|node| node.id == to) => {}
                 Action::Send(to, heartbeat) => {
+                    process.told.note(&heartbeat);
                     let progress = (process.node.boot().disk, process.told_lsn);
                     let progress = (process.node.phase() == Phase::Running).then_some(progress);
                     env.send(

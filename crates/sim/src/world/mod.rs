@@ -13,6 +13,7 @@ mod machine;
 mod message;
 mod network;
 mod replays;
+mod reverting;
 mod store;
 
 use std::collections::BTreeMap;
@@ -109,6 +110,7 @@ impl<'a> World<'a> {
 
     fn dispatch(&mut self, event: Event) {
         let host = match &event {
+            Event::Arrival(packet) if !self.exchange_receipts(packet) => return,
             Event::Arrival(packet) => packet.to,
             Event::Node { node, .. } => Host::Node(*node),
             Event::GatewayTick { gateway, .. } => Host::Gateway(*gateway),

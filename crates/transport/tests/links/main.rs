@@ -5,4 +5,5 @@ mod delivery;
 mod fuzz;
 mod harness;
 mod pairs;
+mod receipts;
 mod refusals;

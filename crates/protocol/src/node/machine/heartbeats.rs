@@ -35,16 +35,6 @@ impl Node {
         {
             return self.handle_stranger(from, out);
         }
-        // Only we can tell, since a peer would take our lower LSN for a heartbeat that came late.
-        let reported = heartbeat.marks.reported_by(self.settings.id, self.boot);
-        if let Some(seen) = reported.filter(|&seen| seen > self.lsn) {
-            let why = format!(
-                "this machine was reverted with its memory: its log is at {}, but node {from} \
-                 knows that this very process had it at {seen}",
-                self.lsn
-            );
-            return self.stop(Action::SetAside(why), out);
-        }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
         let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo);
         self.distances.hear(now_us, region, &heartbeat.rtts_us);

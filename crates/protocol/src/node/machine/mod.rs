@@ -19,6 +19,7 @@ use super::load::Peers;
 use super::map::ClusterMap;
 use super::monitor::Monitor;
 use super::peer::Peer;
+use super::receipts::Receipt;
 use super::reconcile::shards_to_join;
 use crate::calendar::Calendar;
 use crate::geography::Geography;
@@ -263,6 +264,16 @@ impl Node {
         let stale =
             self.peers.iter().filter(|(_, peer)| matches!(peer.opinion, Opinion::Stale { .. }));
         stale.map(|(&id, peer)| (id, peer.boot.id))
+    }
+
+    /// What the host must show each peer ahead of any message, from the next tick on.
+    pub fn receipts(&self) -> impl Iterator<Item = (NodeId, Receipt)> + '_ {
+        let marks = &self.record.marks;
+        let heard = self.peers.iter().map(|(&node, peer)| (node, peer.boot.id, Some(peer.sent_us)));
+        let unheard = marks.last_boots().filter(|(node, _)| !self.peers.contains_key(node));
+        heard.chain(unheard.map(|(node, boot)| (node, boot, None))).map(|(node, boot, sent_us)| {
+            (node, Receipt { boot, lsn: marks.reported_by(node, boot), sent_us })
+        })
     }
 
     /// Call this every `settings::TICK_US` or more often, with the log's synced LSN.

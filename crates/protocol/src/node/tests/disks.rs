@@ -304,17 +304,32 @@ fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() 
     }
 }
 
-/// The process lives on, and only its log goes back.
 #[test]
-fn a_node_that_is_reverted_with_its_memory_stops_at_the_first_word_of_a_peer_that_knows() {
+fn a_receipt_contradicts_only_a_process_that_has_forgotten_its_heartbeat_or_its_log() {
     let mut world = World::running(3, 1, 1);
-    let copy = world.copy_then_write(2);
-    world.kill(0);
-    world.run_ms(1000);
-    assert!(!world.hosts[2].disk.has_lost_data);
-    world.hosts[2].disk = copy;
-    world.run_ms(1000);
-    assert!(world.hosts[2].disk.has_lost_data);
+    world.cut.push((2, 0));
+    world.start(0);
+    world.copy_then_write(2);
+    let receipt = |by: usize| world.node(by).receipts().find(|it| it.0 == 2).unwrap().1;
+    let (direct, passed_on, lsn) = (receipt(1), receipt(0), world.hosts[2].disk.lsn);
+    let sent_us = direct.sent_us.unwrap();
+    let mut actions = Vec::new();
+    world.hosts[2].node.as_mut().unwrap().handle_connected(world.now_us, 1, &mut actions);
+    let [Action::Send(_, heartbeat)] = &actions[..] else { panic!("{actions:?}") };
+    let told = |times_us: &mut dyn Iterator<Item = u64>| {
+        let mut told = Told::new(direct.boot);
+        times_us.for_each(|sent_us| told.note(&Heartbeat { sent_us, ..heartbeat.clone() }));
+        told
+    };
+
+    let sound = told(&mut (sent_us - 1..).take(3));
+    assert!(!sound.is_contradicted_by(direct, lsn) && !sound.is_contradicted_by(passed_on, lsn));
+    assert!(sound.is_contradicted_by(passed_on, lsn - 1), "its log has gone back");
+    let gone_on = told(&mut [sent_us - 1, sent_us + 1].into_iter());
+    assert!(gone_on.is_contradicted_by(direct, lsn + 1), "its log has grown again since");
+    let long_cut_off = told(&mut (sent_us..).take(100_000));
+    assert!(!long_cut_off.is_contradicted_by(direct, lsn));
+    assert!(!Told::new(direct.boot + 1).is_contradicted_by(direct, 0), "another process");
 }
 
 #[test]
