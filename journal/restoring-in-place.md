@@ -34,9 +34,9 @@ We went through every kind of cell and every field of the replicated state.
   deletion of every key for the feed, which ends at a restore anyway.
 - **Give tokens an epoch.** That puts a comparison and some bytes on every write, for a rare event.
 - **Delete cells as they come (chosen).** Nothing reads a key behind a shut gate, so no order need
-  be kept. A step takes 8,192 cells and one commit. By arithmetic that is 80,000 cells a second in
-  each shard at a round trip of 100 ms. We did not measure it at size. Packs go by one new
-  operation.
+  be kept. A step takes 8,192 cells and one commit. On one crowded machine, with three regions and
+  eight shards, 600,000 keys with a time to live (1.8 million cells) went in under 10 s. We did not
+  try more. Packs go by one new operation.
 
 A request to replace the data names the first gate's state, as every change of a gate does. In our
 first sketch it was a plain flag, and a copy that a paused node ran later would have emptied the

@@ -110,6 +110,9 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     }
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
+        if let Some(caveat) = target.status()?.caveat() {
+            println!("{caveat}");
+        }
     } else {
         println!("these were told to run on their disks as they are: {}", trusted.join(", "));
     }
