@@ -4,7 +4,7 @@
 use onetrip_commands::changes::is_note;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
-use onetrip_commands::{Cells, Command, Executor, Moment, Outcome, Reply};
+use onetrip_commands::{Cells, Command, Executor, Moment, Once, Op, Outcome, Reply};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Filter, Hosts, Kind, Notice, World};
@@ -127,4 +127,46 @@ fn a_finished_restore_is_seen_by_a_leader_that_serves_while_it_replays() {
     let early = answer(&mut world, 2_000_000);
     world.heal();
     assert_eq!(early.or_else(|| answer(&mut world, 5_000_000)), Some(Reply::bulk("restored")));
+}
+
+#[test]
+fn no_token_outlives_the_clearing_of_a_shard_whose_leader_dies_at_its_last_step() {
+    for is_step_lost in [false, true] {
+        let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
+        setup.replica.token_life_ms = 600_000;
+        let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+        world.run_until(5_000_000);
+        // The first token is packed. The second lives too long for that, and has a cell.
+        let pay = |(token, life_ms): (&'static str, u64)| {
+            let op = Op::parse(vec!["INCR".into(), "gold".into()]).unwrap();
+            let once = Once::with_life(token.into(), life_ms);
+            Command::single(&op, Some(&once), Moment::default()).unwrap()
+        };
+        let tokens = [("packed", 60_000), ("loose", 86_400_000)];
+        let pay_all = |world: &mut World| tokens.map(|token| call(world, pay(token)));
+        assert_eq!(pay_all(&mut world), [Reply::Int(1), Reply::Int(2)]);
+
+        let (gate, clearing) = (Gate::new(0, 1), GateState::Clearing { restore: 1, file: 2 });
+        assert_eq!(call(&mut world, gate.change(GateState::Unused, clearing)), Reply::OK);
+        if is_step_lost {
+            world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+        }
+        world.submit(1, 0, gate.clear(1), 0);
+        let early = answer(&mut world, 300_000);
+        world.cut_power(world.leader(0).unwrap().0);
+        world.heal();
+        let late = answer(&mut world, 10_000_000);
+        assert_eq!(early.or(late), Some(Reply::OK));
+        let loading = GateState::Loading { restore: 1, file: 2 };
+        assert_eq!(
+            call(&mut world, gate.change(loading, GateState::Done { restore: 1 })),
+            Reply::OK
+        );
+
+        assert_eq!(call(&mut world, command(&["INCRBY", "gold", "10"])), Reply::Int(10));
+        assert!(call(&mut world, gate.clear(1)).is_error(), "a late step must delete nothing");
+        for _repeat in 0..2 {
+            assert_eq!(pay_all(&mut world), [Reply::Int(11), Reply::Int(12)]);
+        }
+    }
 }
