@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the majority's, or cannot be compared with it"
 
+      - alert: OnetripConfigDisagrees
+        expr: onetrip_config_disagrees > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The config of {{ $labels.instance }} has users or settings that are not in force; `onetrip status` says which"
+
       - alert: OnetripRequestsFailing
         expr: sum by (instance) (rate(onetrip_request_failures_total[1m])) > 1
         for: 1m

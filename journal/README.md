@@ -35,6 +35,8 @@ repository.
 - [placement](placement.md): placing leaders by load and by health.
 - [membership](membership.md): replacing a voter while the fast path stays open.
 - [moving-shards](moving-shards.md): the cluster map, and how fast shards move.
+- [cluster-settings](cluster-settings.md): users and settings in the map, and revoking a password
+  on a node that is away.
 - [peak-at-0.1.0](peak-at-0.1.0.md): the first release at peak load, with failures.
 - [catching-up](catching-up.md): a node that returns at peak load.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real

@@ -46,7 +46,7 @@ impl Client {
 }
 
 impl Pipeline {
-    /// Sets how long the tokens that it is given are kept. The default is [`Client::once_ttl`].
+    /// Has the tokens that it is given kept for this long, if the cluster's `once_ttl_s` is less.
     pub fn keeping_tokens_for(self, once_ttl: Duration) -> Pipeline {
         Pipeline { once_ttl: Some(once_ttl), ..self }
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use onetrip_commands::{Command, Placement};
+use onetrip_commands::{Command, Placement, late};
 use onetrip_protocol::client::FIRST_READERS_STREAM;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::settings::LiveSettings;
 use onetrip_transport::Endpoint;
 
 use crate::shards::Shards;
@@ -17,7 +18,7 @@ use crate::{ClientSettings, Clock, Pending, Recipient, Stats};
 #[derive(Clone)]
 pub struct Client {
     shards: Arc<Shards>,
-    settings: Arc<ClientSettings>,
+    max_pending: (usize, usize),
     /// Makes the stream of a command that is given none.
     fresh_stream: fn() -> StreamId,
 }
@@ -52,7 +53,7 @@ impl Client {
     ) -> Client {
         Client {
             shards: Shards::start(host.clone(), clock, map, &settings),
-            settings: Arc::new(settings),
+            max_pending: (settings.max_pending, settings.max_pending_bytes),
             fresh_stream: StreamId::fresh,
         }
     }
@@ -78,9 +79,34 @@ impl Client {
         self.shards.set_map(map);
     }
 
-    /// The settings that it was made with.
-    pub fn settings(&self) -> &ClientSettings {
-        &self.settings
+    /// Takes up the cluster's settings.
+    pub fn follow(&self, live: &LiveSettings) {
+        self.shards.follow(live);
+    }
+
+    /// How many commands, and how many bytes of them, may be under way in one shard.
+    pub fn max_pending(&self) -> (usize, usize) {
+        self.max_pending
+    }
+
+    /// How long a command may take.
+    pub fn request_timeout(&self) -> Duration {
+        Duration::from_micros(self.shards.live.request_timeout_us.load(Ordering::Relaxed))
+    }
+
+    /// For how long an application may repeat a send that it first makes now.
+    pub fn once_ttl(&self) -> Duration {
+        Duration::from_millis(self.shards.live.once_ttl_ms.load(Ordering::Relaxed))
+    }
+
+    /// See [`LiveSettings::longest_once_ttl_ms`].
+    pub fn longest_once_ttl_ms(&self) -> u64 {
+        self.shards.live.longest_once_ttl_ms.load(Ordering::Relaxed)
+    }
+
+    /// The [grace](late) of a token with that life.
+    pub fn grace_ms(&self) -> u64 {
+        late::grace_ms(late::kept_ms(self.longest_once_ttl_ms()))
     }
 
     /// The cluster's date in milliseconds since 1970, or the best guess at it.

@@ -10,6 +10,7 @@
 mod client;
 mod clock;
 mod error;
+mod live;
 mod outcome;
 mod shards;
 mod stats;

@@ -2,25 +2,26 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use onetrip_transport::{
-    Access, BufferShare, Socket, Ticket, UnauthenticatedPermit, commands_since,
-};
+use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_since};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::Arrival;
+use crate::budget::BufferShare;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
 use crate::session::Session;
 use crate::shared::Shared;
 use crate::shedding::Backlog;
+use crate::users::Login;
 
 /// The room for output that a connection keeps while it has none.
 const SPARE_OUTPUT_BYTES: usize = 4 << 10;
@@ -63,8 +64,10 @@ pub struct Connection {
     output: Vec<u8>,
     written: usize,
     share: BufferShare,
-    /// The login that `share` is for.
-    login: (Option<Access>, Option<usize>),
+    /// The login that `share` and `revocation` are for.
+    login: Option<Arc<Login>>,
+    /// Wakes the connection when that login is revoked.
+    revocation: Option<BoxFuture<()>>,
     /// Set until it has logged in.
     permit: Option<UnauthenticatedPermit>,
     /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
@@ -78,12 +81,13 @@ impl Connection {
     pub fn new(
         shared: Arc<Shared>,
         socket: Socket,
+        address: SocketAddr,
         connected: Instant,
         permit: Option<UnauthenticatedPermit>,
         limiters: Limiters,
     ) -> Connection {
-        let session = Session::new(shared.clone(), limiters.thread.clone());
-        let long_wait = Duration::from_millis(shared.client.settings().grace_ms() / 2);
+        let session = Session::new(shared.clone(), address, limiters.thread.clone());
+        let long_wait = Duration::from_millis(shared.client.grace_ms() / 2);
         Connection {
             arrival: Arrival::new(connected, Instant::now(), long_wait),
             arrived_after: None,
@@ -95,8 +99,9 @@ impl Connection {
             users_limiter: limiters.users,
             session,
             ticket: Ticket::default(),
-            share: shared.buffers.share(None, None),
-            login: (None, None),
+            share: shared.buffers.share(false, None),
+            login: None,
+            revocation: None,
             permit,
             shared,
             socket,
@@ -149,6 +154,9 @@ impl Connection {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.session.is_revoked() && !self.session.end_as_revoked() {
+            return Poll::Ready(Ok(()));
+        }
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
@@ -186,6 +194,7 @@ impl Connection {
         if no_more_commands && !is_owed {
             return Poll::Ready(Ok(()));
         }
+        self.follow_login(cx);
         self.account()?;
         self.check_timeout(cx)?;
         // What held the commands up may have gone with the replies just written.
@@ -330,11 +339,22 @@ impl Connection {
         Ok(true)
     }
 
-    fn account(&mut self) -> io::Result<()> {
-        let login @ (access, user) = self.session.login();
-        if std::mem::replace(&mut self.login, login) != login {
-            self.share = self.shared.buffers.share(access, user);
+    fn follow_login(&mut self, cx: &mut Context) {
+        let login = self.session.login();
+        if login.map(Arc::as_ptr) == self.login.as_ref().map(Arc::as_ptr) {
+            return;
         }
+        let may_write = login.is_some_and(|login| login.may_write());
+        self.share = self.shared.buffers.share(may_write, login.and_then(|login| login.buffers()));
+        self.login = login.cloned();
+        self.revocation = login.map(|login| Box::pin(login.clone().revoked()) as BoxFuture<()>);
+        // Polled just once, like the last call.
+        if self.revocation.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready()) {
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn account(&mut self) -> io::Result<()> {
         let held = self.input.bytes.len()
             + self.parser.held_bytes()
             + self.session.held_bytes()

@@ -1,28 +1,31 @@
 //! The listener, which accepts connections and spreads them over the network threads.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use onetrip_driver::Client;
 use onetrip_transport::{
-    BufferBudgets, IoPool, Security, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit,
-    accept_next,
+    IoPool, NodeTls, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit, accept_next,
 };
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
+use crate::budget::BufferBudgets;
 use crate::connection::Connection;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
+use crate::lease::Lease;
 use crate::limiters::Limiters;
 use crate::room::Rooms;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
+use crate::users::Users;
 
 /// How many `ONETRIP STATUS` commands of each kind of user are under way at most.
 const WRITERS_POLLS: usize = 256;
@@ -48,26 +51,25 @@ impl Gateway {
     pub fn new(
         client: Client,
         limits: Limits,
-        security: Security,
+        tls: Option<NodeTls>,
+        users: Arc<Users>,
+        lease: Arc<Lease>,
         admin: Arc<dyn Admin>,
         directory: Arc<Directory>,
     ) -> Gateway {
-        let request_timeout = Duration::from_micros(client.settings().give_up_after_us);
         Gateway(Arc::new(Shared {
             client,
-            buffers: BufferBudgets::new(
-                &security.users,
-                limits.buffer_bytes,
-                limits.readers_buffer_bytes,
-            ),
+            buffers: BufferBudgets::new(limits.buffer_bytes, limits.readers_buffer_bytes),
             buffer_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
                 limits.places(),
             ))),
-            writers_rooms: Rooms::new(limits.buffer_bytes, WRITERS_POLLS, request_timeout),
-            readers_rooms: Rooms::new(limits.readers_buffer_bytes, READERS_POLLS, request_timeout),
+            writers_rooms: Rooms::new(limits.buffer_bytes, WRITERS_POLLS),
+            readers_rooms: Rooms::new(limits.readers_buffer_bytes, READERS_POLLS),
             limits,
-            security,
+            tls,
+            users,
+            lease,
             admin,
             directory,
             scripts: Scripts::default(),
@@ -129,11 +131,10 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             "the open-file limit allows only this many Redis connections"
         );
     }
-    let has_tls = shared.security.tls.is_some();
+    let has_tls = shared.tls.is_some();
     let affordable =
         if has_tls { shared.limits.stranger_bytes / TLS_STRANGER_BYTES } else { usize::MAX };
     let unauthenticated = Unauthenticated::new(sockets.redis_unauthenticated.min(affordable));
-    let must_prove_itself = has_tls || shared.security.users.anonymous().is_none();
     loop {
         let (mut tcp, address) = accept_next(&listener).await;
         if shared.draining.load(Relaxed) {
@@ -144,13 +145,14 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             let _ = tcp.write(b"-ERR max number of clients reached\r\n");
             continue;
         }
+        let must_prove_itself = has_tls || shared.users.anonymous().is_none();
         let permit =
             if must_prove_itself { Some(unauthenticated.admit(address.ip()).await) } else { None };
         shared.connections.fetch_add(1, Relaxed);
         let number = shared.accepted.fetch_add(1, Relaxed) as usize;
         let (shared, limiters) = (shared.clone(), limiters[number % limiters.len()].clone());
         limiters.thread.clone().spawn(async move {
-            if let Err(error) = serve_one(&shared, tcp, permit, limiters).await {
+            if let Err(error) = serve_one(&shared, tcp, address, permit, limiters).await {
                 tracing::debug!(%address, %error, "a Redis connection ended badly");
             }
             shared.connections.fetch_sub(1, Relaxed);
@@ -164,13 +166,14 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
 async fn serve_one(
     shared: &Arc<Shared>,
     tcp: std::net::TcpStream,
+    address: SocketAddr,
     mut permit: Option<UnauthenticatedPermit>,
     limiters: Limiters,
 ) -> io::Result<()> {
     // It may have waited to be accepted, with its commands in it.
     let connected = Instant::now() - onetrip_transport::time_since_connected(&tcp)?;
     let tcp = TcpStream::from_std(tcp)?;
-    let socket = match &shared.security.tls {
+    let socket = match &shared.tls {
         Some(tls) => {
             let permit = permit.as_mut().expect("a handshake is yet to be made");
             // Boxed, or every plain connection's task would be as large as a handshake.
@@ -182,5 +185,5 @@ async fn serve_one(
         }
         None => Socket::Plain(tcp),
     };
-    Connection::new(shared.clone(), socket, connected, permit, limiters).run().await
+    Connection::new(shared.clone(), socket, address, connected, permit, limiters).run().await
 }

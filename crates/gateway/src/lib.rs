@@ -5,7 +5,8 @@
 //! out the replies that have come back, in order.
 //!
 //! - `resp`: bytes to commands, and replies to bytes.
-//! - `connection` and `input`: the socket and the bounds on its buffers.
+//! - `users` and `lease`: who may log in, and for how long the node may rely on knowing that.
+//! - `connection`, `input` and `budget`: the socket and the bounds on its buffers.
 //! - `session`: what each command means, and a connection's state between commands.
 //! - `replies`: keeps replies in the order of their commands.
 //! - `directory`: the slot map that cluster clients are given.
@@ -20,6 +21,7 @@
 #![warn(missing_docs)]
 
 mod arrival;
+mod budget;
 mod connection;
 mod cursors;
 mod directory;
@@ -28,6 +30,7 @@ mod flush;
 mod gateway;
 mod input;
 mod key_count;
+mod lease;
 mod limiters;
 mod replies;
 mod resp;
@@ -38,8 +41,11 @@ mod session;
 mod shared;
 mod shedding;
 mod starting;
+mod users;
 
 pub use directory::{Directory, RedisAddress};
 pub use gateway::Gateway;
+pub use lease::Lease;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
+pub use users::Users;

@@ -17,12 +17,8 @@ pub struct Rooms {
 }
 
 impl Rooms {
-    pub fn new(page_bytes: usize, polls: usize, request_timeout: Duration) -> Rooms {
-        Rooms {
-            // The shards may then take a whole timeout, and libraries wait only half as long again.
-            pages: Room::new(page_bytes, request_timeout / 4),
-            polls: Room::new(polls, request_timeout),
-        }
+    pub fn new(page_bytes: usize, polls: usize) -> Rooms {
+        Rooms { pages: Room::new(page_bytes), polls: Room::new(polls) }
     }
 }
 
@@ -30,19 +26,22 @@ impl Rooms {
 pub struct Room {
     free: Semaphore,
     size: u32,
-    longest_wait: Duration,
 }
 
 impl Room {
-    fn new(size: usize, longest_wait: Duration) -> Room {
+    fn new(size: usize) -> Room {
         let size = size.try_into().unwrap_or(u32::MAX);
-        Room { free: Semaphore::new(size as usize), size, longest_wait }
+        Room { free: Semaphore::new(size as usize), size }
     }
 
     /// Whoever wants more than there is gets all of it.
-    pub async fn take(&self, amount: usize) -> Result<SemaphorePermit<'_>, Reply> {
+    pub async fn take(
+        &self,
+        amount: usize,
+        longest_wait: Duration,
+    ) -> Result<SemaphorePermit<'_>, Reply> {
         let free = self.free.acquire_many(amount.min(self.size as usize) as u32);
-        match timeout(self.longest_wait, free).await {
+        match timeout(longest_wait, free).await {
             Ok(permit) => Ok(permit.expect("it is never closed")),
             Err(_) => Err(Reply::error("TRYAGAIN too many such commands are waiting")),
         }

@@ -39,7 +39,7 @@ pub async fn scan(
     let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
     // One page makes a step. The others only save round trips, so nobody is to wait for their room.
     let (room, page_bytes) = (&shared.rooms(may_write).pages, step.page_bytes());
-    let _first = room.take(page_bytes).await?;
+    let _first = room.take(page_bytes, longest_wait(&shared)).await?;
     let others = at_once.min(shards.saturating_sub(first).into()).saturating_sub(1);
     let (_others, others) = room.take_spare(page_bytes, others);
     step.from = from;
@@ -115,7 +115,8 @@ pub async fn random_key(
     may_write: bool,
 ) -> Result<Reply, Reply> {
     let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
-    let _room = shared.rooms(may_write).pages.take(step.page_bytes()).await?;
+    let _room =
+        shared.rooms(may_write).pages.take(step.page_bytes(), longest_wait(&shared)).await?;
     let (began, shards) = (Instant::now(), client.map().shards());
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
@@ -164,4 +165,9 @@ fn check_time(began: Instant, name: &str) -> Result<(), Reply> {
         return Err(Reply::error(format!("ERR {name} gave up after a minute; use SCAN instead")));
     }
     Ok(())
+}
+
+/// For room. The shards may then take a whole timeout, and libraries wait only half as long again.
+fn longest_wait(shared: &Shared) -> std::time::Duration {
+    shared.client.request_timeout() / 4
 }

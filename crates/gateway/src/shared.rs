@@ -7,15 +7,18 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_driver::Client;
-use onetrip_transport::{BoxFuture, BufferBudgets, LogLimiter, Security, SocketLimits};
+use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
 
+use crate::budget::BufferBudgets;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
+use crate::lease::Lease;
 use crate::room::Rooms;
 use crate::scripts::Scripts;
+use crate::users::Users;
 
 /// The gateway's settings.
 #[derive(Clone, Debug)]
@@ -83,7 +86,9 @@ pub(crate) struct GatewayStats {
 pub(crate) struct Shared {
     pub client: Client,
     pub limits: Limits,
-    pub security: Security,
+    pub tls: Option<NodeTls>,
+    pub users: Arc<Users>,
+    pub lease: Arc<Lease>,
     pub admin: Arc<dyn Admin>,
     pub directory: Arc<Directory>,
     pub scripts: Scripts,

@@ -5,12 +5,13 @@
 //! gateway takes over.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use onetrip_commands::Reply;
-use onetrip_transport::{Access, BoxFuture, Security, Socket};
+use onetrip_transport::{Access, BoxFuture, NodeTls, Socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -18,12 +19,15 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::resp::{Parsed, Parser, RequestLimit, Version, encode};
+use crate::users::Users;
 
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
 const MOST_CONNECTIONS: usize = 1024;
 
 /// A node that has no cluster yet.
 pub trait Starting: Send + Sync + 'static {
+    /// Who may ask for a cluster. `None` if the node cannot tell yet.
+    fn users(&self) -> Option<&Users>;
     /// Why not, for the operator.
     fn waiting_for(&self) -> String;
     /// Answers an admin's `ONETRIP BOOTSTRAP options...`.
@@ -34,7 +38,7 @@ pub trait Starting: Send + Sync + 'static {
 /// is quick.
 pub async fn serve_while_starting(
     listener: &std::net::TcpListener,
-    security: &Security,
+    tls: Option<&NodeTls>,
     quiet: Duration,
     node: Arc<dyn Starting>,
 ) -> io::Error {
@@ -46,25 +50,32 @@ pub async fn serve_while_starting(
     let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
     loop {
         let slot = slots.clone().acquire_owned().await;
-        let Ok((tcp, _)) = listener.accept().await else {
+        let Ok((tcp, from)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (security, node) = (security.clone(), node.clone());
+        let (tls, node) = (tls.cloned(), node.clone());
         tokio::spawn(async move {
-            _ = timeout(CONNECTION_LIFE, serve_one(tcp, &security, &*node)).await;
+            _ = timeout(CONNECTION_LIFE, serve_one(tcp, from, tls, &*node)).await;
             drop(slot);
         });
     }
 }
 
-async fn serve_one(tcp: TcpStream, security: &Security, node: &dyn Starting) -> io::Result<()> {
-    let mut socket = match &security.tls {
+async fn serve_one(
+    tcp: TcpStream,
+    from: SocketAddr,
+    tls: Option<NodeTls>,
+    node: &dyn Starting,
+) -> io::Result<()> {
+    let mut socket = match tls {
         Some(tls) => tls.accept_redis_client(tcp).await?,
         None => Socket::Plain(tcp),
     };
     let (mut parser, mut input) = (Parser::default(), BytesMut::new());
-    let mut access = security.users.anonymous();
+    // A client must not be told that its password is wrong by a node that knows none.
+    let users = node.users().filter(|users| !users.admits_nobody());
+    let mut login = users.and_then(Users::anonymous);
     let is = |word: &Bytes, name: &str| word.eq_ignore_ascii_case(name.as_bytes());
     let last_reply = loop {
         let words = match parser.next(&mut input, RequestLimit::BEFORE_LOGIN) {
@@ -77,20 +88,25 @@ async fn serve_one(tcp: TcpStream, security: &Security, node: &dyn Starting) -> 
             Ok(Some(Parsed::TooLarge)) | Err(_) => Vec::new(),
         };
         match &words[..] {
-            [verb, user @ .., password] if is(verb, "AUTH") && user.len() <= 1 => {
-                access = security
-                    .users
-                    .login(user.first().map_or(b"default", |user| user), password)
+            [verb, user @ .., password]
+                if is(verb, "AUTH")
+                    && user.len() <= 1
+                    && let Some(users) = users =>
+            {
+                login = users
+                    .log_in(user.first().map_or(b"default", |user| user), password, from)
                     .await;
-                if access.is_none() {
+                if login.is_none() {
                     break Reply::error(
                         "WRONGPASS invalid username-password pair or user is disabled.",
                     );
                 }
                 send(&mut socket, &Reply::OK).await?;
             }
-            [verb, what, options @ ..] if is(verb, "ONETRIP") && is(what, "BOOTSTRAP") => {
-                break match access {
+            [verb, what, options @ ..]
+                if is(verb, "ONETRIP") && is(what, "BOOTSTRAP") && users.is_some() =>
+            {
+                break match login.map(|login| login.access()) {
                     Some(Access::Admin) => node.bootstrap(options).await,
                     Some(_) => Reply::error(
                         "NOPERM this user has no permissions to run 'onetrip' commands",

@@ -24,6 +24,22 @@ pub enum WritePath {
     Best,
 }
 
+/// The settings that belong to the cluster, and so change while replicas and clients run. Nodes
+/// hear of a change at different times, so nothing that is safe may rely on their being alike.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LiveSettings {
+    /// How writes complete.
+    pub write_path: WritePath,
+    /// Where leaders should be.
+    pub leader_regions: Regions,
+    /// How long a request may take.
+    pub request_timeout_us: u64,
+    /// For how long an application may repeat a send that it first makes now.
+    pub once_ttl_ms: u64,
+    /// The life of new tokens: that, or more while a send from before a change may be repeated.
+    pub longest_once_ttl_ms: u64,
+}
+
 /// The host calls `tick` on replicas and clients this often.
 pub const TICK_US: u64 = 50_000;
 
@@ -86,6 +102,13 @@ pub struct ReplicaSettings {
 }
 
 impl ReplicaSettings {
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.write_path = live.write_path;
+        self.leader_regions = live.leader_regions;
+        self.token_life_ms = late::kept_ms(live.longest_once_ttl_ms);
+    }
+
     /// The size of one page of witness records. Recovery must get somewhere however small batches
     /// are.
     pub(crate) fn page_bytes(&self) -> usize {
@@ -156,6 +179,13 @@ pub struct ClientSettings {
 }
 
 impl ClientSettings {
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.write_path = live.write_path;
+        self.give_up_after_us = live.request_timeout_us;
+        self.once_ttl_ms = live.longest_once_ttl_ms;
+    }
+
     /// The [grace](late) of a token with the usual life.
     pub fn grace_ms(&self) -> u64 {
         late::grace_ms(late::kept_ms(self.once_ttl_ms))

@@ -28,7 +28,8 @@ fn pins_replica_state() {
     pins.constant("state-cell", STATE_CELL);
     // A witness's record is its term and these bytes.
     pins.stored::<Request>("Request");
-    pins.stored::<ClusterMap>("ClusterMap");
+    pins.sent::<ClusterMap>("ClusterMap");
+    pins.reads("ClusterMap", |bytes| ClusterMap::decode_stored(bytes).is_ok());
 
     // Feed cursors hold history ids too.
     let mut lineage = Lineage::default();

@@ -1,8 +1,9 @@
 //! Pins what nodes and the tool send each other, backups, cursors, and the versions themselves.
 
-use onetrip_pins::{BACKUP, CURSOR, Pins, WIRE};
+use onetrip_pins::{BACKUP, CURSOR, DATA, NODE_FILE, Pins, WIRE};
 
 use crate::backup::{self, file};
+use crate::config::{ClusterConfig, ClusterSettings, Config};
 use crate::feed::{Cursor, Place, Progress};
 use crate::node::{NodeCall, NodeMessage};
 use crate::shards::chunks::{self, Chunk};
@@ -48,6 +49,23 @@ fn pins_backup() {
         summary.shards == 1
             && chunks::parse(&chunk).unwrap() == [(&b"name"[..], &b"value"[..])]
             && reader.next_chunk().unwrap().is_none()
+    });
+    pins.check();
+}
+
+#[test]
+fn pins_cluster_config() {
+    let mut pins = Pins::new("cluster-config", &[DATA, NODE_FILE, WIRE]);
+    let file = format!(
+        "name = 'a'\ndata_dir = 'a'\ncluster_secret = '{0:016}'\n[[users]]\nname = 'u'\n\
+         access = 'read-only'\npassword_hash = 'pbkdf2-sha256:1:salt:{0:064}'",
+        0
+    );
+    let mut config = Config::parse(&file).unwrap().seed();
+    config.set(ClusterSettings { once_ttl_s: 1, ..config.settings.clone() }, 0);
+    pins.bytes("ClusterConfig", "one-user", config.encode().0);
+    pins.reads("ClusterConfig", |text| {
+        serde_json::from_slice::<ClusterConfig>(text).is_ok_and(|read| read == config)
     });
     pins.check();
 }

@@ -46,7 +46,7 @@ mod traffic;
 mod turns;
 mod unauthenticated;
 
-pub use budget::{BufferBudgets, BufferShare, SocketLimits};
+pub use budget::SocketLimits;
 pub use dial::{Dialer, LinkEvents};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};
@@ -61,7 +61,7 @@ pub use pair::Pairs;
 pub use receipts::Receipts;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
-    SecurityError, User, Users,
+    SecurityError, User,
 };
 pub use socket::{
     Socket, accept_next, host_warnings, prepare_listener, time_since_connected, tune,

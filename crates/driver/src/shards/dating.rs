@@ -31,7 +31,6 @@ pub(super) struct Dating {
     /// Set from when a command is held until the last one has been sent, so that none overtakes.
     is_holding: AtomicBool,
     most_held: usize,
-    give_up_after_us: u64,
 }
 
 impl Dating {
@@ -40,7 +39,6 @@ impl Dating {
             held: Mutex::default(),
             is_holding: AtomicBool::new(false),
             most_held: settings.max_pending,
-            give_up_after_us: settings.give_up_after_us,
         }
     }
 }
@@ -67,7 +65,8 @@ impl Shards {
             let date_ms = self.clock.calendar().date_ms(clocks);
             let is_due = |next: &mut Submission| {
                 let waited_us = clocks.mono_us.saturating_sub(next.waiter.began_us);
-                date_ms.is_some() || waited_us >= self.dating.give_up_after_us
+                date_ms.is_some()
+                    || waited_us >= self.live.request_timeout_us.load(Ordering::Relaxed)
             };
             let Some(next) = held.pop_front_if(is_due) else {
                 return self.dating.is_holding.store(!held.is_empty(), Ordering::Release);

@@ -19,7 +19,7 @@ use onetrip_protocol::client::{Failure, Outbox};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, Now, ShardId};
 use onetrip_protocol::node::ClusterMap;
-use onetrip_protocol::settings::{ClientSettings, TICK_US};
+use onetrip_protocol::settings::{ClientSettings, LiveSettings, TICK_US};
 use onetrip_protocol::transaction::{self, Coordinator, Host, Sessions, Token};
 use onetrip_transport::{Addressee, Endpoint, Frame, Item, LinkEvents, NODE_CHANNEL, NodeIdentity};
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use self::dating::{Dating, Submission};
 use self::network::Links;
 use self::transactions::Transactions;
 use self::waiter::{Done, Waiter};
+use crate::live::Live;
 use crate::stats::LiveStats;
 use crate::{Clock, Completion, Error, Recipient, Stats};
 
@@ -45,6 +46,7 @@ pub(crate) struct Shards {
     clock: Arc<Clock>,
     dating: Dating,
     stats: LiveStats,
+    pub live: Live,
 }
 
 /// What decides where each shard's commands go.
@@ -82,10 +84,17 @@ impl Shards {
             clock,
             dating: Dating::new(settings),
             stats: LiveStats::default(),
+            live: Live::new(settings),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
         shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
         shards
+    }
+
+    pub fn follow(&self, live: &LiveSettings) {
+        self.live.follow(live);
+        self.transactions.coordinator.lock().0.follow(live);
+        self.shards.iter().for_each(|shard| shard.lock().machine.follow(live));
     }
 
     pub fn count(&self) -> u16 {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Reply, is_option, parse_integer};
-use onetrip_transport::Access;
 
 use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
@@ -38,7 +37,7 @@ pub fn select(database: &[u8]) -> Reply {
 impl Session {
     pub(super) fn auth(&mut self, args: Vec<Bytes>) -> Handled {
         let (user, password) = match &args[..] {
-            [_] if self.shared.security.users.anonymous().is_some() => {
+            [_] if self.shared.users.anonymous().is_some() => {
                 return Err(Reply::error(
                     "ERR AUTH <password> called without any password configured for the default \
                      user. Are you sure your configuration is correct?",
@@ -57,19 +56,19 @@ impl Session {
         password: Bytes,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
-        let (shared, number) = (self.shared.clone(), self.shared.security.users.number_of(&user));
+        let (shared, address) = (self.shared.clone(), self.address);
         let check = async move {
-            let access = shared.security.users.login(&user, &password).await;
-            if access.is_none() {
+            let login = shared.users.log_in(&user, &password, address).await;
+            if login.is_none() {
                 tokio::time::sleep(WRONG_PASSWORD_DELAY).await;
             }
-            access
+            login
         };
-        self.after(check, move |session, access| {
+        self.after(check, move |session, login| {
             let wrong =
                 || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
-            let access = access.ok_or_else(wrong)?;
-            if access < Access::ReadWrite && session.readers_place.is_none() {
+            let login = login.ok_or_else(wrong)?;
+            if !login.may_write() && session.readers_place.is_none() {
                 let Ok(place) = session.shared.readers_places.clone().try_acquire_owned() else {
                     session.shared.refused.fetch_add(1, Relaxed);
                     session.closing = true;
@@ -77,7 +76,7 @@ impl Session {
                 };
                 session.readers_place = Some(place);
             }
-            (session.access, session.user) = (Some(access), number);
+            session.login = Some(login);
             then(session)
         })
     }
@@ -171,7 +170,7 @@ impl Session {
 
     pub(super) fn reset(&mut self) -> Reply {
         (self.block, self.name, self.version) = (None, None, Version::Resp2);
-        (self.access, self.user) = (self.shared.security.users.anonymous(), None);
+        self.login = self.shared.users.anonymous();
         self.watches.take();
         Reply::Status(Bytes::from_static(b"RESET"))
     }

@@ -54,14 +54,14 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
     let line = |field: &str, value: &dyn Display| format!("{field}:{value}\r\n");
     let mebibytes = |bytes: u64| format!("{:.2}M", bytes as f64 / f64::from(1 << 20));
 
-    let (directory, settings) = (&shared.directory, shared.client.settings());
+    let directory = &shared.directory;
     let region = map.node(directory.own()).map(|own| &map.regions[usize::from(own.region)][..]);
     let mut own = vec![
         line("cluster_id", &format!("{:016x}", map.cluster)),
         line("region", &region.unwrap_or_default()),
         line("addresses_in_other_regions", &directory.elsewhere(&map).join(",")),
-        line("once_ttl_s", &(settings.once_ttl_ms / 1000)),
-        line("request_timeout_ms", &(settings.give_up_after_us / 1000)),
+        line("once_ttl_s", &shared.client.once_ttl().as_secs()),
+        line("request_timeout_ms", &shared.client.request_timeout().as_millis()),
         line("regions", &map.regions.join(",")),
         line("shards", &map.shards()),
         line("fast_writes", &client.fast_writes.count()),

@@ -5,6 +5,7 @@
 //! that this gateway has not seen, an EXEC right behind its WATCH) suspend the session with
 //! `Session::after`.
 
+mod admission;
 mod block;
 mod cluster;
 mod describe;
@@ -98,7 +99,7 @@ impl Session {
             Parsed::Command(words) => {
                 let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
                 self.command_bytes = words_memory_bytes(&words);
-                let handled = self.dispatch(words);
+                let handled = self.admit(words);
                 if self.block.is_none() {
                     self.command_bytes += block_bytes;
                 }
@@ -210,12 +211,13 @@ impl Session {
     }
 
     fn once(&mut self, mut args: Vec<Bytes>) -> Handled {
-        let mut life_ms = self.shared.client.settings().once_ttl_ms;
+        let mut life_ms = self.shared.client.longest_once_ttl_ms();
         if let [_, option, given_ms, _, ..] = &args[..]
             && is_option(option, "px")
         {
+            // A library may ask for a life that the cluster has raised since.
             life_ms = parse_integer(given_ms)
-                .and_then(|ms| u64::try_from(ms).ok())
+                .and_then(|ms| Some(life_ms.max(u64::try_from(ms).ok()?)))
                 .ok_or_else(|| Reply::error("ERR PX must be a whole number of milliseconds"))?;
             args.drain(1..3);
         }
@@ -237,10 +239,12 @@ impl Session {
         if !is_poll {
             self.require(Access::Admin, "onetrip")?;
         }
+        self.is_changing_users = args[0].eq_ignore_ascii_case(b"user");
         let (shared, may_write) = (self.shared.clone(), self.may_write());
         self.answer_in_turn(async move {
-            let _room =
-                if is_poll { Some(shared.rooms(may_write).polls.take(1).await?) } else { None };
+            let (polls, longest_wait) =
+                (&shared.rooms(may_write).polls, shared.client.request_timeout());
+            let _room = if is_poll { Some(polls.take(1, longest_wait).await?) } else { None };
             Ok(shared.admin.call(args).await)
         })
     }

@@ -40,7 +40,7 @@ impl Session {
 
     /// As in Redis, a script that has been run by EVAL can be run by EVALSHA for a good while.
     pub(super) fn keep_script(&mut self, source: &[u8]) {
-        if self.access < Some(Access::ReadWrite) || source.len() > limits::SCRIPT_BYTES {
+        if !self.may_write() || source.len() > limits::SCRIPT_BYTES {
             return;
         }
         let (sha, now_ms) = (Sha::of(source), self.shared.client.date_ms());

@@ -1,5 +1,6 @@
 //! A connection's state between commands, and the ways in which any command can be answered.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -10,10 +11,12 @@ use onetrip_driver::{Client, StreamId, moment};
 use onetrip_transport::{Access, BoxFuture, IoThread};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::admission::OUT_OF_TOUCH;
 use super::block::{Block, Watches};
 use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version};
 use crate::shared::Shared;
+use crate::users::Login;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
 
@@ -41,10 +44,15 @@ pub struct Session {
     stream: Option<StreamId>,
     pub(super) replies: Replies,
     pub(super) version: Version,
+    pub(super) address: SocketAddr,
     /// `None` until it has logged in.
-    pub(super) access: Option<Access>,
-    /// The number of the user who has logged in, if there are users.
-    pub(super) user: Option<usize>,
+    pub(super) login: Option<Arc<Login>>,
+    /// The node had its [lease](crate::lease) when the latest command was admitted.
+    pub(super) has_lease: bool,
+    /// A command has waited for the lease since the node last had it.
+    pub(super) has_waited_for_lease: bool,
+    /// The latest command may revoke this very connection's login.
+    pub(super) is_changing_users: bool,
     /// Held from a read-only user's login until the connection ends.
     pub(super) readers_place: Option<OwnedSemaphorePermit>,
     pub(super) name: Option<Bytes>,
@@ -63,15 +71,18 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, thread: IoThread) -> Session {
+    pub fn new(shared: Arc<Shared>, address: SocketAddr, thread: IoThread) -> Session {
         Session {
-            access: shared.security.users.anonymous(),
+            login: shared.users.anonymous(),
             shared,
+            address,
             id: StreamId::fresh().0,
             stream: None,
             replies: Replies::new(thread),
             version: Version::Resp2,
-            user: None,
+            has_lease: false,
+            has_waited_for_lease: false,
+            is_changing_users: false,
             readers_place: None,
             name: None,
             block: None,
@@ -87,11 +98,11 @@ impl Session {
     pub fn wants_commands(&self) -> bool {
         // Half of what the client takes for one shard, so that a deep pipeline is slowed down
         // before it, or anybody else, is refused.
-        let bounds = self.shared.client.settings();
+        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
         let most_commands =
-            if self.is_logged_in() { bounds.max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
+            if self.is_logged_in() { max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
         let has_room = self.replies.len() < most_commands
-            && self.replies.likely_bytes() < bounds.max_pending_bytes / 2;
+            && self.replies.likely_bytes() < max_pending_bytes / 2;
         has_room && !self.closing && self.suspended.is_none()
     }
 
@@ -115,11 +126,11 @@ impl Session {
     }
 
     pub fn is_logged_in(&self) -> bool {
-        self.access.is_some()
+        self.login.is_some()
     }
 
-    pub fn login(&self) -> (Option<Access>, Option<usize>) {
-        (self.access, self.user)
+    pub fn login(&self) -> Option<&Arc<Login>> {
+        self.login.as_ref()
     }
 
     pub fn request_limit(&self) -> RequestLimit {
@@ -153,6 +164,10 @@ impl Session {
             let why = onetrip_driver::Error::TryAgain(SHUTTING_DOWN);
             return recipient.complete(ticket, Err(why));
         }
+        if !self.has_lease {
+            self.shared.client.note_refused();
+            return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(OUT_OF_TOUCH)));
+        }
         if self.arrived_after.is_none() && command.stamp_ms().is_some() {
             // The same would hold for every later send, so the repeat needs a new connection.
             self.closing = true;
@@ -165,7 +180,7 @@ impl Session {
     }
 
     pub(super) fn may_write(&self) -> bool {
-        self.access >= Some(Access::ReadWrite)
+        self.login.as_ref().is_some_and(|login| login.may_write())
     }
 
     pub(super) fn fresh_stream(&self) -> fn() -> StreamId {
@@ -183,9 +198,9 @@ impl Session {
     }
 
     pub(super) fn require(&self, needed: Access, what: &str) -> Handled {
-        match self.access {
+        match &self.login {
             None => Err(login_required()),
-            Some(access) if access >= needed => Ok(()),
+            Some(login) if login.access() >= needed => Ok(()),
             Some(_) => Err(Reply::error(format!(
                 "NOPERM this user has no permissions to run '{what}' commands"
             ))),

@@ -34,6 +34,9 @@ pub(super) fn apply(options: &UpOptions, dir: &Path, settings: &mut Table) -> Re
             Value::try_from(User { name: "default".into(), access: Access::Admin, password_hash })?;
         let others = settings.get("users").and_then(Value::as_array).cloned().unwrap_or_default();
         settings.insert("users".into(), [vec![admin], others].concat().into());
+    }
+    // Also without a password, since the cluster may be given users later.
+    if !options.tls {
         settings.entry("cluster_secret").or_insert(Value::try_from(Secret::random())?);
     }
     Ok(login)

@@ -1,10 +1,11 @@
 //! `onetrip-lab up`: start a cluster, wait until it serves, take faults until interrupted.
 
 use std::fs::{self, File};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::layout::{Layout, UpOptions};
 use super::supervisor::Supervisor;
@@ -79,6 +80,8 @@ fn supervise(
 fn wait_until_ready(supervisor: &Supervisor, is_new: bool) -> Result<()> {
     let start = Instant::now();
     let mut serving_since = None;
+    // A cluster that resumes has users and settings of its own, which the configs do not change.
+    let mut has_settings = is_new;
     while !process::interrupted() {
         supervisor.watch()?;
         let cluster = supervisor.cluster();
@@ -88,9 +91,17 @@ fn wait_until_ready(supervisor: &Supervisor, is_new: bool) -> Result<()> {
         {
             return Err(error);
         }
-        let status =
-            running.first().context("no node runs").and_then(|node| Status::fetch(&node.resp));
+        let status = running.first().context("no node runs").and_then(|node| {
+            if !has_settings {
+                apply_config(node)?;
+                has_settings = true;
+            }
+            Status::fetch(&node.resp)
+        });
         match status {
+            Err(error) if error.root_cause().to_string().contains("NOAUTH") => {
+                bail!("this lab has users; pass --password, which becomes that of `default`")
+            }
             Ok(status) if status.serving => {
                 if status.settled && running.iter().all(|node| status.is_up(&node.name) || !is_new)
                 {
@@ -112,6 +123,13 @@ fn wait_until_ready(supervisor: &Supervisor, is_new: bool) -> Result<()> {
         }
         std::thread::sleep(Duration::from_millis(100));
     }
+    Ok(())
+}
+
+fn apply_config(node: &cluster::Node) -> Result<()> {
+    let mut command = Command::new(process::binary("onetrip")?);
+    let output = command.args(["config", "apply", "--now"]).arg(&node.config).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(())
 }
 

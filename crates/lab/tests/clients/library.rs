@@ -61,10 +61,14 @@ async fn a_clients_tokens_live_as_long_as_the_cluster_says() {
     let has_gone = async || insist(&store, "t", &["INCR", "n"]).await != Ok(Reply::Int(1));
     eventually("the token has gone", async || has_gone().await.then_some(())).await;
 
-    let file = cluster.dir().join(format!("{node}.toml"));
-    let config = std::fs::read_to_string(&file).unwrap();
+    // The client has not heard of the change, and its tokens outlast a second all the same.
+    let raised = cluster.onetrip(&node, &["config", "set", "once_ttl_s", "1200"]).unwrap();
+    assert!(raised.status.success(), "{raised:?}");
+    assert_eq!(insist(&store, "later", &["INCR", "m"]).await, Ok(Reply::Int(1)));
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(insist(&store, "later", &["INCR", "m"]).await, Ok(Reply::Int(1)));
+
     cluster.fault(Fault::term([&node])).unwrap();
-    std::fs::write(&file, config.replace("once_ttl_s = 1", "once_ttl_s = 1200")).unwrap();
     cluster.fault(Fault::start([&node])).unwrap();
     assert_eq!(insist(&store, "u", &["SET", "k", "v"]).await, Ok(Reply::OK));
     assert_eq!(client.once_ttl(), Duration::from_secs(1200));

@@ -126,11 +126,7 @@ impl Deployment {
 
     /// Runs `onetrip` in the folder, with this on its standard input.
     pub fn offline(&self, args: &str, input: &[u8]) -> Output {
-        let mut command = self.command(args);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = spawn_tied(command).unwrap();
-        _ = child.stdin.take().unwrap().write_all(input);
-        child.wait_with_output().unwrap()
+        run_with_input(self.command(args), input)
     }
 
     /// Runs the tool against a node as the admin.
@@ -157,6 +153,13 @@ impl Drop for Deployment {
         }
         assert!(ended.is_empty() || std::thread::panicking(), "{ended:?} ended unasked");
     }
+}
+
+pub fn run_with_input(mut command: Command, input: &[u8]) -> Output {
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = spawn_tied(command).unwrap();
+    _ = child.stdin.take().unwrap().write_all(input);
+    child.wait_with_output().unwrap()
 }
 
 /// Returns all that it printed.

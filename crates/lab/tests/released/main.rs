@@ -11,6 +11,8 @@ mod nodes;
 use std::fs;
 
 use onetrip_lab::UpOptions;
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::process::wait_for;
 
 use self::common::TestLab;
 use self::expected::{Exchange, Expected, Session, unpack};
@@ -61,6 +63,31 @@ fn a_crashed_cluster_is_taken_over() {
     let nodes = Nodes::start(dir, &expected.members);
     nodes.wait_until_whole();
     assert_opens_whole(&nodes, &expected);
+}
+
+#[test]
+fn configs_that_disagree_give_the_cluster_one_set_of_users_and_settings() {
+    let (dir, expected) = unpack("0.1.0/stopped");
+    let file = dir.path().join(format!("{}.toml", expected.members[2]));
+    let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    config["once_ttl_s"] = 90_000.into();
+    let users = config["users"].as_array_mut().unwrap();
+    let mut leaked = users[0].clone();
+    leaked["name"] = "leaked".into();
+    users.push(leaked);
+    fs::write(file, config.to_string()).unwrap();
+
+    let nodes = Nodes::start(dir, &expected.members);
+    let status = || String::from_utf8(nodes.onetrip(&["status"]).stdout).unwrap();
+    let is_reported = || {
+        let status = status();
+        let reports = ["`users` or their passwords are not", "is 86400 there and 90000 in"];
+        Ok(reports.iter().all(|report| status.contains(report)).then_some(()))
+    };
+    assert!(wait_for(PATIENCE, is_reported).unwrap().is_some(), "{}", status());
+    let refusal = Session::open(&nodes.address(2)).call(&["AUTH", "leaked", "admin-password"]);
+    assert!(refusal.get("error").is_some(), "{refusal}");
+    assert_users_keep_their_access(&nodes, &expected);
 }
 
 /// No log but the leader's had the last writes.

@@ -88,7 +88,7 @@ impl Nodes {
         session
     }
 
-    fn onetrip(&self, args: &[&str]) -> Output {
+    pub fn onetrip(&self, args: &[&str]) -> Output {
         let mut command = Command::new(binary("onetrip").unwrap());
         command.args(args).args(["--at", &self.address(1)]).current_dir(self.dir());
         command.env("ONETRIP_PASSWORD", ADMIN_PASSWORD).output().unwrap()

@@ -175,6 +175,11 @@ impl<T> ShardClient<T> {
         }
     }
 
+    /// Its settings, of which the cluster changes some.
+    pub(crate) fn settings_mut(&mut self) -> &mut ClientSettings {
+        &mut self.settings
+    }
+
     /// By region: the nodes to ask when the leader is unknown.
     pub fn set_owners(&mut self, owners: Vec<NodeId>) {
         self.owners = owners;

@@ -90,6 +90,11 @@ impl<T> Forwarder<T> {
         }
     }
 
+    /// Its settings, of which the cluster changes some.
+    pub(crate) fn settings_mut(&mut self) -> &mut ClientSettings {
+        &mut self.settings
+    }
+
     /// Names the node to forward to, or none to have the gateway's own session run everything.
     pub fn set_owner(&mut self, now: Now, node: Option<NodeId>, out: &mut Outbox<T>) {
         if node != self.owner.node() {

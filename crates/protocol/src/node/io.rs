@@ -7,7 +7,7 @@ use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
 use super::machine::StopNote;
-use super::map::{ClusterId, ClusterMap};
+use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
 
@@ -20,6 +20,8 @@ pub struct NodeSettings {
     pub region: Region,
     /// What the cluster was, or is to be, created with.
     pub bootstrap_config: BootstrapConfig,
+    /// The users and settings of a cluster that this node creates.
+    pub first_config: ConfigText,
     /// It has set data aside, so a cluster exists. Even if every node did that at once, they must
     /// not create an empty one and answer from it.
     pub has_lost_data: bool,
@@ -55,6 +57,7 @@ impl NodeSettings {
             id,
             region,
             bootstrap_config,
+            first_config: ConfigText::default(),
             has_lost_data: false,
             grown_note: None,
             shards_on_disk: Vec::new(),
@@ -227,6 +230,8 @@ pub struct Heartbeat {
     pub(super) wants_answer: bool,
     /// A hash of its [`BootstrapConfig`].
     pub(super) config_hash: u64,
+    /// Until it has a cluster: the users and settings that it would begin one with.
+    pub(super) first_config: Option<ConfigText>,
     /// Its cluster, and the version of its map.
     pub(super) knows: Option<(ClusterId, u64)>,
     /// Only for a receiver that is behind, or silent.

@@ -1,7 +1,8 @@
-//! Which nodes there are, and which of them should hold each shard.
+//! Which nodes there are, which of them should hold each shard, and what they must agree on.
 //!
 //! The map is a wish, not a promise: a shard's own log decides who its voters are. An old map
-//! therefore costs time and never a right answer, and gossip is enough to spread it.
+//! therefore costs time and never a right answer, and gossip is enough to spread it. Only the
+//! users and settings in it must be current: see [`Node::map_confirmed_us`](super::Node).
 
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,20 @@ pub struct ClusterMap {
     /// By [`NodeId`]. Removed nodes stay, so that an id always means the same name.
     pub nodes: Vec<Member>,
     /// By shard, then by region. Invariant: each is an active node of that region.
-    owners: Vec<Vec<NodeId>>,
+    pub(super) owners: Vec<Vec<NodeId>>,
+    /// The cluster's users and settings.
+    pub config: ConfigText,
+}
+
+/// A cluster's users and settings, which only the host reads. It is empty until the cluster has
+/// any. It holds the hashes of passwords, so it never prints, and goes to nodes alone.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigText(pub String);
+
+impl std::fmt::Debug for ConfigText {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("<users and settings>")
+    }
 }
 
 /// One node of the cluster, present or past.
@@ -125,7 +139,8 @@ impl ClusterMap {
         nodes: Vec<Member>,
     ) -> ClusterMap {
         assert!(nodes.iter().enumerate().all(|(position, node)| usize::from(node.id) == position));
-        let mut map = ClusterMap { cluster, version: 1, regions, nodes, owners: Vec::new() };
+        let (owners, config) = Default::default();
+        let mut map = ClusterMap { cluster, version: 1, regions, nodes, owners, config };
         let by_region: Vec<_> =
             (0..map.regions.len()).map(|region| map.active_in(region as Region)).collect();
         let owners_of = |shard| {
@@ -223,6 +238,12 @@ impl ClusterMap {
         }
         next.version += u64::from(next != *self);
         Ok(next)
+    }
+
+    /// The next version, or an equal map if it has these users and settings already.
+    pub fn with_config(&self, config: ConfigText) -> ClusterMap {
+        let version = self.version + u64::from(config != self.config);
+        ClusterMap { version, config, ..self.clone() }
     }
 
     fn known(&self, name: &str) -> Result<&Member, MapError> {

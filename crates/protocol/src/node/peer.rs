@@ -4,6 +4,7 @@ use super::bootstrap::BootstrapRequest;
 use super::disks::{Boot, Opinion};
 use super::io::{Echo, Heartbeat, Phase};
 use super::load::Lag;
+use super::map::ConfigText;
 use crate::health::NodeHealth;
 use crate::ids::ShardId;
 
@@ -17,6 +18,7 @@ pub(super) struct Peer {
     pub health: NodeHealth,
     pub lag: Lag,
     pub config_hash: u64,
+    pub first_config: Option<ConfigText>,
     /// `None` if it has no map.
     pub map_version: Option<u64>,
     pub voter_of: Vec<ShardId>,
@@ -50,6 +52,7 @@ impl Peer {
             health: heartbeat.health.clone(),
             lag: heartbeat.lag,
             config_hash: heartbeat.config_hash,
+            first_config: heartbeat.first_config.clone(),
             map_version: heartbeat.knows.map(|(_, version)| version),
             voter_of: heartbeat.voter_of.clone(),
             has_answered: answer.is_some(),

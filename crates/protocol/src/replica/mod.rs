@@ -60,7 +60,7 @@ use crate::message::{
     ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, Request, ToClient, ToReplica, View,
 };
 use crate::sabotage::{Break, broken};
-use crate::settings::ReplicaSettings;
+use crate::settings::{LiveSettings, ReplicaSettings};
 use crate::state::State;
 use crate::tokens::Tokens;
 
@@ -217,6 +217,11 @@ impl Replica {
     /// operator says so.
     pub fn trust(&mut self) {
         self.core.standing.trust();
+    }
+
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.core.settings.follow(live);
     }
 
     /// This replica's Raft id.

@@ -48,7 +48,7 @@ use self::queue::{JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
 use crate::ids::{ClientId, Now, ShardId};
-use crate::settings::ClientSettings;
+use crate::settings::{ClientSettings, LiveSettings};
 
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
 const SHARDS_OF_ROOM: usize = 4;
@@ -156,6 +156,11 @@ impl<T> Coordinator<T> {
             hot_keys: HotKeys::default(),
             cleanup: Cleanup::new(shards),
         }
+    }
+
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.settings.follow(live);
     }
 
     /// While this is zero, a command within one shard may go straight to its [`Sessions`].

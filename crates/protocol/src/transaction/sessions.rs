@@ -15,7 +15,7 @@ use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::line::Line;
 use crate::message::{ClientBody, ToClient};
 use crate::sabotage::{Break, broken};
-use crate::settings::ClientSettings;
+use crate::settings::{ClientSettings, LiveSettings};
 
 /// Who gets a command's outcome.
 pub enum Token<T> {
@@ -55,6 +55,14 @@ impl<T> Sessions<T> {
             plain: ShardClient::new(client, Role::Plain, region, owners.clone(), settings),
             steps: ShardClient::new(client, Role::Steps, region, owners, for_steps),
         }
+    }
+
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.forwarder.settings_mut().follow(live);
+        self.plain.settings_mut().follow(live);
+        let steps = self.steps.settings_mut();
+        steps.follow(&LiveSettings { request_timeout_us: steps.give_up_after_us, ..*live });
     }
 
     /// Says which nodes should now hold the shard, by region.

@@ -1,21 +1,14 @@
-//! Changing the cluster map, by compare-and-set on a hidden key of the store itself.
-//!
-//! The map says which nodes exist and which shards each should hold. Keeping it in the store makes
-//! two changes at once as safe as any two writes. Once a change has committed, heartbeats spread
-//! the new map, and the shards' leaders move their replicas to match.
+//! Changing which nodes exist. Once the map has changed, the shards' leaders move their replicas to
+//! match.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use onetrip_commands::{Command, Reply};
-use onetrip_protocol::codec;
+use anyhow::ensure;
 use onetrip_protocol::node::{ClusterMap, MapChange, Member};
 
 use super::ClusterStatus;
 use crate::node::Server;
 
-const MAP_KEY: &str = "cluster map";
-const MOST_ATTEMPTS: usize = 8;
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
@@ -28,36 +21,21 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
     if let MapChange::Remove { name } = &change {
         confirm_unneeded(server, name).await?;
     }
-    let known =
-        server.node_state().map.clone().context("this node has not joined its cluster yet")?;
-    let mut found = server.run(Command::system_get(MAP_KEY)).await?;
-    for _ in 0..MOST_ATTEMPTS {
-        let stored = match &found {
-            Reply::Bulk(bytes) => Some(&bytes[..]),
-            Reply::Nil => None,
-            other => bail!("could not read the cluster map: {other:?}"),
-        };
-        // The initial map is never stored, and a restored backup may hold another cluster's.
-        let current = stored.map(codec::decode::<ClusterMap>).transpose()?;
-        let current = current.as_ref().filter(|map| map.cluster == known.cluster).unwrap_or(&known);
-        let current = server.config.with_listed_addresses(current);
-        let next = current.changed(&change)?;
+    // A new node must find the cluster's users and settings in the map.
+    super::cluster_config::read(server).await?;
+    let change = &change;
+    let make = |current: ClusterMap| async move {
+        let next = current.changed(change)?;
         let moved =
             current.nodes.iter().zip(&next.nodes).find(|(old, new)| old.address != new.address);
         if let Some((node, _)) = moved {
             confirm_is_no_voter(server, node).await?;
         }
-        let outcome =
-            server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next))).await?;
-        if outcome == Reply::OK {
-            tracing::info!(?change, version = next.version, "changed the cluster map");
-            let version = next.version;
-            server.spread_map(next).await;
-            return Ok(version);
-        }
-        found = outcome;
-    }
-    bail!("others are changing the cluster map at the same time; try again")
+        Ok(next)
+    };
+    let version = super::map::update(server, make).await?.version;
+    tracing::info!(?change, version, "changed the cluster map");
+    Ok(version)
 }
 
 /// An address may be corrected while the node has no part in any shard. Otherwise the name is more

@@ -11,16 +11,22 @@
 //! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
 //! | `NODE REPLACE old name address` | The same. |
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
+//! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
+//! | `USER CHANGE json`, `CONFIG CHANGE json` | Makes a [`Change`], and answers with remarks. |
 //! | `BACKUP request` | One binary request of `onetrip backup` or `onetrip restore`. |
 
+mod cluster_config;
+mod map;
 mod membership;
 mod starting;
 mod status;
+mod users;
 
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
+pub use cluster_config::{Change, change_for_node, seed_if_lacking};
 use onetrip_commands::Reply;
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
@@ -28,6 +34,7 @@ pub use starting::Unformed;
 #[cfg(test)]
 pub use status::VoterStatus;
 pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
+pub use users::{Listed as ListedUser, UserChange};
 
 use crate::backup::Uploads;
 use crate::config::{check_address, check_name};
@@ -102,6 +109,11 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
             let answers = ask_all(server, Question::Hashing(id)).await.into_values();
             let progress = |answer| if let Answer::Hashing(chunks) = answer { chunks } else { 0 };
             json(&answers.map(progress).sum::<u64>())
+        }
+        ("USER", ["LIST"]) => json(&users::list(&cluster_config::read(server).await?.users)),
+        ("CONFIG", ["GET"]) => json(&cluster_config::read(server).await?.settings),
+        ("USER" | "CONFIG", ["CHANGE", change]) => {
+            json(&cluster_config::change(server, change).await?)
         }
         ("NODE", [action, rest @ ..]) => {
             let version = membership::change_map(server, parse_change(action, rest)?).await?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use onetrip_commands::Reply;
-use onetrip_gateway::Starting;
+use onetrip_gateway::{Starting, Users};
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest};
 use onetrip_transport::BoxFuture;
 
@@ -19,8 +19,16 @@ const ASK_FOR: Duration = Duration::from_secs(4);
 pub struct Unformed(pub Arc<Server>);
 
 impl Starting for Unformed {
+    fn users(&self) -> Option<&Users> {
+        Some(&self.0.in_force.users)
+    }
+
     fn waiting_for(&self) -> String {
-        self.0.node_state().waiting_for.clone().unwrap_or_default()
+        let why = self.0.node_state().waiting_for.clone().unwrap_or_default();
+        match self.0.config.check_suits(&self.0.cluster_config().users) {
+            Ok(()) => why,
+            Err(error) => format!("{why} It can only join a cluster that has users, since {error}"),
+        }
     }
 
     fn bootstrap(&self, options: &[Bytes]) -> BoxFuture<Reply> {

@@ -27,7 +27,7 @@ pub struct ClusterStatus {
     /// No node that it heard from has a later map.
     pub has_newest_map: bool,
     pub write_path: WritePath,
-    /// How long the node that was asked has its clients' ONCE tokens kept.
+    /// For how long a send under ONCE may be repeated.
     pub once_ttl_s: u64,
     /// A restore keeps users out of some shard.
     pub restoring: bool,
@@ -85,6 +85,8 @@ pub struct NodeStatus {
     pub state: String,
     /// Why it is still starting.
     pub waiting_for: Option<String>,
+    /// How its config disagrees with the cluster's users or settings.
+    pub config_problem: Option<String>,
     /// How far its wall clock is ahead of the majority's: zero if it is right, and absent if the
     /// node does not know the date.
     pub clock_error_ms: Option<i64>,
@@ -221,8 +223,8 @@ impl ClusterStatus {
             seen_from: server.config.name.clone(),
             has_majority: heard.len() >= majority(map.regions.len()),
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
-            write_path: server.config.write_path,
-            once_ttl_s: server.config.once_ttl_s,
+            write_path: server.cluster_config().settings.write_path,
+            once_ttl_s: server.cluster_config().settings.once_ttl_s,
             restoring,
             serving: !restoring && shards.iter().all(|shard| shard.serving),
             whole: shards.iter().all(|shard| shard.whole),
@@ -358,6 +360,7 @@ impl NodeStatus {
         NodeStatus {
             up: true,
             state: state.into(),
+            config_problem: report.config_problem.clone(),
             waiting_for: report.waiting_for.clone(),
             clock_error_ms: report.clock_error_ms,
             version: report.version.clone(),

@@ -123,7 +123,20 @@ impl Connection {
     }
 
     pub fn poll<T: DeserializeOwned>(&mut self, args: &[&str]) -> anyhow::Result<T> {
-        let reply = self.call(&[&["ONETRIP"], args].concat(), POLL_WITHIN)?;
+        self.call_for_json(args, POLL_WITHIN)
+    }
+
+    /// For a request that goes through a shard, and may wait for nodes that are down.
+    pub fn administer<T: DeserializeOwned>(&mut self, args: &[&str]) -> anyhow::Result<T> {
+        self.call_for_json(args, CHANGE_WITHIN)
+    }
+
+    fn call_for_json<T: DeserializeOwned>(
+        &mut self,
+        args: &[&str],
+        within: Duration,
+    ) -> anyhow::Result<T> {
+        let reply = self.call(&[&["ONETRIP"], args].concat(), within)?;
         serde_json::from_slice(&reply)
             .context("cannot read the node's answer; does it run another version?")
     }

@@ -300,10 +300,11 @@ impl Plan {
         }
         let settings: String =
             settings.into_iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
-        let lists = Table::from_iter([
-            ("nodes".into(), Value::try_from(&bootstrap_nodes)?),
-            ("users".into(), Value::try_from(&self.users)?),
-        ]);
+        let mut lists = Table::from_iter([("nodes".into(), Value::try_from(&bootstrap_nodes)?)]);
+        // Any other node is given the cluster's users, which may have changed since.
+        if bootstrap_nodes.iter().any(|first| first.name == node.name) {
+            lists.insert("users".into(), Value::try_from(&self.users)?);
+        }
         Ok(format!(
             "# docs/configuration.md explains every setting. Add new ones above the first \
              [[table]].\n{settings}\n{lists}"

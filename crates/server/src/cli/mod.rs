@@ -17,6 +17,7 @@ mod node;
 mod password;
 mod progress;
 mod restore;
+mod settings;
 mod starting;
 mod status;
 mod verify;
@@ -65,6 +66,10 @@ enum Command {
     Verify(verify::Args),
     /// Adds, removes or replaces a node while the cluster serves
     Node(node::Args),
+    /// Lists, adds or removes the cluster's users, or changes a password, with no restart
+    User(settings::UserArgs),
+    /// Shows or changes the settings that belong to the whole cluster, with no restart
+    Config(settings::ConfigArgs),
     /// Writes all the data of a running cluster, as of one moment, to a file
     Backup(backup::Args),
     /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile. Empty
@@ -93,6 +98,8 @@ impl Cli {
             Command::Status(args) => status::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
+            Command::User(args) => settings::user(args).map(|()| 0),
+            Command::Config(args) => settings::config(args).map(|()| 0),
             Command::Backup(args) => backup::run(args).map(|()| 0),
             Command::Restore(args) => restore::run(args).map(|()| 0),
             Command::Feed(args) => feed::run(args),

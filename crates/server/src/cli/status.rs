@@ -96,7 +96,8 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     ];
     text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
     for node in &status.nodes {
-        text.extend(problem(node, status.whole).map(|it| format!("\n{} {it}\n", node.name)));
+        let problems = problem(node, status.whole).into_iter().chain(node.config_problem.clone());
+        text.extend(problems.map(|it| format!("\n{} {it}\n", node.name)));
     }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use onetrip_gateway::{Limits, RedisAddress};
-use onetrip_protocol::ids::{NodeId, Region, Regions};
+use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
-use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, WritePath};
+use onetrip_protocol::settings::{ReplicaSettings, WritePath};
 use onetrip_transport::{Secret, User};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,9 @@ pub struct Config {
     pub(super) shards: Option<u16>,
     pub join: String,
 
-    pub users: Vec<User>,
+    /// This and the five settings that are the cluster's are only its first values. What is in
+    /// force comes from `Server::cluster_config`.
+    pub(super) users: Vec<User>,
     pub tls_ca: Option<PathBuf>,
     pub tls_cert: Option<PathBuf>,
     pub tls_key: Option<PathBuf>,
@@ -34,14 +36,14 @@ pub struct Config {
     pub cluster_secret: Option<Secret>,
     pub allow_no_password: bool,
 
-    pub write_path: WritePath,
-    pub leader_regions: String,
+    pub(super) write_path: Option<WritePath>,
+    pub(super) leader_regions: Option<String>,
     pub election_timeout_ms: u64,
     pub batch_interval_us: u64,
-    pub request_timeout_ms: u64,
-    pub once_ttl_s: u64,
+    pub(super) request_timeout_ms: Option<u64>,
+    pub(super) once_ttl_s: Option<u64>,
     pub max_connections: usize,
-    pub feed_retention_s: u64,
+    pub(super) feed_retention_s: Option<u64>,
     pub feed_log_mb: Option<u64>,
 
     pub memory_mb: Option<usize>,
@@ -84,8 +86,7 @@ pub enum LogFormat {
 impl Default for Config {
     fn default() -> Config {
         let loopback = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        let (replica, client, gateway) =
-            (ReplicaSettings::new(1), ClientSettings::default(), Limits::default());
+        let (replica, gateway) = (ReplicaSettings::new(1), Limits::default());
         Config {
             name: String::new(),
             region: None,
@@ -105,14 +106,14 @@ impl Default for Config {
             resp_tls: true,
             cluster_secret: None,
             allow_no_password: false,
-            write_path: WritePath::Best,
-            leader_regions: String::new(),
+            write_path: None,
+            leader_regions: None,
             election_timeout_ms: replica.election_timeout_us / 1000,
             batch_interval_us: 2_000,
-            request_timeout_ms: client.give_up_after_us / 1000,
-            once_ttl_s: client.once_ttl_ms / 1000,
+            request_timeout_ms: None,
+            once_ttl_s: None,
             max_connections: gateway.max_connections,
-            feed_retention_s: 3600,
+            feed_retention_s: None,
             feed_log_mb: None,
             memory_mb: None,
             log_mb: None,
@@ -231,9 +232,5 @@ impl Config {
 
     pub fn batch_interval(&self) -> Duration {
         Duration::from_micros(self.batch_interval_us)
-    }
-
-    pub fn leader_regions(&self) -> Regions {
-        comma_list(&self.leader_regions).filter_map(|name| self.region_named(name)).collect()
     }
 }

@@ -3,6 +3,7 @@
 //! A [`Config`] is checked completely as it is read, so the rest of the server may rely on it: that
 //! is what `expect("validated")` refers to.
 
+mod cluster;
 mod file;
 mod resources;
 mod security;
@@ -14,6 +15,7 @@ mod validate;
 use std::path::Path;
 
 use anyhow::Context;
+pub use cluster::{ClusterConfig, ClusterSettings, Stated, Values};
 pub use file::{BootstrapNode, Config, LogFormat, default_shards};
 pub use resources::Resources;
 pub use settings::RetentionSettings;

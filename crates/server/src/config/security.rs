@@ -1,11 +1,34 @@
 //! The settings that say who may connect.
 
-use anyhow::Context;
-use onetrip_transport::{NodeTls, Security, Users};
+use std::net::SocketAddr;
 
-use super::Config;
+use anyhow::Context;
+use onetrip_protocol::node::ClusterMap;
+use onetrip_transport::{NodeTls, Security};
+
+use super::{ClusterConfig, Config};
 
 impl Config {
+    pub(super) fn has_peer_credentials(&self) -> bool {
+        self.tls_ca.is_some() || self.cluster_secret.is_some()
+    }
+
+    /// An address at which this node must serve nobody who has no password, with its key.
+    pub fn exposed_address(&self) -> Option<(&'static str, SocketAddr)> {
+        let mut addresses = self.listen_addresses().into_iter();
+        addresses.find(|(_, address)| !address.ip().is_loopback() && !self.allow_no_password)
+    }
+
+    /// Fails if the node must not start with the users that it would go by. One that has no cluster
+    /// yet and lists none may be given some by the cluster that it joins.
+    pub fn check_users(&self, saved: Option<&ClusterMap>) -> anyhow::Result<()> {
+        match saved.map(|map| ClusterConfig::decode(&map.config)) {
+            Some(Some(cluster)) => self.check_suits(&cluster.users),
+            None if !self.is_standalone => Ok(()),
+            _ => self.check_suits(&self.users),
+        }
+    }
+
     /// Reads the certificates, if there are any.
     pub fn security(&self) -> anyhow::Result<Security> {
         let files =
@@ -21,11 +44,7 @@ impl Config {
             (Some(ca), Some(certificate), Some(key)) => Some(NodeTls::load(ca, certificate, key)?),
             _ => None,
         };
-        Ok(Security {
-            tls,
-            cluster_secret: self.cluster_secret.clone(),
-            users: Users::new(self.users.clone()),
-        })
+        Ok(Security { tls, cluster_secret: self.cluster_secret.clone() })
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use onetrip_commands::late;
 use onetrip_gateway::Limits;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::NodeSettings;
@@ -20,6 +19,7 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         let defaults = NodeSettings::new(id, self.region(), self.bootstrap_config());
         NodeSettings {
+            first_config: self.seed().encode(),
             moves_at_once: self.moves_at_once,
             listen_us: if self.is_standalone { 0 } else { defaults.listen_us },
             ..defaults
@@ -28,8 +28,6 @@ impl Config {
 
     pub fn replica_settings(&self, resources: &Resources) -> ReplicaSettings {
         ReplicaSettings {
-            write_path: self.write_path,
-            leader_regions: self.leader_regions(),
             election_timeout_us: self.election_timeout_ms * 1000,
             tail_bytes: resources.tail_bytes_per_shard,
             // Under load the size decides. This only keeps an idle shard from holding entries for
@@ -41,22 +39,16 @@ impl Config {
             cache_bytes: resources.cache_bytes_per_shard,
             witness_bytes: resources.witness_bytes_per_shard,
             token_index_bytes: resources.token_index_bytes_per_shard,
-            token_life_ms: late::kept_ms(self.once_ttl_s * 1000),
             in_flight_bytes: resources.in_flight_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())
         }
     }
 
     /// `disk_bytes` is the size of the data folder's file system.
-    pub(crate) fn feed_retention(
-        &self,
-        resources: &Resources,
-        disk_bytes: Option<u64>,
-    ) -> RetentionSettings {
+    pub(crate) fn feed_log_bytes(&self, resources: &Resources, disk_bytes: Option<u64>) -> u64 {
         let default_bytes =
             (4 * resources.disk.log_bytes).min(disk_bytes.map_or(u64::MAX, |bytes| bytes / 4));
-        let bytes = self.feed_log_mb.map_or(default_bytes, |mb| mb << 20);
-        RetentionSettings { time: Duration::from_secs(self.feed_retention_s), bytes }
+        self.feed_log_mb.map_or(default_bytes, |mb| mb << 20)
     }
 
     pub fn gateway_limits(&self, resources: &Resources) -> Limits {
@@ -72,9 +64,6 @@ impl Config {
 
     pub fn client_settings(&self, resources: &Resources) -> ClientSettings {
         ClientSettings {
-            write_path: self.write_path,
-            give_up_after_us: self.request_timeout_ms * 1000,
-            once_ttl_ms: self.once_ttl_s * 1000,
             max_pending_bytes: resources.pending_bytes_per_shard,
             ..ClientSettings::default()
         }

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::MAX_REGIONS;
-use onetrip_transport::Access;
 
+use super::ClusterSettings;
 use super::file::{Config, comma_list};
 
 pub fn check_name(name: &str) -> anyhow::Result<()> {
@@ -42,7 +42,7 @@ fn check_distinct<T: PartialEq + Display>(
     }
 }
 
-fn check_range<T: PartialOrd + Display>(
+pub(super) fn check_range<T: PartialOrd + Display>(
     key: &str,
     value: Option<T>,
     range: RangeInclusive<T>,
@@ -76,11 +76,9 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("shards", config.shards, 1..=4096)?;
     check_range("election_timeout_ms", Some(config.election_timeout_ms), 200..=60_000)?;
     check_range("batch_interval_us", Some(config.batch_interval_us), 0..=20_000)?;
-    check_range("request_timeout_ms", Some(config.request_timeout_ms), 100..=300_000)?;
-    check_range("once_ttl_s", Some(config.once_ttl_s), 1..=30 * 86_400)?;
+    ClusterSettings::default().with(&config.stated().settings, &config.regions)?;
     check_range("max_connections", Some(config.max_connections), 1..=1_000_000)?;
     check_range("memory_mb", config.memory_mb, 64..=1 << 24)?;
-    check_range("feed_retention_s", Some(config.feed_retention_s), 0..=366 * 86_400)?;
     check_range("feed_log_mb", config.feed_log_mb, 1..=1 << 24)?;
     check_range("log_mb", config.log_mb, 16..=1 << 24)?;
     check_range("workers", config.workers, 1..=256)?;
@@ -125,9 +123,6 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
     }
     check_distinct("node name", config.nodes.iter().map(|node| &node.name))?;
     check_distinct("peer address", config.nodes.iter().map(|node| &node.peer))?;
-    for region in comma_list(&config.leader_regions) {
-        known(region, "`leader_regions`")?;
-    }
     comma_list(&config.join).try_for_each(check_address).context("in `join`")?;
     match (config.nodes.iter().find(|node| node.name == config.name), &config.region) {
         (Some(node), Some(region)) if node.region != *region => {
@@ -146,16 +141,12 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
 const SHORTEST_CLUSTER_SECRET: usize = 16;
 
 fn check_security(config: &Config) -> anyhow::Result<()> {
-    let has_tls = match [&config.tls_ca, &config.tls_cert, &config.tls_key].map(Option::is_some) {
-        [true, true, true] => true,
-        [false, false, false] => false,
-        _ => bail!("`tls_ca`, `tls_cert` and `tls_key` go together: set all three, or none"),
-    };
-    check_distinct("user", config.users.iter().map(|user| &user.name))?;
+    let tls_files = [&config.tls_ca, &config.tls_cert, &config.tls_key].map(Option::is_some);
     ensure!(
-        config.users.iter().all(|user| user.access <= Access::Admin),
-        "a user's `access` must be read-only, read-write or admin"
+        tls_files == [true; 3] || tls_files == [false; 3],
+        "`tls_ca`, `tls_cert` and `tls_key` go together: set all three, or none"
     );
+    check_distinct("user", config.users.iter().map(|user| &user.name))?;
     ensure!(
         config
             .cluster_secret
@@ -163,18 +154,6 @@ fn check_security(config: &Config) -> anyhow::Result<()> {
             .is_none_or(|secret| secret.expose().len() >= SHORTEST_CLUSTER_SECRET),
         "`cluster_secret` must have at least {SHORTEST_CLUSTER_SECRET} characters"
     );
-    ensure!(
-        config.users.is_empty() || has_tls || config.cluster_secret.is_some(),
-        "with [[users]], nodes need a way to know each other too: set the three `tls_` files, or \
-         the same `cluster_secret` on every node"
-    );
-    for (key, address) in config.listen_addresses() {
-        ensure!(
-            address.ip().is_loopback() || !config.users.is_empty() || config.allow_no_password,
-            "`{key}` is {address}, which other machines can reach, and there are no [[users]], \
-             so anyone could read and change everything. Add users (`onetrip init` writes configs \
-             that have them), or, on a network that you trust, set `allow_no_password = true`"
-        );
-    }
-    Ok(())
+    // With credentials the cluster may have users of its own, and only its map can tell.
+    if config.has_peer_credentials() { Ok(()) } else { config.check_suits(&config.users) }
 }

@@ -195,7 +195,7 @@ fn fell_behind(feed: &Feed, shard: ShardId) -> Reply {
     Reply::error(format!(
         "{GAP} this cursor has fallen behind the feed's retention: the next changes of shard \
          {shard} are no longer kept. {}. Start again from a new backup, or from now",
-        feed.retention.describe()
+        feed.retention.describe(&feed.server)
     ))
 }
 

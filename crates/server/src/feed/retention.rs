@@ -40,7 +40,7 @@ const STEPS: u32 = 128;
 const LEAST_ENTRY_BYTES: u64 = 1 << 10;
 
 pub struct Retention {
-    settings: RetentionSettings,
+    most_bytes: u64,
     /// A majority of each shard's voters have told this node that they keep their logs until then.
     assured_until: Mutex<Instant>,
     /// How far back the log is being kept.
@@ -48,10 +48,15 @@ pub struct Retention {
 }
 
 impl Retention {
+    fn settings(&self, server: &Server) -> RetentionSettings {
+        let time = Duration::from_secs(server.cluster_config().settings.feed_retention_s);
+        RetentionSettings { time, bytes: self.most_bytes }
+    }
+
     /// A cursor is about to be given out. True if a majority of each shard's voters will keep their
     /// logs for the retention time from now. It seldom has to ask them.
     pub async fn note_use(&self, server: &Server) -> bool {
-        let (time, asked) = (self.settings.time, Instant::now());
+        let (time, asked) = (self.settings(server).time, Instant::now());
         if time.is_zero() || *self.assured_until.lock() >= asked + time {
             return true;
         }
@@ -79,8 +84,8 @@ impl Retention {
     }
 
     /// A sentence for a consumer that has fallen behind.
-    pub fn describe(&self) -> String {
-        let (seconds, mb) = (self.settings.time.as_secs(), self.settings.bytes >> 20);
+    pub fn describe(&self, server: &Server) -> String {
+        let (seconds, mb) = (self.settings(server).time.as_secs(), self.most_bytes >> 20);
         format!(
             "Changes are kept for {seconds} s (`feed_retention_s`), in at most {mb} MB of each \
              node's log (`feed_log_mb`), and while its disk has room"
@@ -90,9 +95,9 @@ impl Retention {
     /// Holds the log as it was held before the restart, and keeps the holds current from now on. It
     /// must be called before any replica runs.
     pub fn start(server: Arc<Server>) -> std::io::Result<Arc<Retention>> {
-        let settings = server.config.feed_retention(&server.resources, server.disk.total_bytes());
+        let most_bytes = server.config.feed_log_bytes(&server.resources, server.disk.total_bytes());
         let retention = Arc::new(Retention {
-            settings,
+            most_bytes,
             assured_until: Instant::now().into(),
             reach_ms: 0.into(),
         });
@@ -125,7 +130,7 @@ impl Retention {
             let is_in_use = !left.is_zero();
             if is_in_use && server.disk.has_room_beside_store() {
                 let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk, None));
-                timeline.add(timeline.sample(server), self.settings);
+                timeline.add(timeline.sample(server), self.settings(server));
             } else {
                 timeline = None;
             }
@@ -134,7 +139,7 @@ impl Retention {
             self.reach_ms.store(reach.as_millis() as u64, Relaxed);
 
             if let Some(bytes) = timeline.as_ref().map(Timeline::bytes)
-                && bytes.abs_diff(saved_bytes) > self.settings.bytes / u64::from(STEPS)
+                && bytes.abs_diff(saved_bytes) > self.most_bytes / u64::from(STEPS)
                 && server.disk.put(BYTES_SAVED_AS, &bytes.to_le_bytes()).is_ok()
             {
                 saved_bytes = bytes;

@@ -220,6 +220,11 @@ impl Reading {
             "1 while this node cannot tell what a majority's clocks say.",
             f64::from(error_ms.is_none()),
         )?;
+        out.gauge(
+            "config_disagrees",
+            "1 while this node's config disagrees with the cluster's users or settings.",
+            f64::from(self.report.config_problem.is_some()),
+        )?;
         let load = f64::from(own_health.load as u8);
         out.gauge("node_load", "0 if light, 1 if busy enough to spread leaders, 2 if full.", load)?;
         out.gauge("map_version", "The version of the cluster map.", map.version as f64)?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use onetrip_protocol::ids::NodeId;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::message::{Answer, NodeMessage, Question};
 use super::recent::Requests;
@@ -32,6 +32,11 @@ impl Question {
                 Answer::Digests(DigestReport::all_of(server, id))
             }
             Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
+            Question::Seed => Answer::Seed(server.config.seed().encode()),
+            Question::HasMap(version) => {
+                let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
+                Answer::HasMap(has_map.await.is_ok())
+            }
             Question::TrustDisk { date_ms } => {
                 Answer::TrustedDisk(server.trust_disk(date_ms).await)
             }
@@ -85,6 +90,7 @@ impl NodeReport {
             map_version: node_state.map.as_ref().map_or(0, |map| map.version),
             phase: node_state.phase,
             waiting_for: node_state.waiting_for.clone(),
+            config_problem: server.config_problem(),
             condition: node_state.health.condition(server.id),
             is_restoring: false,
             replicas: server.shards.statuses(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onetrip_gateway::RedisAddress;
 use onetrip_protocol::ids::{Index, ShardId};
-use onetrip_protocol::node::Heartbeat;
+use onetrip_protocol::node::{ConfigText, Heartbeat};
 use serde::{Deserialize, Serialize};
 
 use super::report::{DigestReport, NodeReport};
@@ -32,6 +32,11 @@ pub enum NodeCall {
     ReadFeed(PageRequest),
     /// The cluster whose config has this hash lives on, though its first nodes have moved away.
     Moved(u64),
+    /// From `onetrip config apply`, which means the node of this name.
+    ChangeConfig {
+        node: String,
+        change: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +60,10 @@ pub enum Question {
     KeepLog(Duration),
     /// How far the node has got with the digests of this id.
     Hashing(u64),
+    /// The users and settings that the node's own config would begin a cluster with.
+    Seed,
+    /// Whether the node goes by this version of the map, or a later one.
+    HasMap(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +77,8 @@ pub enum Answer {
     /// The shards whose logs the node has, and will keep.
     KeepsLog(Vec<ShardId>),
     Hashing(u64),
+    Seed(ConfigText),
+    HasMap(bool),
 }
 
 /// Asks one node for the changes in some of its shards.

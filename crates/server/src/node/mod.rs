@@ -5,6 +5,7 @@
 //! any of those.
 //!
 //! - [`state`] and [`event`]: the output and the input of the node's state machine.
+//! - [`in_force`]: the cluster's users and settings, as this node has them.
 //! - [`message`]: what nodes say to each other outside the replication of a shard.
 //! - [`ask`] and [`polls`]: putting one question to many nodes, and answering it.
 //! - [`report`], [`recent`] and [`usage`]: what a node says about itself.
@@ -12,6 +13,7 @@
 mod ask;
 mod event;
 mod gates;
+mod in_force;
 mod message;
 mod polls;
 pub mod recent;

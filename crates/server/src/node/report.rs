@@ -17,6 +17,7 @@ pub struct NodeReport {
     pub map_version: u64,
     pub phase: Phase,
     pub waiting_for: Option<String>,
+    pub config_problem: Option<String>,
     pub condition: Condition,
     /// See [`super::Server::is_restoring`]. Only a report for another node has it.
     pub is_restoring: bool,

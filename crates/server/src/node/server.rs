@@ -20,6 +20,7 @@ use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
 use tokio::sync::{mpsc, watch};
 
 use super::event::Event;
+use super::in_force::InForce;
 use super::message::NodeMessage;
 use super::polls::Polls;
 use super::recent::Recent;
@@ -29,6 +30,7 @@ use crate::shards::Shards;
 
 pub struct Server {
     pub config: Config,
+    pub in_force: InForce,
     pub resources: Resources,
     pub id: NodeId,
     pub disk: Arc<Disk>,
@@ -67,6 +69,7 @@ impl Server {
 
         let (polls, recent, client) = Default::default();
         Server {
+            in_force: InForce::new(&config),
             config,
             resources,
             id,
@@ -110,6 +113,10 @@ impl Server {
     pub async fn spread_map(&self, map: ClusterMap) {
         let version = map.version;
         self.notify_surely(|| Event::Map(map.clone())).await;
+        self.wait_for_map(version).await;
+    }
+
+    pub(super) async fn wait_for_map(&self, version: u64) {
         self.wait_for(|node_state| {
             node_state.map.as_ref().is_some_and(|map| map.version >= version)
         })
@@ -164,6 +171,7 @@ impl Server {
 
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
         self.endpoint.set_map(map, self.config.nodes.len());
+        self.take_cluster_config(map);
         let embed = || {
             Client::embedded(
                 &self.endpoint,
@@ -173,5 +181,6 @@ impl Server {
             )
         };
         self.client.get_or_init(embed).set_map(map.clone());
+        self.follow_settings();
     }
 }

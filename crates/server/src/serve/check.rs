@@ -9,7 +9,7 @@ use nix::unistd::{AccessFlags, access};
 use onetrip_storage::StorageError;
 
 use super::folder::{DataFolder, Found};
-use crate::config::Config;
+use crate::config::{ClusterConfig, Config};
 
 /// Must be called within a runtime.
 pub(super) fn check(config: &Config) -> anyhow::Result<()> {
@@ -35,11 +35,18 @@ fn check_folder(config: &Config) -> anyhow::Result<bool> {
     ensure!(nearest.is_dir(), "{}: {} is not a folder", unusable(), nearest.display());
     access(nearest, AccessFlags::W_OK | AccessFlags::X_OK).with_context(unusable)?;
     if nearest != path {
-        return Ok(false);
+        return config.check_users(None).map(|()| false);
     }
     let folder = DataFolder::inspect(config)?;
     folder.check_contents()?;
-    let damage = match (folder.load()?, onetrip_storage::format(&path)) {
+    let found = folder.load()?;
+    let map = if let Found::Saved(_, record) = &found { record.map() } else { None };
+    config.check_users(map)?;
+    let cluster = map.and_then(|map| ClusterConfig::decode(&map.config));
+    if let Some(problem) = cluster.and_then(|cluster| config.problem_beside(&cluster)) {
+        eprintln!("warning: {} {problem}", config.name);
+    }
+    let damage = match (found, onetrip_storage::format(&path)) {
         (Found::Damaged, _) => Some("the node file is damaged".into()),
         (_, Err(damage @ StorageError::Corrupt(_))) => Some(damage.to_string()),
         (_, format) => format.map(|_| None)?,

@@ -69,6 +69,10 @@ impl Handler for Dispatcher {
                     server.notify(Event::MovedCluster(config_hash));
                     Bytes::new()
                 }
+                Ok(NodeCall::ChangeConfig { node, change }) => {
+                    let outcome = crate::admin::change_for_node(server, &node, &change).await;
+                    codec::encode(&outcome.map_err(|error| format!("{error:#}")))
+                }
                 Err(_) => Bytes::new(),
             }
         })

@@ -95,6 +95,11 @@ impl Driver {
                     }
                 }
                 self.publish();
+                self.server.follow_settings();
+                // Only now, since it vouches for the map that has just been published.
+                if let Some(at_us) = self.node.map_confirmed_us(now_us) {
+                    self.server.in_force.lease.renew(self.started + Duration::from_micros(at_us));
+                }
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
                 self.handle(event);
             }

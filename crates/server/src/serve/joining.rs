@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use onetrip_commands::Reply;
-use onetrip_gateway::Starting;
+use onetrip_gateway::{Starting, Users};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{ClusterMap, Member};
@@ -27,6 +27,10 @@ pub const WAITING: &str = "it waits for `onetrip node add`";
 pub struct Unlisted;
 
 impl Starting for Unlisted {
+    fn users(&self) -> Option<&Users> {
+        None
+    }
+
     fn waiting_for(&self) -> String {
         WAITING.into()
     }

@@ -32,7 +32,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::ids::ReplicaId;
-use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase};
+use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase, Record};
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -99,13 +99,12 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     let security = config.security()?;
     tokio::spawn(reload::reload_at_each(hangups, security.tls.clone()));
     let resp = listen("resp_listen", config.resp_listen)?;
-    let resp_security =
-        Security { tls: security.tls.clone().filter(|_| config.resp_tls), ..security.clone() };
+    let resp_tls = security.tls.clone().filter(|_| config.resp_tls);
     let unlisted = Arc::new(Unlisted);
     let (server, feed) = tokio::select! {
         biased;
         started = start_node(config, &security) => started?,
-        error = serve_while_starting(&resp, &resp_security, QUIET_START, unlisted) => {
+        error = serve_while_starting(&resp, resp_tls.as_ref(), QUIET_START, unlisted) => {
             return Err(error.into());
         }
     };
@@ -113,7 +112,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     let unformed = Arc::new(Unformed(server.clone()));
     let client = tokio::select! {
         client = server.wait_for_client() => client,
-        error = serve_while_starting(&resp, &resp_security, quiet, unformed) => {
+        error = serve_while_starting(&resp, resp_tls.as_ref(), quiet, unformed) => {
             return Err(error.into());
         }
     };
@@ -121,13 +120,16 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     let gateway = Gateway::new(
         client.clone(),
         server.config.gateway_limits(&server.resources),
-        resp_security,
+        resp_tls,
+        server.in_force.users.clone(),
+        server.in_force.lease.clone(),
         admin,
         server.directory.clone(),
     );
     // The first client to ask must find this node listed.
     announce::announce(&server);
     server.endpoint.pool().spawn(announce::keep_announcing(server.clone()));
+    tokio::spawn(crate::admin::seed_if_lacking(server.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.recent.keep_sampling(&client).await });
     gateway.serve(resp, server.endpoint.pool())?;
@@ -148,6 +150,7 @@ async fn start_node(
         Found::Saved(id, record) => (Some(id), Some(*record)),
         Found::Damaged => fail_stop.set_aside("the node file is damaged"),
     };
+    config.check_users(saved.as_ref().and_then(Record::map))?;
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);

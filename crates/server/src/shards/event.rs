@@ -9,6 +9,7 @@ use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::replica::{Replica, WarmId};
+use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
 use tokio::sync::oneshot;
 
@@ -22,6 +23,7 @@ pub enum Event {
         cells: CellsId,
     },
     ClusterInfo(Arc<ClusterInfo>),
+    Settings(LiveSettings),
     ClientConnected(ClientId),
     HungUp(NodeId),
     /// The operator says that the disk is no old copy.

@@ -13,6 +13,7 @@ use onetrip_protocol::entry::Marker;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, ToClient, View};
 use onetrip_protocol::replica::{ApplyBatch, Context, Outbox, Replica, Save, Surroundings, Task};
+use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, CellsView, Progress, ShardSave, Watcher};
 
 use super::event::{Done, Event, FeedQuery, RecentEntries, StagedSnapshot, SyncedSave};
@@ -124,6 +125,10 @@ impl HostedReplica {
                 _ = done.send((term, committed, self.replica.lineage().clone()))
             }
         }
+    }
+
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.replica.follow(live);
     }
 
     pub fn view(&self) -> Option<Arc<View>> {

@@ -62,6 +62,7 @@ use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::replica::Replica;
+use onetrip_protocol::settings::LiveSettings;
 use onetrip_protocol::{codec, state::State};
 use onetrip_storage::{Disk, NewReplica, StorageError};
 use onetrip_transport::{BoxFuture, Endpoint, Frame, Stream};
@@ -203,6 +204,11 @@ impl Shards {
     /// The disk has turned out to be as a clean stop left it.
     pub fn resume_replicas(&self) {
         self.tell_all(|| Event::Resume);
+    }
+
+    /// Has every replica take up the cluster's settings, also those that are opened later.
+    pub fn follow(&self, live: LiveSettings) {
+        self.tell_all(|| Event::Settings(live));
     }
 
     /// `owners` is by shard, then by region.

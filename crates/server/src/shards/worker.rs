@@ -13,7 +13,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
 use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::{Site, Surroundings};
-use onetrip_protocol::settings::TICK_US;
+use onetrip_protocol::settings::{LiveSettings, TICK_US};
 use onetrip_transport::Addressee;
 
 use super::cache_budget;
@@ -37,6 +37,7 @@ pub struct Worker {
     round: RoundInput,
     outgoing: Outgoing,
     cluster: Arc<ClusterInfo>,
+    live: Option<LiveSettings>,
     now: Now,
     next_tick_us: u64,
     /// The first worker revises the caches' budget for all.
@@ -56,6 +57,7 @@ impl Worker {
             round: RoundInput::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             cluster: Arc::default(),
+            live: None,
             now: host.now(),
             next_tick_us: 0,
             next_revision_us: 0,
@@ -142,10 +144,11 @@ impl Worker {
     fn handle_event(&mut self, event: Event, executor: &mut Executor) {
         let mut step = Step { host: &self.host, now: self.now, executor };
         match event {
-            Event::Open { shard, replica, cells } => {
+            Event::Open { shard, mut replica, cells } => {
                 // Replicas have no locks, and two of one shard would write to the same log.
                 assert_eq!(self.host.worker_of(shard), self.number, "a shard has one worker");
                 assert!(self.replicas[usize::from(shard)].is_none(), "shard {shard} runs already");
+                self.live.inspect(|live| replica.follow(live));
                 let mut hosted = HostedReplica::new(&self.host, shard, *replica, cells);
                 hosted.surroundings = surroundings(&self.cluster, shard);
                 self.replicas[usize::from(shard)] = Some(Box::new(hosted));
@@ -155,6 +158,10 @@ impl Worker {
                     hosted.surroundings = surroundings(&cluster, hosted.shard);
                 }
                 self.cluster = cluster;
+            }
+            Event::Settings(live) => {
+                self.replicas.iter_mut().flatten().for_each(|hosted| hosted.follow(&live));
+                self.live = Some(live);
             }
             Event::ClientConnected(client) => {
                 for hosted in self.replicas.iter().flatten() {

@@ -15,7 +15,7 @@ pub use blocking::MaybeTls;
 pub use error::SecurityError;
 pub use secret::Secret;
 pub use tls::{ClientTls, NodeTls};
-pub use users::{Access, PasswordHash, User, Users};
+pub use users::{Access, PasswordHash, User};
 
 /// One node's defences. The default has none, which suits loopback alone.
 #[derive(Clone, Default)]
@@ -25,8 +25,6 @@ pub struct Security {
     /// Known to the nodes alone. It tells them from clients where there are no certificates to do
     /// so.
     pub cluster_secret: Option<Secret>,
-    /// Who may log in as a client.
-    pub users: Users,
 }
 
 impl Security {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::health::Condition;
-use crate::ids::{MAX_REGIONS, NodeId};
+use crate::ids::{MAX_REGIONS, NodeId, majority};
 use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Echo, Formed, Heartbeat, Phase};
@@ -87,6 +87,28 @@ impl Node {
         }
     }
 
+    /// The latest time since which nodes in a majority of regions, this one included, have each had
+    /// no newer map than ours. A change that all the nodes of a majority of regions had by then is
+    /// therefore in ours.
+    ///
+    /// It goes by when we sent the heartbeats that they answered, as answers can be held up.
+    pub fn map_confirmed_us(&self, now_us: u64) -> Option<u64> {
+        let map = self.map().filter(|_| !self.is_removed(self.settings.id))?;
+        let mut by_region = vec![None; self.regions()];
+        for node in map.present() {
+            let is_no_newer = |peer: &&Peer| peer.map_version.is_some_and(|it| it <= map.version);
+            let answer = self.peers.get(&node.id).filter(is_no_newer).and_then(|peer| peer.answer);
+            let latest_us = &mut by_region[usize::from(node.region)];
+            *latest_us = answer.map(|echo| echo.sent_us).max(*latest_us);
+        }
+        // A majority by itself must at least have listened for its neighbours.
+        if self.regions() > 1 || self.phase == Phase::Running {
+            by_region[usize::from(self.settings.region)] = Some(now_us);
+        }
+        by_region.sort_unstable_by(|a, b| b.cmp(a));
+        by_region[majority(self.regions()) - 1]
+    }
+
     /// True if that boot was not the one last heard.
     fn note_peer(&mut self, arrived_us: u64, heartbeat: &Heartbeat, answer: Option<Echo>) -> bool {
         let Heartbeat { from, boot, .. } = *heartbeat;
@@ -151,6 +173,7 @@ impl Node {
             echo: peer.map(|peer| peer.echo(now_us)),
             wants_answer: peer.is_none_or(|peer| !self.has_news_of_us(peer)),
             config_hash: self.config_hash,
+            first_config: self.map().is_none().then(|| self.settings.first_config.clone()),
             knows: self.map().map(|map| (map.cluster, map.version)),
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
             rtts_us: self.distances.own_us(self.regions()),

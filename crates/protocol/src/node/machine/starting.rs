@@ -126,7 +126,19 @@ impl Node {
         }
     }
 
+    fn would_begin_otherwise(&self, peer: &Peer) -> bool {
+        peer.first_config.as_ref().is_some_and(|theirs| *theirs != self.settings.first_config)
+    }
+
     fn obstacle_to_bootstrap(&self) -> Option<String> {
+        if let Some(names) =
+            self.names(|_, peer| peer.is_some_and(|it| self.would_begin_otherwise(it)))
+        {
+            return Some(format!(
+                "`users`, `once_ttl_s`, `request_timeout_ms`, `write_path`, `leader_regions` or \
+                 `feed_retention_s` differ between this config and that of: {names}"
+            ));
+        }
         let silent = self.names(|_, peer| peer.is_none_or(|peer| !peer.has_answered));
         let differing =
             self.names(|_, peer| peer.is_some_and(|peer| peer.config_hash != self.config_hash));
@@ -206,7 +218,10 @@ impl Node {
             && let Some(BootstrapRequest { awaits_restore }) = self.wanted_bootstrap(now_us)
         {
             let ready = |peer: &&Peer| {
-                peer.has_answered && peer.may_bootstrap && peer.config_hash == self.config_hash
+                peer.has_answered
+                    && peer.may_bootstrap
+                    && peer.config_hash == self.config_hash
+                    && !self.would_begin_otherwise(peer)
             };
             let others = self.settings.bootstrap_config.bootstrap_nodes[1..]
                 .iter()
@@ -214,7 +229,8 @@ impl Node {
             let disks = std::iter::once(Some(self.boot.disk))
                 .chain(others.map(|peer| Some(peer?.boot.disk)));
             if let Some(disks) = disks.collect() {
-                let map = self.settings.bootstrap_config.map(self.boot.id);
+                let mut map = self.settings.bootstrap_config.map(self.boot.id);
+                map.config = self.settings.first_config.clone();
                 let bootstrap_record = BootstrapRecord { disks, map: map.clone(), awaits_restore };
                 self.form(Formed { bootstrap_record, map }, out);
             }

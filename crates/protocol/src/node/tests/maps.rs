@@ -140,3 +140,25 @@ fn a_repair_that_hears_no_leader_holds_up_no_other_for_good() {
     world.run_ms(60_000);
     assert_eq!(world.joining(0), 3);
 }
+
+#[test]
+fn a_node_is_never_sure_of_a_map_that_a_majority_has_left_behind() {
+    let mut world = World::running(3, 1, 1);
+    let confirmed_us = |world: &World| world.node(2).map_confirmed_us(world.now_us).unwrap();
+    assert!(confirmed_us(&world) + 1_500_000 > world.now_us);
+
+    world.cut = vec![(0, 2), (1, 2)];
+    let map = world.node(0).map().unwrap().with_config(ConfigText("revoked".into()));
+    for id in [0, 1] {
+        world.step(id, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
+    }
+    let changed_us = world.now_us;
+    for step in 0..1000 {
+        if step == 600 {
+            world.cut.clear();
+        }
+        world.run_ms(10);
+        assert!(confirmed_us(&world) <= changed_us || world.node(2).map() == Some(&map));
+    }
+    assert!(confirmed_us(&world) + 1_500_000 > world.now_us);
+}

@@ -72,7 +72,11 @@ pub async fn prepare(server: &Server) -> Result<Readiness> {
     let has_tokens = ask_all(server, Question::Report).await.into_values().any(|answer| {
         matches!(answer, Answer::Report(it) if it.replicas.iter().any(|it| it.status.has_tokens))
     });
-    Ok(Readiness { first_gate, has_tokens, request_timeout_ms: server.config.request_timeout_ms })
+    Ok(Readiness {
+        first_gate,
+        has_tokens,
+        request_timeout_ms: server.cluster_config().settings.request_timeout_ms,
+    })
 }
 
 /// Readies every shard for the backup whose checksum is `file`.

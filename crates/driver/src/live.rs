@@ -1,0 +1,28 @@
+//! The cluster's settings that callers need for each command, where any thread can read them.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use onetrip_protocol::settings::{ClientSettings, LiveSettings};
+
+/// See [`LiveSettings`].
+pub(crate) struct Live {
+    pub request_timeout_us: AtomicU64,
+    pub once_ttl_ms: AtomicU64,
+    pub longest_once_ttl_ms: AtomicU64,
+}
+
+impl Live {
+    pub fn new(settings: &ClientSettings) -> Live {
+        Live {
+            request_timeout_us: settings.give_up_after_us.into(),
+            once_ttl_ms: settings.once_ttl_ms.into(),
+            longest_once_ttl_ms: settings.once_ttl_ms.into(),
+        }
+    }
+
+    pub fn follow(&self, live: &LiveSettings) {
+        self.request_timeout_us.store(live.request_timeout_us, Relaxed);
+        self.longest_once_ttl_ms.store(live.longest_once_ttl_ms, Relaxed);
+        self.once_ttl_ms.store(live.once_ttl_ms, Relaxed);
+    }
+}

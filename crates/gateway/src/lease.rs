@@ -1,0 +1,53 @@
+//! For how long the node may go by the users and settings that it knows.
+//!
+//! A node that was paused, down or cut off may have missed a change. It could reach the data again
+//! a moment before it hears of that, and would then serve a password that has been revoked. So it
+//! takes commands on data only for a while after a majority of regions has shown it no newer
+//! cluster map, and whoever changes the map waits that long for the nodes that do not answer.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Notify;
+
+/// It is over until it is first renewed. No read or write relies on it for its order.
+pub struct Lease {
+    made: Instant,
+    /// Counted from `made`.
+    end_us: AtomicU64,
+    renewal: Notify,
+}
+
+impl Default for Lease {
+    fn default() -> Lease {
+        Lease { made: Instant::now(), end_us: AtomicU64::new(0), renewal: Notify::new() }
+    }
+}
+
+impl Lease {
+    /// Twice the silence after which a node counts as down.
+    pub const LENGTH: Duration = Duration::from_secs(5);
+
+    /// Says that the users and settings now in force were current at that time.
+    pub fn renew(&self, confirmed: Instant) {
+        let end = (confirmed + Lease::LENGTH).duration_since(self.made);
+        let end_us = end.as_micros() as u64;
+        if self.end_us.fetch_max(end_us, Ordering::SeqCst) < end_us {
+            self.renewal.notify_waiters();
+        }
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        self.made.elapsed() < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
+    }
+
+    pub(crate) async fn wait(&self) {
+        loop {
+            let renewal = self.renewal.notified();
+            if self.holds() {
+                return;
+            }
+            renewal.await;
+        }
+    }
+}

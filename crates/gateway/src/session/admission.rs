@@ -1,0 +1,84 @@
+//! Keeps a command from starting under a password that has been revoked, or may have been.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use onetrip_commands::Reply;
+use tokio::time::timeout;
+
+use super::state::{Handled, Session};
+use super::verbs::{InBlock, Verb};
+
+pub(super) const OUT_OF_TOUCH: &str = "this node has not heard from a majority of regions lately";
+
+/// A node that has just started, or woken, has its [lease](crate::lease) within a few round trips.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// What a command does on a node that has no lease.
+#[derive(PartialEq)]
+enum Need {
+    /// It touches no data, and may be how the operator finds out what is wrong.
+    Nothing,
+    /// It waits, and then goes on. Whatever it submits is refused.
+    Wait,
+    /// It waits, and is then refused, since it reaches data in other ways than by submitting.
+    Lease,
+}
+
+impl Need {
+    fn of(words: &[Bytes]) -> Need {
+        let is_for_repairs = |word: &Bytes| {
+            let names = ["status", "trust-disks", "bootstrap"];
+            names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes()))
+        };
+        match Verb::named(&words[0]) {
+            None | Some(Verb::Auth | Verb::Hello) => Need::Wait,
+            Some(Verb::Onetrip) if words.get(1).is_some_and(is_for_repairs) => Need::Nothing,
+            Some(verb) => match verb.about().in_block {
+                InBlock::Queued => Need::Nothing,
+                InBlock::Immediate => Need::Wait,
+                InBlock::Refused => Need::Lease,
+            },
+        }
+    }
+}
+
+impl Session {
+    /// Runs a command that has been read, unless the connection has lost its right to.
+    pub(super) fn admit(&mut self, words: Vec<Bytes>) -> Handled {
+        // In this order: the node takes up new users before it renews its lease.
+        self.has_lease = self.shared.lease.holds();
+        if self.is_revoked() {
+            self.closing = true;
+            return Ok(());
+        }
+        self.is_changing_users = false;
+        if self.has_lease {
+            self.has_waited_for_lease = false;
+            return self.dispatch(words);
+        }
+        let need = Need::of(&words);
+        // Only one command waits, or a pipeline would take the sum of their waits.
+        if need != Need::Nothing && !std::mem::replace(&mut self.has_waited_for_lease, true) {
+            let shared = self.shared.clone();
+            let longest = LONGEST_WAIT.min(shared.client.request_timeout() / 2);
+            let wait = async move { _ = timeout(longest, shared.lease.wait()).await };
+            return self.after(wait, |session, ()| session.admit(words));
+        }
+        if need == Need::Lease && self.is_logged_in() {
+            return Err(Reply::error(format!("TRYAGAIN {OUT_OF_TOUCH}")));
+        }
+        self.dispatch(words)
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.login.as_ref().is_some_and(|login| login.is_revoked())
+    }
+
+    /// Takes no more commands. True if the connection must first be given the reply that it is
+    /// owed, since an admin who changes their own password needs to hear that it worked.
+    pub fn end_as_revoked(&mut self) -> bool {
+        self.closing = true;
+        self.is_changing_users
+    }
+}

@@ -1,0 +1,200 @@
+//! Who may log in. The node replaces the list whenever the cluster's changes.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use onetrip_transport::{Access, LogLimiter, PasswordHash, User};
+use parking_lot::RwLock;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::budget::UsersBuffers;
+
+/// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at
+/// most.
+static SLOW_HASHING: Semaphore = Semaphore::const_new(1);
+
+/// The users of one node's Redis port. Until the first [`Users::replace`], nobody gets in.
+#[derive(Default)]
+pub struct Users {
+    logins: RwLock<Vec<Arc<Login>>>,
+    failures: LogLimiter,
+}
+
+/// One way in: a user's password, or the lack of any.
+pub(crate) struct Login {
+    /// `None` for the way into a cluster that has no users.
+    user: Option<User>,
+    /// A fast hash of the password, once it has been seen. Thousands of connections log in at once
+    /// after a restart, and the slow hash is only there to protect the files.
+    known: OnceLock<[u8; 32]>,
+    /// Shared by the passwords of one user.
+    buffers: Arc<UsersBuffers>,
+    is_revoked: AtomicBool,
+    revocation: Notify,
+}
+
+impl Users {
+    /// Ends the connections of every password that is no longer listed. A user with two passwords
+    /// is listed twice. With no users, everybody is an admin if the port `may_be_open`, and
+    /// otherwise nobody gets in.
+    pub fn replace(&self, users: &[User], may_be_open: bool) {
+        let mut logins = self.logins.write();
+        let mut old = std::mem::take(&mut *logins);
+        let open = (users.is_empty() && may_be_open).then_some(None);
+        for user in users.iter().cloned().map(Some).chain(open) {
+            let login = match old.iter().position(|login| login.user == user) {
+                Some(at) => old.swap_remove(at),
+                None => Arc::new(Login::new(user, old.iter().chain(&*logins))),
+            };
+            logins.push(login);
+        }
+        for login in logins.iter() {
+            let alike = logins.iter().filter(|other| other.may_write() == login.may_write());
+            let mut names: Vec<_> = alike.map(|other| other.name()).collect();
+            names.sort_unstable();
+            names.dedup();
+            login.buffers.set_sharers(names.len());
+        }
+        for login in old {
+            login.is_revoked.store(true, Ordering::SeqCst);
+            login.revocation.notify_waiters();
+        }
+    }
+
+    /// The way in that needs no password, if there is one.
+    pub(crate) fn anonymous(&self) -> Option<Arc<Login>> {
+        self.logins.read().first().filter(|login| login.user.is_none()).cloned()
+    }
+
+    pub(crate) fn admits_nobody(&self) -> bool {
+        self.logins.read().is_empty()
+    }
+
+    /// `None`, with a line in the log, if the name or the password is wrong.
+    pub(crate) async fn log_in(
+        &self,
+        name: &[u8],
+        password: &[u8],
+        from: SocketAddr,
+    ) -> Option<Arc<Login>> {
+        let is_named = |login: &&Arc<Login>| login.name().is_none_or(|it| it.as_bytes() == name);
+        let mut named: Vec<_> = self.logins.read().iter().filter(is_named).cloned().collect();
+        // A password that has been seen must not wait for the slow hash of the user's other one.
+        named.sort_by_key(|login| login.known.get().is_none());
+        for login in &named {
+            if login.accepts(password).await && !login.is_revoked() {
+                return Some(login.clone());
+            }
+        }
+        if let Some(left_out) = self.failures.admit(Instant::now()) {
+            // A name that is no user's may be a password that was put in its place.
+            let user = named.first().and_then(|login| login.name()).unwrap_or("(no such user)");
+            tracing::warn!(%from, user, left_out, "failed login: wrong user name or password");
+        }
+        None
+    }
+}
+
+impl Login {
+    fn new<'a>(user: Option<User>, mut others: impl Iterator<Item = &'a Arc<Login>>) -> Login {
+        let who = |user: &Option<User>| user.as_ref().map(|it| (it.name.clone(), it.access));
+        let same = others.find(|other| who(&other.user) == who(&user));
+        Login {
+            buffers: same.map(|other| other.buffers.clone()).unwrap_or_default(),
+            user,
+            known: OnceLock::new(),
+            is_revoked: AtomicBool::new(false),
+            revocation: Notify::new(),
+        }
+    }
+
+    fn name(&self) -> Option<&str> {
+        self.user.as_ref().map(|user| &*user.name)
+    }
+
+    pub fn access(&self) -> Access {
+        self.user.as_ref().map_or(Access::Admin, |user| user.access)
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.access() >= Access::ReadWrite
+    }
+
+    pub fn buffers(&self) -> Option<Arc<UsersBuffers>> {
+        self.user.is_some().then(|| self.buffers.clone())
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::SeqCst)
+    }
+
+    pub async fn revoked(self: Arc<Self>) {
+        let revocation = self.revocation.notified();
+        if !self.is_revoked() {
+            revocation.await;
+        }
+    }
+
+    async fn accepts(&self, password: &[u8]) -> bool {
+        let Some(User { password_hash: hash, .. }) = &self.user else { return true };
+        let fast = hash.fast_hash_of(password);
+        if self.known.get().is_none() {
+            let permit = Arc::new(SLOW_HASHING.acquire().await);
+            // The hash runs on if the connection is closed meanwhile, so it must keep the turn too.
+            let (hash, password, kept_permit) = (hash.clone(), password.to_vec(), permit.clone());
+            let matches = move || {
+                let _permit = kept_permit;
+                hash.matches(&password)
+            };
+            if self.known.get().is_none()
+                && tokio::task::spawn_blocking(matches).await.unwrap_or(false)
+            {
+                self.known.get_or_init(|| fast);
+            }
+        }
+        self.known.get().is_some_and(|known| PasswordHash::are_equal(known, &fast))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn user(password: &str) -> User {
+        let password_hash = PasswordHash::of(password.as_bytes());
+        User { name: "u".into(), access: Access::ReadOnly, password_hash }
+    }
+
+    async fn log_in(users: &Users, password: &[u8]) -> Option<Arc<Login>> {
+        users.log_in(b"u", password, ([127, 0, 0, 1], 1).into()).await
+    }
+
+    #[tokio::test]
+    async fn bytes_with_a_passwords_hash_neither_log_in_nor_lock_its_user_out() {
+        let users = Users::default();
+        let long = "x".repeat(100);
+        let digest = ring::digest::digest(&ring::digest::SHA256, long.as_bytes());
+        for (password, alias) in [("secret", &b"secret\0"[..]), (&long, digest.as_ref())] {
+            users.replace(&[user(password)], true);
+            assert!(log_in(&users, alias).await.is_none());
+            assert!(log_in(&users, password.as_bytes()).await.is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_ways_in_that_have_gone_are_revoked() {
+        let (users, both) = (Users::default(), [user("old"), user("new")]);
+        users.replace(&[], false);
+        assert!(users.anonymous().is_none() && log_in(&users, b"any").await.is_none());
+        users.replace(&[], true);
+        let anonymous = users.anonymous().unwrap();
+
+        users.replace(&both, true);
+        let (old, new) = (log_in(&users, b"old").await, log_in(&users, b"new").await);
+        users.replace(&both[1..], true);
+        let revoked = [anonymous, old.unwrap(), new.unwrap()].map(|login| login.is_revoked());
+        assert_eq!(revoked, [true, true, false]);
+    }
+}

@@ -1,0 +1,165 @@
+//! Users belong to the cluster, and a password that is revoked serves no data on any node.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::process::Output;
+
+use onetrip_lab::resp::Client;
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::deployment::{fails, run_with_input, succeeds};
+use crate::harness::{TestCluster, eventually};
+use crate::load::under_load;
+
+const ADMINS_PASSWORD: &str = "sesame";
+
+fn start() -> TestCluster {
+    TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        password: Some(ADMINS_PASSWORD.into()),
+        ..options.set("log_level", "debug")
+    })
+}
+
+/// Runs the tool as the user `default`, with `input` on its standard input.
+fn tool(cluster: &TestCluster, node: &str, password: &str, args: &str, input: &str) -> Output {
+    let mut command = cluster.tool(&[node], &Vec::from_iter(args.split(' ')));
+    command.env("ONETRIP_PASSWORD", password);
+    run_with_input(command, input.as_bytes())
+}
+
+fn admin(cluster: &TestCluster, node: &str, args: &str, input: &str) -> Output {
+    tool(cluster, node, ADMINS_PASSWORD, args, input)
+}
+
+/// A connection of the user `game`, unless the password is refused.
+fn log_in(cluster: &TestCluster, node: &str, password: &str) -> Option<Client> {
+    let mut client = cluster.client(node);
+    client.call(&["RESET"]).unwrap();
+    let reply = client.call(&["AUTH", "game", password]).unwrap();
+    assert!(reply.is_ok() || reply.is_error("WRONGPASS"), "{reply}");
+    reply.is_ok().then_some(client)
+}
+
+/// The node must hang up of its own accord, with no more than refusals before that.
+#[track_caller]
+fn assert_ends(mut client: Client) {
+    let error = loop {
+        match client.receive() {
+            Ok(reply) => assert!(reply.is_error("TRYAGAIN"), "a revoked password got {reply}"),
+            Err(error) => break error,
+        }
+    };
+    assert!(![ErrorKind::WouldBlock, ErrorKind::TimedOut].contains(&error.kind()), "{error}");
+}
+
+#[test]
+fn a_password_is_rotated_and_revoked_on_every_node_under_load() {
+    let cluster = start();
+    let nodes = cluster.names();
+    let everywhere = |password| -> Vec<_> {
+        nodes.iter().map(|node| log_in(&cluster, node, password).expect(node)).collect()
+    };
+    let nowhere = |password| nodes.iter().all(|node| log_in(&cluster, node, password).is_none());
+    under_load(&cluster, |_| {
+        succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "one\n"));
+        let mut first = everywhere("one");
+        assert!(first[0].call(&["ONETRIP", "USER", "LIST"]).unwrap().is_error("NOPERM"));
+        assert!(first[0].call(&["ONETRIP", "CONFIG", "GET"]).unwrap().is_error("NOPERM"));
+
+        succeeds(admin(&cluster, "us-east-1", "user password game --keep-old", "two\n"));
+        let mut second = everywhere("two");
+        assert!(first.iter_mut().all(|client| !client.call(&["PING"]).unwrap().is_error("")));
+        fails(admin(&cluster, "eu-1", "user password game --keep-old", "more"), "--drop-old");
+        let list = succeeds(admin(&cluster, "us-west-1", "user list", ""));
+        assert_eq!(list, "default  admin\ngame     read-write  (two passwords)\n");
+
+        succeeds(admin(&cluster, "us-west-1", "user password game --drop-old", ""));
+        first.into_iter().for_each(assert_ends);
+        assert!(nowhere("one"));
+        assert!(second.iter_mut().all(|client| !client.call(&["PING"]).unwrap().is_error("")));
+
+        succeeds(admin(&cluster, "eu-1", "user password game", "three"));
+        second.into_iter().for_each(assert_ends);
+        let third = everywhere("three");
+        succeeds(admin(&cluster, "eu-1", "user remove game", ""));
+        third.into_iter().for_each(assert_ends);
+        assert!(nowhere("two") && nowhere("three"));
+    });
+
+    let status = succeeds(admin(&cluster, "eu-1", "status --json", ""));
+    let log = fs::read_to_string(cluster.node("eu-1").log).unwrap();
+    assert!(log.lines().any(|line| line.contains("failed login") && line.contains("game")));
+    for secret in ["pbkdf2", ADMINS_PASSWORD] {
+        assert!(!log.contains(secret) && !status.contains(secret), "{secret} has leaked");
+    }
+}
+
+/// A command that such a node took would wait in it, and run as soon as the node was back.
+#[test]
+fn a_node_that_missed_a_revocation_serves_nothing_to_that_password() {
+    let cluster = start();
+    let away = "eu-1";
+    for (fault, cure) in [
+        (Fault::cut(["eu"], false), Fault::Heal),
+        (Fault::pause([away]), Fault::resume([away])),
+        (Fault::kill([away]), Fault::start([away])),
+    ] {
+        succeeds(admin(&cluster, "us-east-1", "user add game --access read-write", "leaked"));
+        let mut thief = eventually("the user is known", || log_in(&cluster, away, "leaked"));
+        cluster.apply(fault);
+        let said = succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
+        assert!(said.contains("eu-1 did not answer"), "{said}");
+
+        (0..16).for_each(|key| thief.send(&["SET", &format!("stolen{key}"), "1"]));
+        _ = thief.flush();
+        cluster.apply(cure);
+        // Sent before any reply, so that it may be there before the node has heard its peers.
+        let mut late = std::net::TcpStream::connect(cluster.node(away).resp).unwrap();
+        std::io::Write::write_all(&mut late, b"AUTH game leaked\r\nSET stolen 1\r\nQUIT\r\n")
+            .unwrap();
+        _ = std::io::read_to_string(late);
+        assert_ends(thief);
+        eventually("it has heard", || log_in(&cluster, away, "leaked").is_none().then_some(()));
+        cluster.assert_settles();
+        assert_eq!(cluster.insist(away, &["DBSIZE"]).int(), Some(0));
+    }
+}
+
+#[test]
+fn mistakes_are_refused_and_the_last_admin_stays() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let open = |args: &str, input: &str| {
+        let command = cluster.tool(&[node], &Vec::from_iter(args.split(' ')));
+        run_with_input(command, input.as_bytes())
+    };
+    let anonymous = cluster.client(node);
+    fails(open("user add game --access read-only", "x"), "the first user must be an admin");
+    succeeds(open("user add default --access admin", ADMINS_PASSWORD));
+    assert_ends(anonymous);
+    fails(open("user list", ""), "wants a password");
+
+    for (args, input, complaint) in [
+        ("user remove default", "", "add another admin first"),
+        ("user remove nobody", "", "`onetrip user list`"),
+        ("user password nobody", "x", "`onetrip user list`"),
+        ("user password default", "\n", "standard input"),
+        ("user add default --access read-only", "x", "`onetrip user password`"),
+        ("user add a/b --access admin", "x", "not a valid name"),
+        ("user add game --access member", "x", "read-write"),
+    ] {
+        fails(admin(&cluster, node, args, input), complaint);
+    }
+    assert_eq!(succeeds(admin(&cluster, node, "user list", "")), "default  admin\n");
+
+    // The answer must get out before the connection is ended.
+    succeeds(admin(&cluster, node, "user password default", "new"));
+    fails(admin(&cluster, node, "user list", ""), "WRONGPASS");
+    succeeds(tool(&cluster, node, "new", "user list", ""));
+
+    let mut guesser = cluster.client(node);
+    (0..30).for_each(|_| assert!(guesser.call(&["AUTH", "hunter2", "x"]).unwrap().is_error("")));
+    let log = fs::read_to_string(cluster.node(node).log).unwrap();
+    assert!(log.contains("failed login") && !log.contains("hunter2"), "{log}");
+}

@@ -1,0 +1,193 @@
+//! Reading and changing the cluster's users and settings, and giving a cluster its first.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use onetrip_gateway::Lease;
+use onetrip_protocol::ids::{Regions, majority};
+use onetrip_protocol::node::{ClusterMap, Member};
+use serde::{Deserialize, Serialize};
+
+use super::users::{self, UserChange};
+use crate::config::{ClusterConfig, Stated, Values};
+use crate::node::{Answer, Question, Server, ask_all, ask_each};
+
+/// A node's clock may run a little slower than ours.
+const LEASE_MARGIN: Duration = Duration::from_millis(250);
+const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
+const TRY_SEEDING_EVERY: Duration = Duration::from_secs(1);
+
+/// With `now`, a shorter `once_ttl_s` holds for new tokens at once.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    User(UserChange),
+    Set {
+        key: String,
+        value: String,
+        now: bool,
+    },
+    /// Takes over what a config file states, and leaves other users and settings as they are.
+    Apply {
+        stated: Stated,
+        now: bool,
+    },
+}
+
+impl Change {
+    fn apply(&self, config: &mut ClusterConfig, server: &Server) -> anyhow::Result<()> {
+        let (values, now) = match self {
+            Change::User(change) => return change.apply(&mut config.users),
+            Change::Set { key, value, now } => {
+                ensure!(!now || key == "once_ttl_s", "--now is only for `once_ttl_s`");
+                (Values::from_iter([(key.clone(), config.settings.parse(key, value)?)]), *now)
+            }
+            Change::Apply { stated, now } => {
+                stated.users.iter().for_each(|it| users::keep_only(&mut config.users, it.clone()));
+                (stated.settings.clone(), *now)
+            }
+        };
+        let settings = config.settings.with(&values, &server.config.regions)?;
+        config.set(settings, date_ms(server));
+        config.former_once_ttl.take_if(|_| now && values.contains_key("once_ttl_s"));
+        Ok(())
+    }
+}
+
+/// The newest values, which this node may not have heard of yet.
+pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
+    Ok(update(server, |_| Ok(())).await?.1)
+}
+
+/// Returns once no node serves data by the values from before, with what the operator should know.
+pub async fn change(server: &Arc<Server>, json: &str) -> anyhow::Result<Vec<String>> {
+    let change = serde_json::from_str(json)
+        .ok()
+        .context("malformed change; use `onetrip user` or `onetrip config`")?;
+    // On a task of its own, so that a change that commits is spread even if its caller has gone.
+    tokio::spawn(make(server.clone(), change)).await?
+}
+
+/// The same for a caller on the peer port, which knows this node only by its address.
+pub async fn change_for_node(
+    server: Arc<Server>,
+    name: &str,
+    json: &str,
+) -> anyhow::Result<Vec<String>> {
+    ensure!(name == server.config.name, "the node at that address is not {name}");
+    change(&server, json).await
+}
+
+async fn make(server: Arc<Server>, change: Change) -> anyhow::Result<Vec<String>> {
+    let outcome = update(&server, |config| {
+        let before = config.users.clone();
+        change.apply(config, &server)?;
+        users::check_admin_is_left(&before, &config.users)?;
+        match before == config.users {
+            true => Ok(()),
+            false => server.config.check_suits(&config.users),
+        }
+    });
+    let (map, config) = outcome.await?;
+    tracing::info!(?change, version = map.version, "changed the cluster's users or settings");
+    let away = wait_until_in_force(&server, &map).await?;
+    let mut notes = Vec::from_iter((!away.is_empty()).then(|| {
+        format!("{} did not answer, and will serve no data before hearing of this", away.join(", "))
+    }));
+    let (now_ms, ttl_s) = (date_ms(&server), config.settings.once_ttl_s);
+    if let Some(former) = config.former_ttl_at(Some(now_ms)).filter(|it| it.ttl_s > ttl_s) {
+        notes.push(format!(
+            "for another {} s, new ONCE tokens are still kept for {} s, since sends from before \
+             `once_ttl_s` was lowered may be repeated until then",
+            (former.until_ms - now_ms) / 1000,
+            former.ttl_s
+        ));
+    }
+    Ok(notes)
+}
+
+/// Gives a cluster whose map has no users and settings those of its nodes' configs, once all its
+/// nodes are up. Until then each goes by its own.
+pub async fn seed_if_lacking(server: Arc<Server>) {
+    loop {
+        tokio::time::sleep(TRY_SEEDING_EVERY).await;
+        let state = server.node_state();
+        let Some(map) = &state.map else { continue };
+        if ClusterConfig::decode(&map.config).is_some() {
+            return;
+        }
+        let seeds = seeds(&server).await;
+        if seeds.len() >= map.present().count() {
+            _ = update_from(&server, &seeds, |_| Ok(())).await;
+        }
+    }
+}
+
+/// What the configs of the nodes that answer would begin a cluster with, each with whether its node
+/// is one of the first.
+async fn seeds(server: &Server) -> Vec<(bool, ClusterConfig)> {
+    let seed = |(node, answer)| {
+        let Answer::Seed(text) = answer else { return None };
+        Some((usize::from(node) < server.config.nodes.len(), ClusterConfig::decode(&text)?))
+    };
+    ask_all(server, Question::Seed).await.into_iter().filter_map(seed).collect()
+}
+
+async fn update(
+    server: &Server,
+    edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
+) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
+    let map =
+        server.node_state().map.clone().context("this node has not joined its cluster yet")?;
+    let is_seeded = ClusterConfig::decode(&map.config).is_some();
+    let seeds = if is_seeded { Vec::new() } else { seeds(server).await };
+    update_from(server, &seeds, edit).await
+}
+
+async fn update_from(
+    server: &Server,
+    seeds: &[(bool, ClusterConfig)],
+    edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
+) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
+    let config_of = |map: &ClusterMap| {
+        ClusterConfig::decode(&map.config).unwrap_or_else(|| ClusterConfig::merged(seeds))
+    };
+    let edited = |map: ClusterMap| {
+        let mut config = config_of(&map);
+        std::future::ready(edit(&mut config).map(|()| map.with_config(config.encode())))
+    };
+    let map = super::map::update(server, edited).await?;
+    let config = config_of(&map);
+    Ok((map, config))
+}
+
+/// Waits until each node has the map, or has lost its [`Lease`]. Returns the names of the latter.
+///
+/// A lease needs answers from a majority of regions. Once the nodes that may lack the map are in
+/// too few regions to give each other those, none of them can renew its lease without getting it.
+async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Result<Vec<String>> {
+    let mut silent: Vec<&Member> = map.present().collect();
+    let names = |nodes: &[&Member]| Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
+    let (began, mut leases_end) = (Instant::now(), None);
+    while !silent.is_empty() && leases_end.is_none_or(|end| Instant::now() < end) {
+        let questions = silent.iter().map(|node| (node.id, Question::HasMap(map.version)));
+        let answers = ask_each(server, questions.collect()).await;
+        silent.retain(|node| !matches!(answers.get(&node.id), Some(Answer::HasMap(true))));
+        let regions: Regions = silent.iter().map(|node| node.region).collect();
+        if regions.len() < majority(map.regions.len()) {
+            leases_end.get_or_insert(Instant::now() + Lease::LENGTH + LEASE_MARGIN);
+        } else {
+            ensure!(
+                began.elapsed() < CONFIRM_WITHIN,
+                "the change is made, but these nodes do not answer, and go by the old values until \
+                 they hear of it: {}. Start them, or remove them from the cluster",
+                names(&silent).join(", ")
+            );
+        }
+    }
+    Ok(names(&silent))
+}
+
+fn date_ms(server: &Server) -> u64 {
+    server.client().expect("a node with a map has one").date_ms()
+}

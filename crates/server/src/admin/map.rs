@@ -1,0 +1,47 @@
+//! Changing the cluster map, by compare-and-set on a hidden key of the store itself.
+//!
+//! Keeping the map in the store makes two changes at once as safe as any two writes. Once a change
+//! has committed, heartbeats spread the new map.
+
+use anyhow::{Context, bail};
+use onetrip_commands::{Command, Reply};
+use onetrip_protocol::codec;
+use onetrip_protocol::node::ClusterMap;
+
+use crate::node::Server;
+
+const MAP_KEY: &str = "cluster map";
+const MOST_ATTEMPTS: usize = 32;
+
+/// Replaces the newest map by what `change` makes of it, and returns that once this node has it.
+/// If this fails halfway, any later call finishes it.
+pub async fn update<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
+    server: &Server,
+    change: impl Fn(ClusterMap) -> Changed,
+) -> anyhow::Result<ClusterMap> {
+    let known =
+        server.node_state().map.clone().context("this node has not joined its cluster yet")?;
+    let mut found = server.run(Command::system_get(MAP_KEY)).await?;
+    for _ in 0..MOST_ATTEMPTS {
+        let stored = match &found {
+            Reply::Bulk(bytes) => Some(&bytes[..]),
+            Reply::Nil => None,
+            other => bail!("could not read the cluster map: {other:?}"),
+        };
+        // The initial map is never stored, and a restored backup may hold another cluster's.
+        let current = stored.map(ClusterMap::decode_stored).transpose()?;
+        let current = current.as_ref().filter(|map| map.cluster == known.cluster).unwrap_or(&known);
+        let current = server.config.with_listed_addresses(current);
+        server.spread_map(current.clone()).await;
+        let next = change(current.clone()).await?;
+        if next.version == current.version {
+            return Ok(current);
+        }
+        found = server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next))).await?;
+        if found == Reply::OK {
+            server.spread_map(next.clone()).await;
+            return Ok(next);
+        }
+    }
+    bail!("others are changing the cluster map at the same time; try again")
+}

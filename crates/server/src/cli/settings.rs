@@ -1,0 +1,185 @@
+//! `onetrip user` and `onetrip config`: what belongs to the cluster, and not to a node's config.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use onetrip_protocol::codec;
+use onetrip_transport::{Access, Dialer, User};
+use serde_json::Value;
+
+use super::connection::Target;
+use super::password::hash_of_input;
+use crate::admin::{Change, ListedUser, UserChange};
+use crate::config::{ClusterSettings, Config};
+use crate::node::NodeCall;
+
+const ACCESS_NAMES: [(&str, Access); 3] =
+    [("read-only", Access::ReadOnly), ("read-write", Access::ReadWrite), ("admin", Access::Admin)];
+
+#[derive(clap::Args)]
+pub struct UserArgs {
+    #[command(subcommand)]
+    action: UserAction,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum UserAction {
+    /// Lists the users, and what each may do
+    List,
+    /// Adds a user, whose password is read from standard input
+    Add {
+        name: String,
+        #[arg(long, value_parser = ACCESS_NAMES.map(|(name, _)| name))]
+        access: String,
+    },
+    /// Removes a user, and ends its connections
+    Remove { name: String },
+    /// Gives a user the password on standard input, and ends the connections that used the old one
+    Password {
+        name: String,
+        /// Leaves the old password valid too, while you move the clients over
+        #[arg(long)]
+        keep_old: bool,
+        /// Reads no password, and revokes the one that --keep-old kept
+        #[arg(long, conflicts_with = "keep_old")]
+        drop_old: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ConfigArgs {
+    #[command(subcommand)]
+    action: ConfigAction,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum ConfigAction {
+    /// Prints the value of one of the cluster's settings, or lists them all
+    Get { key: Option<String> },
+    /// Changes one of the cluster's settings on every node
+    Set {
+        key: String,
+        #[arg(allow_negative_numbers = true)]
+        value: String,
+        #[command(flatten)]
+        haste: Haste,
+    },
+    /// Gives the cluster the users and the cluster's settings that a node's config lists, and
+    /// leaves the others. Run it on that node's machine: it needs the node's key, and no password
+    Apply {
+        file: PathBuf,
+        #[command(flatten)]
+        haste: Haste,
+    },
+}
+
+#[derive(clap::Args)]
+struct Haste {
+    /// Gives new tokens a shorter once_ttl_s at once. A send from before may then be applied twice
+    /// if it is repeated for longer than that
+    #[arg(long)]
+    now: bool,
+}
+
+pub fn user(UserArgs { action, target }: UserArgs) -> anyhow::Result<()> {
+    let (done, change) = match action {
+        UserAction::List => return list_users(&target),
+        UserAction::Add { name, access } => {
+            let access = ACCESS_NAMES.iter().find(|it| it.0 == access).expect("clap checked it").1;
+            let password_hash = hash_of_input()?;
+            (format!("added {name}"), UserChange::Add(User { name, access, password_hash }))
+        }
+        UserAction::Remove { name } => {
+            (format!("removed {name}, and ended its connections"), UserChange::Remove { name })
+        }
+        UserAction::Password { name, drop_old: true, .. } => {
+            (format!("only the newest password of {name} is valid"), UserChange::DropOld { name })
+        }
+        UserAction::Password { name, keep_old, .. } => {
+            let old = if keep_old { "is valid until --drop-old" } else { "is revoked" };
+            let done = format!("{name} has the new password, and the old one {old}");
+            (done, UserChange::Password { name, hash: hash_of_input()?, keep_old })
+        }
+    };
+    report(&done, ask(&target, "USER", &Change::User(change))?);
+    Ok(())
+}
+
+fn list_users(target: &Target) -> anyhow::Result<()> {
+    let users: Vec<ListedUser> = target.ask(|node| node.administer(&["USER", "LIST"]))?;
+    if users.is_empty() {
+        eprintln!("there are no users, so no password is asked, and everybody is an admin");
+    }
+    let width = users.iter().map(|user| user.name.len()).max().unwrap_or(0);
+    for ListedUser { name, access, passwords } in users {
+        let access = ACCESS_NAMES.iter().find(|it| it.1 == access).map_or("?", |it| it.0);
+        let note = if passwords > 1 { "  (two passwords)" } else { "" };
+        println!("{name:width$}  {access}{note}");
+    }
+    Ok(())
+}
+
+pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
+    match action {
+        ConfigAction::Get { key } => {
+            let all: ClusterSettings = target.ask(|node| node.administer(&["CONFIG", "GET"]))?;
+            match key.map(|key| all.get(&key)).transpose()? {
+                Some(Value::String(text)) => println!("{text}"),
+                Some(number) => println!("{number}"),
+                None => all.values().iter().for_each(|(key, value)| println!("{key} = {value}")),
+            }
+        }
+        ConfigAction::Set { key, value, haste: Haste { now } } => {
+            let done = format!("{key} is now {value:?}");
+            report(&done, ask(&target, "CONFIG", &Change::Set { key, value, now })?);
+        }
+        ConfigAction::Apply { file, haste: Haste { now } } => apply(&file, now)?,
+    }
+    Ok(())
+}
+
+fn ask(target: &Target, verb: &str, change: &Change) -> anyhow::Result<Vec<String>> {
+    let request = serde_json::to_string(change)?;
+    target.ask(|node| node.administer(&[verb, "CHANGE", &request]))
+}
+
+fn report(done: &str, notes: Vec<String>) {
+    println!("{done}");
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+}
+
+/// This goes through the peer port, as a node, so it works when no admin's password is known.
+fn apply(file: &Path, now: bool) -> anyhow::Result<()> {
+    let config = Config::load(file)?;
+    let stated = config.stated();
+    if stated.settings.is_empty() && stated.users.is_empty() {
+        println!("{} lists no users and none of the cluster's settings", file.display());
+        return Ok(());
+    }
+    let mut address = config.peer_listen;
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    let change = serde_json::to_string(&Change::Apply { stated, now })?;
+    let request = codec::encode(&NodeCall::ChangeConfig { node: config.name.clone(), change });
+    let dialer = Dialer::member(None, None, config.region(), &config.security()?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let answer =
+        runtime.block_on(dialer.call(&address.to_string(), &request)).with_context(|| {
+            format!(
+                "cannot reach {} at {address}; run this on its machine, while it runs",
+                config.name
+            )
+        })?;
+    ensure!(!answer.is_empty(), "the node at {address} runs another version");
+    let notes = codec::decode::<Result<_, String>>(&answer)?.map_err(|why| anyhow!(why))?;
+    report(&format!("the cluster has the users and settings in {}", file.display()), notes);
+    Ok(())
+}

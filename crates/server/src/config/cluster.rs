@@ -1,0 +1,317 @@
+//! What belongs to the cluster and not to one node: its users, and the settings on which its nodes
+//! must agree.
+//!
+//! The cluster map carries this as JSON, so that a new setting changes no stored form. A config
+//! file only gives the first values.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, bail, ensure};
+use onetrip_protocol::ids::Region;
+use onetrip_protocol::node::ConfigText;
+use onetrip_protocol::settings::{ClientSettings, LiveSettings, WritePath};
+use onetrip_transport::User;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::Config;
+use super::file::comma_list;
+use super::validate::check_range;
+
+/// Longer than it takes every node to hear of a change, or to stop serving for want of it.
+const SPREADING_MS: u64 = 60_000;
+
+/// Values by the names of settings.
+pub type Values = Map<String, Value>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterSettings {
+    pub once_ttl_s: u64,
+    pub request_timeout_ms: u64,
+    pub write_path: WritePath,
+    pub leader_regions: String,
+    pub feed_retention_s: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterConfig {
+    pub settings: ClusterSettings,
+    /// A user with two passwords is listed twice, with the older first.
+    pub users: Vec<User>,
+    pub former_once_ttl: Option<FormerTtl>,
+}
+
+/// A longer `once_ttl_s`, under which applications may still be repeating sends.
+///
+/// A token keeps the life that it was stored with. But if a first send is lost, its token is stored
+/// by a repeat, which may come after the change. So new tokens get the former life for that long.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerTtl {
+    pub ttl_s: u64,
+    /// By the cluster's date.
+    pub until_ms: u64,
+}
+
+/// What a config file says of these things. It says nothing of those that it leaves out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stated {
+    pub settings: Values,
+    pub users: Vec<User>,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> ClusterSettings {
+        let client = ClientSettings::default();
+        ClusterSettings {
+            once_ttl_s: client.once_ttl_ms / 1000,
+            request_timeout_ms: client.give_up_after_us / 1000,
+            write_path: WritePath::Best,
+            leader_regions: String::new(),
+            feed_retention_s: 3600,
+        }
+    }
+}
+
+impl ClusterSettings {
+    pub fn values(&self) -> Values {
+        let Ok(Value::Object(values)) = serde_json::to_value(self) else { unreachable!() };
+        values
+    }
+
+    pub fn get(&self, key: &str) -> anyhow::Result<Value> {
+        let values = self.values();
+        values.get(key).cloned().with_context(|| {
+            format!(
+                "{key:?} is not one of the cluster's settings, which are {}. Any other setting is \
+                 in each node's config file, and changes at its next start",
+                Vec::from_iter(values.keys().cloned()).join(", ")
+            )
+        })
+    }
+
+    /// Reads a value as an operator types it.
+    pub fn parse(&self, key: &str, text: &str) -> anyhow::Result<Value> {
+        if self.get(key)?.is_string() {
+            return Ok(text.into());
+        }
+        let number = text.parse::<u64>().ok().map(Value::from);
+        number.with_context(|| format!("`{key}` must be a whole number with no unit, not {text:?}"))
+    }
+
+    /// These settings with some values replaced, if they suit a cluster of these regions.
+    pub fn with(&self, changes: &Values, regions: &[String]) -> anyhow::Result<ClusterSettings> {
+        let mut values = self.values();
+        values.extend(changes.clone());
+        let new: ClusterSettings = serde_json::from_value(values.into())?;
+        check_range("request_timeout_ms", Some(new.request_timeout_ms), 100..=300_000)?;
+        check_range("once_ttl_s", Some(new.once_ttl_s), 1..=30 * 86_400)?;
+        check_range("feed_retention_s", Some(new.feed_retention_s), 0..=366 * 86_400)?;
+        for region in comma_list(&new.leader_regions) {
+            ensure!(
+                regions.iter().any(|known| known == region),
+                "`leader_regions` names {region:?}, but `regions` has {}",
+                regions.join(", ")
+            );
+        }
+        Ok(new)
+    }
+}
+
+impl ClusterConfig {
+    /// `None` if the map is from before maps had this.
+    pub fn decode(text: &ConfigText) -> Option<ClusterConfig> {
+        let decode = || serde_json::from_str(&text.0).expect("only nodes write it");
+        (!text.0.is_empty()).then(decode)
+    }
+
+    pub fn encode(&self) -> ConfigText {
+        ConfigText(serde_json::to_string(self).expect("its keys are strings"))
+    }
+
+    /// What the replicas and the gateway go by at that date, if it is known.
+    pub fn live(&self, regions: &[String], date_ms: Option<u64>) -> LiveSettings {
+        let settings = &self.settings;
+        let former_s = self.former_ttl_at(date_ms).map_or(0, |former| former.ttl_s);
+        let position = |name| regions.iter().position(|region| region == name);
+        let leader_regions = comma_list(&settings.leader_regions).filter_map(position);
+        LiveSettings {
+            write_path: settings.write_path,
+            leader_regions: leader_regions.map(|position| position as Region).collect(),
+            request_timeout_us: settings.request_timeout_ms * 1000,
+            once_ttl_ms: settings.once_ttl_s * 1000,
+            longest_once_ttl_ms: settings.once_ttl_s.max(former_s) * 1000,
+        }
+    }
+
+    pub fn former_ttl_at(&self, date_ms: Option<u64>) -> Option<FormerTtl> {
+        self.former_once_ttl.filter(|former| date_ms.is_none_or(|now_ms| now_ms < former.until_ms))
+    }
+
+    /// Changes the settings at that date, and keeps the promise of a longer `once_ttl_s`.
+    pub fn set(&mut self, settings: ClusterSettings, date_ms: u64) {
+        let old_s = std::mem::replace(&mut self.settings, settings).once_ttl_s;
+        if self.settings.once_ttl_s < old_s {
+            let until_ms = date_ms + old_s * 1000 + SPREADING_MS;
+            let earlier = self.former_ttl_at(Some(date_ms));
+            self.former_once_ttl = Some(FormerTtl {
+                ttl_s: earlier.map_or(old_s, |it| it.ttl_s.max(old_s)),
+                until_ms: earlier.map_or(until_ms, |it| it.until_ms.max(until_ms)),
+            });
+        }
+    }
+
+    /// The values for a cluster whose nodes have each gone by their own config until now. Each
+    /// comes with whether its node is one of the first, and there is at least one.
+    ///
+    /// No time that some node has promised is cut short. The users are one config's whole list. An
+    /// added node's counts only for want of others, since `onetrip init --add` used to give it the
+    /// users that the cluster began with, revoked or not.
+    pub fn merged(seeds: &[(bool, ClusterConfig)]) -> ClusterConfig {
+        let settings = || seeds.iter().map(|(_, seed)| &seed.settings);
+        let lists = |first_only: bool| {
+            let counted = seeds.iter().filter(|(is_first, _)| *is_first || !first_only);
+            let lists = counted.map(|(_, seed)| seed.users.clone());
+            let mut lists: Vec<_> = lists.filter(|users| !users.is_empty()).collect();
+            lists.sort_by_key(Vec::len);
+            commonest(lists)
+        };
+        let merged = || {
+            Some(ClusterSettings {
+                once_ttl_s: settings().map(|it| it.once_ttl_s).max()?,
+                feed_retention_s: settings().map(|it| it.feed_retention_s).max()?,
+                request_timeout_ms: commonest(settings().map(|it| it.request_timeout_ms))?,
+                write_path: commonest(settings().map(|it| it.write_path))?,
+                leader_regions: commonest(settings().map(|it| it.leader_regions.clone()))?,
+            })
+        };
+        ClusterConfig {
+            settings: merged().expect("there is a seed"),
+            users: lists(true).or_else(|| lists(false)).unwrap_or_default(),
+            former_once_ttl: None,
+        }
+    }
+}
+
+fn sorted(users: &[User]) -> Vec<User> {
+    let mut users = users.to_vec();
+    users.sort_by(|a, b| a.name.cmp(&b.name));
+    users
+}
+
+/// Of those that are equally common, the first.
+fn commonest<T: PartialEq + Clone>(items: impl IntoIterator<Item = T>) -> Option<T> {
+    let items = Vec::from_iter(items);
+    items.iter().min_by_key(|item| Reverse(items.iter().filter(|it| it == item).count())).cloned()
+}
+
+impl Config {
+    pub fn stated(&self) -> Stated {
+        let settings = serde_json::json!({
+            "once_ttl_s": self.once_ttl_s,
+            "request_timeout_ms": self.request_timeout_ms,
+            "write_path": self.write_path,
+            "leader_regions": self.leader_regions,
+            "feed_retention_s": self.feed_retention_s,
+        });
+        let Value::Object(mut settings) = settings else { unreachable!() };
+        settings.retain(|_, value| !value.is_null());
+        Stated { settings, users: self.users.clone() }
+    }
+
+    /// What a cluster would begin with if it were made from this file.
+    pub fn seed(&self) -> ClusterConfig {
+        let Stated { settings, users } = self.stated();
+        let settings = ClusterSettings::default().with(&settings, &self.regions);
+        ClusterConfig {
+            settings: settings.expect("validated"),
+            users: sorted(&users),
+            former_once_ttl: None,
+        }
+    }
+
+    /// Fails if the node must not run with these users.
+    pub fn check_suits(&self, users: &[User]) -> anyhow::Result<()> {
+        ensure!(
+            users.is_empty() || self.has_peer_credentials(),
+            "with users, nodes need a way to know each other too: set the three `tls_` files, or \
+             the same `cluster_secret` in every node's config"
+        );
+        match self.exposed_address().filter(|_| users.is_empty()) {
+            None => Ok(()),
+            Some((key, address)) => bail!(
+                "`{key}` is {address}, which other machines can reach, and there are no [[users]], \
+                 so anyone could read and change everything. Add users (`onetrip init` writes \
+                 configs that have them), or, on a network that you trust, set `allow_no_password \
+                 = true`"
+            ),
+        }
+    }
+
+    /// What the operator must know of this file, beside the cluster's values. It reads on from the
+    /// node's name, and names no user, since the HTTP port shows it.
+    pub fn problem_beside(&self, cluster: &ClusterConfig) -> Option<String> {
+        if let Err(error) = self.check_suits(&cluster.users) {
+            return Some(format!("has a config that does not suit the cluster: {error}"));
+        }
+        let (stated, values) = (self.stated(), cluster.settings.values());
+        let differing = stated.settings.iter().filter(|(key, value)| values[*key] != **value);
+        let mut differences: Vec<_> = differing
+            .map(|(key, own)| format!("`{key}` is {own} there and {} in the cluster", values[key]))
+            .collect();
+        if !stated.users.is_empty() && sorted(&stated.users) != sorted(&cluster.users) {
+            differences.push("its `users` or their passwords are not the cluster's".into());
+        }
+        (!differences.is_empty()).then(|| {
+            format!(
+                "has a config that disagrees with the cluster, and goes by the cluster: {}. Only \
+                 `onetrip config` and `onetrip user` change these; delete them from the config",
+                differences.join("; ")
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_transport::Access;
+
+    use super::*;
+
+    fn seed(once_ttl_s: u64, users: &[&str]) -> ClusterConfig {
+        let user = |name: &&str| User {
+            name: name.to_string(),
+            access: Access::Admin,
+            password_hash: format!("pbkdf2-sha256:1:salt:{:064}", 0).try_into().unwrap(),
+        };
+        ClusterConfig {
+            settings: ClusterSettings { once_ttl_s, ..ClusterSettings::default() },
+            users: users.iter().map(user).collect(),
+            former_once_ttl: None,
+        }
+    }
+
+    #[test]
+    fn configs_that_disagree_bring_back_no_revoked_user_and_shorten_no_token() {
+        let (edited, as_added) = (seed(60, &["admin", "new"]), seed(600, &["admin", "leaked"]));
+        let grown = [(true, edited.clone()), (false, as_added.clone()), (false, as_added)];
+        assert_eq!(ClusterConfig::merged(&grown), seed(600, &["admin", "new"]));
+
+        let half_revoked = [seed(60, &["admin", "leaked", "new"]), edited.clone(), seed(60, &[])];
+        assert_eq!(ClusterConfig::merged(&half_revoked.map(|seed| (true, seed))), edited);
+    }
+
+    #[test]
+    fn a_longer_token_life_holds_until_its_last_send_may_have_been_repeated() {
+        let mut config = seed(600, &[]);
+        let life_s = |config: &ClusterConfig, at_s: Option<u64>| {
+            config.live(&[], at_s.map(|at_s| at_s * 1000)).longest_once_ttl_ms / 1000
+        };
+        config.set(seed(100, &[]).settings, 0);
+        config.set(seed(10, &[]).settings, 1000);
+        assert_eq!([Some(600), None, Some(700)].map(|at_s| life_s(&config, at_s)), [600, 600, 10]);
+        config.set(seed(900, &[]).settings, 2000);
+        assert_eq!(life_s(&config, Some(2)), 900);
+    }
+}

@@ -1,0 +1,59 @@
+//! The users and settings that this node goes by, and how its parts come to follow them.
+
+use std::sync::Arc;
+
+use onetrip_gateway::{Lease, Users};
+use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::settings::LiveSettings;
+use parking_lot::Mutex;
+
+use super::Server;
+use crate::config::{ClusterConfig, Config};
+
+/// They are the cluster's. The node's own config stands in only while its map has none.
+pub struct InForce {
+    pub users: Arc<Users>,
+    pub lease: Arc<Lease>,
+    config: Mutex<Arc<ClusterConfig>>,
+    /// What the replicas and the client were last given.
+    live: Mutex<Option<LiveSettings>>,
+}
+
+impl InForce {
+    pub fn new(config: &Config) -> InForce {
+        let (users, seed) = (Arc::<Users>::default(), config.seed());
+        users.replace(&seed.users, config.exposed_address().is_none());
+        let (lease, live) = Default::default();
+        InForce { users, lease, config: Mutex::new(Arc::new(seed)), live }
+    }
+}
+
+impl Server {
+    pub fn cluster_config(&self) -> Arc<ClusterConfig> {
+        self.in_force.config.lock().clone()
+    }
+
+    /// See [`Config::problem_beside`].
+    pub fn config_problem(&self) -> Option<String> {
+        self.config.problem_beside(&self.cluster_config())
+    }
+
+    pub(super) fn take_cluster_config(&self, map: &ClusterMap) {
+        if let Some(config) = ClusterConfig::decode(&map.config) {
+            self.in_force.users.replace(&config.users, self.config.exposed_address().is_none());
+            *self.in_force.config.lock() = Arc::new(config);
+        }
+        self.config_problem().inspect(|problem| tracing::warn!("this node {problem}"));
+    }
+
+    /// Passes on any change, which the mere passing of time can be. Only the driver calls this.
+    pub fn follow_settings(&self) {
+        let (Some(client), clock) = (self.client(), self.shards.clock()) else { return };
+        let date_ms = clock.calendar().date_ms(clock.read());
+        let live = self.cluster_config().live(&self.config.regions, date_ms);
+        if self.in_force.live.lock().replace(live) != Some(live) {
+            self.shards.follow(live);
+            client.follow(&live);
+        }
+    }
+}
