@@ -283,6 +283,30 @@ fn collection_requests() -> Vec<(&'static str, Vec<Words>)> {
     ]
 }
 
+fn list_requests() -> Vec<(&'static str, Vec<Words>)> {
+    let one = |line| vec![words(line)];
+    let push = |part: usize| {
+        let numbers = part * 10_000..(part + 1) * 10_000;
+        [with("RPUSH {a}list", numbers, |n| format!("job:{n}")), WAIT]
+    };
+    let endless =
+        |call: &str| eval(&format!("for i = 1, 1e9 do redis.call({call}) end"), "{a}list");
+    vec![
+        ("list: pushes of 1,000,000", (0..100).flat_map(push).collect()),
+        ("list: LRANGE of 100,000", one("LRANGE {a}list 0 99999")),
+        ("list: LPOS through 100,000", one("LPOS {a}list none RANK -1")),
+        ("list: LINSERT that moves 16,000", one("LINSERT {a}list BEFORE job:16000 new")),
+        ("list: script of endless LPUSHes", endless("'LPUSH', KEYS[1], i")),
+        ("list: script of endless LREMs", endless("'LREM', KEYS[1], 1, 'job:' .. 2 * i")),
+        ("list: RPOP of 100,000", one("RPOP {a}list 100000")),
+        ("list: LTRIM to 50,000", one("LTRIM {a}list 400000 449999")),
+        ("list: SORT of 50,000", one("SORT {a}list ALPHA")),
+        ("list: LTRIM to 16,000", one("LTRIM {a}list 0 15999")),
+        ("list: COPY of 16,000 across shards", one("COPY {a}list {b}list")),
+        ("list: DEL of 16,000", one("DEL {a}list {b}list")),
+    ]
+}
+
 /// Gives the last reply.
 fn send_all(client: &mut Client, commands: &[Words]) -> Value {
     let mut last = Value::Nil;
@@ -335,6 +359,7 @@ fn main() {
     for (name, commands) in requests()
         .into_iter()
         .chain(collection_requests())
+        .chain(list_requests())
         .filter(|(name, _)| only.is_empty() || only.iter().any(|part| name.contains(part)))
     {
         // It waits its turn behind whatever the last one left running.

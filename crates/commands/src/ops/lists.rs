@@ -112,8 +112,9 @@ struct Search<'e> {
 impl Search<'_> {
     /// The indexes of the matches, in the order in which it met them.
     fn run(&self, list: &List, meter: &Meter) -> Result<Vec<usize>, Reply> {
-        /// A search from the tail reads this many elements first, and then twice as many each time,
-        /// since the store is walked only forwards.
+        /// The match is often at the end where the search starts, so it reads this many by name
+        /// first. From the tail it then reads twice as many each time, since walks go only
+        /// forwards.
         const FIRST_PAGE: usize = 4;
         let (length, mut found, mut seen) = (list.len(), Vec::new(), 0);
         let (within, what) = (self.within.min(length), "the number of elements to search");
@@ -122,7 +123,9 @@ impl Search<'_> {
         }
         while seen < within && found.len() < self.matches {
             meter.check(what, seen + 1, limits::ELEMENTS_READ)?;
-            let until = (2 * seen).max(FIRST_PAGE).min(within).min(limits::ELEMENTS_READ);
+            let until =
+                if self.from_tail || seen == 0 { (2 * seen).max(FIRST_PAGE) } else { within };
+            let until = until.min(within).min(limits::ELEMENTS_READ);
             let page = if self.from_tail { length - until..length - seen } else { seen..until };
             let (mut index, earlier) = (page.start, found.len());
             list.visit(page, &mut |element| {

@@ -95,7 +95,8 @@ impl CellsView {
                 }
                 // The least name after this one.
                 start.clear();
-                start.extend(key.iter().chain(&[0]));
+                start.extend_from_slice(key);
+                start.push(0);
                 cursor.next();
             }
             match cursor.status() {

@@ -70,23 +70,30 @@ impl<'s, 'a> List<'s, 'a> {
     /// Stops as soon as they are over `room` bytes, with an error that says how many fit.
     fn read_within(
         &self,
-        mut room: usize,
+        room: usize,
         what: &str,
         runs: Vec<Range<i64>>,
     ) -> Result<Vec<Bytes>, Reply> {
         /// What a reply counts for its array, and for each element beside its bytes.
         const FRAMING_BYTES: usize = 6;
-        let (wanted, mut found) = (runs.iter().map(size).sum(), Vec::new());
-        room -= FRAMING_BYTES;
+        // All share one allocation.
+        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
         let mut take = |element: &[u8]| {
-            let Some(left) = room.checked_sub(FRAMING_BYTES + element.len()) else { return false };
-            found.push(Bytes::copy_from_slice(element));
-            room = left;
-            true
+            let fits = bytes.len() + element.len() + FRAMING_BYTES * (ends.len() + 2) <= room;
+            if fits {
+                bytes.extend_from_slice(element);
+                ends.push(bytes.len());
+            }
+            fits
         };
-        runs.into_iter().all(|ids| self.visit_run(ids, &mut take));
+        runs.iter().all(|ids| self.visit_run(ids.clone(), &mut take));
         self.meter.running()?;
-        self.meter.check(what, wanted, found.len()).map(|()| found)
+        self.meter.check(what, runs.iter().map(size).sum(), ends.len())?;
+        let (bytes, mut start) = (Bytes::from(bytes), 0);
+        Ok(ends
+            .into_iter()
+            .map(|end| bytes.slice(std::mem::replace(&mut start, end)..end))
+            .collect())
     }
 
     /// False if `visit` or the meter has stopped it.
