@@ -12,7 +12,8 @@ use crate::{Key, Op, Reply, late, limits, sha1_hex, token, unsupported};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Command {
     /// Every key that it may read or write, hidden ones included: sorted, distinct, and all in one
-    /// shard by the time the protocol sees it. Two commands conflict if they share one.
+    /// shard by the time the protocol sees it. Two commands conflict if they share one. A leader
+    /// [adds](Command::with_key) those that a script builds.
     pub keys: Vec<Key>,
     /// True if it can have no effects, so that it needs no log entry.
     pub read_only: bool,
@@ -203,6 +204,14 @@ impl Command {
             self.program = program.into();
         }
         self
+    }
+
+    /// The same command with one more key, which it [turned out to need](crate::Outcome::Unnamed).
+    pub fn with_key(&self, key: Key) -> Command {
+        let mut command = self.clone();
+        let position = command.keys.binary_search(&key).expect_err("it lacked the key");
+        command.keys.insert(position, key);
+        command
     }
 
     pub fn placement(&self, shards: u16) -> Placement {

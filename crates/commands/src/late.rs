@@ -98,7 +98,7 @@ impl Command {
         let mut reader = Reader(&self.program);
         reader.byte().filter(|&kind| kind <= kind::BLOCK)?;
         let (_now_ms, _seed) = (reader.number()?, reader.number()?);
-        reader.byte().filter(|&has_token| has_token != 0)?;
+        reader.byte().filter(|&flags| flags & crate::program::HAS_TOKEN != 0)?;
         let (kept_ms, at) = (reader.number()?, self.program.len() - reader.0.len());
         reader.take(STAMP_BYTES).map(|_| (kept_ms, at))
     }

@@ -19,6 +19,8 @@ pub const REQUEST_BYTES: usize = 4 << 20;
 pub const REQUEST_KEYS: usize = 10_240;
 /// In one step of a transaction: a request's keys, and as many hidden ones again.
 pub(crate) const STEP_KEYS: usize = 2 * REQUEST_KEYS;
+/// The keys of a request whose scripts build some. It runs once more for each that they build.
+pub const KEYS_WITH_BUILT: usize = 256;
 /// Its arguments, with each command counting as four.
 pub const REQUEST_WORDS: usize = 1 << 18;
 pub const REPLY_BYTES: usize = 8 << 20;

@@ -43,6 +43,10 @@ pub mod kind {
     pub const STEP: u8 = 8;
 }
 
+/// The bits of the byte after a [`Program`]'s seed.
+pub const HAS_TOKEN: u8 = 1;
+const MAY_BUILD_KEYS: u8 = 2;
+
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
 
@@ -63,6 +67,9 @@ pub struct Program<'a> {
     pub moment: Moment,
     /// How long to keep the ONCE token, if there is one. It is the last of the command's keys.
     pub token_life_ms: Option<u64>,
+    /// It has a script, and was not made by release 0.1.0. There a key that was not declared gave
+    /// an error, and a replay must give the same.
+    pub may_build_keys: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -93,7 +100,11 @@ pub fn encode(
     // Most requests draw no random numbers, and a zero takes one byte.
     let draws = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.draws());
     out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
-    out.push(once.is_some().into());
+    let is_script = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.is_script());
+    out.push(
+        if once.is_some() { HAS_TOKEN } else { 0 }
+            | if ops.iter().any(is_script) { MAY_BUILD_KEYS } else { 0 },
+    );
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
         out.extend_from_slice(&late::UNSTAMPED);
@@ -129,7 +140,8 @@ impl<'a> Program<'a> {
         let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
         let now_ms = reader.number().filter(|&now_ms| i64::try_from(now_ms).is_ok())?;
         let moment = Moment { now_ms, seed: reader.number()? };
-        let token_life_ms = match reader.byte()? {
+        let flags = reader.byte()?;
+        let token_life_ms = match flags & HAS_TOKEN {
             0 => None,
             _ => Some((reader.number()?, reader.take(late::STAMP_BYTES)?).0),
         };
@@ -160,6 +172,7 @@ impl<'a> Program<'a> {
             is_block,
             moment,
             token_life_ms,
+            may_build_keys: flags & MAY_BUILD_KEYS != 0,
             sent_hash,
             watches,
             text,

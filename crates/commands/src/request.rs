@@ -1,5 +1,8 @@
 //! Runs a user's request: its ONCE token, its watches, and its commands or scripts.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use bytes::Bytes;
 
 use crate::keyspace::Slot;
@@ -18,7 +21,7 @@ use crate::{Reply, limits, panics, token};
 const UNKNOWN_COMMAND_STEPS: usize = 500;
 
 /// Runs `program` and gives its encoded reply. If it halts, `undo` must put the slots back as they
-/// were.
+/// were. If it leaves a key in [`Scope::unnamed`], the reply and the slots are to be thrown away.
 pub fn run<'a>(
     program: &Program,
     scope: &mut Scope<'_, 'a>,
@@ -74,9 +77,12 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
                 lua.note_command(scope.meter.steps() - before, scope.meter);
                 answer
             }
-            Call::Run(spec, args) if program.is_block => eval_or_undo(scope, lua, spec, args),
+            Call::Run(spec, args) if program.is_block => {
+                eval_or_undo(program, scope, lua, spec, args)
+            }
             Call::Run(spec, args) => {
-                Ok(eval(scope, lua, spec, args, &distinct_keys(spec, args, scope.meter)?)?)
+                let declared = distinct_keys(spec, args, scope.meter)?;
+                Ok(eval(program, scope, lua, (spec, args), &declared, &mut |_, _| Ok(()))?)
             }
         };
         scope.meter.running()?;
@@ -93,14 +99,25 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
 }
 
 /// The rest of a block goes on after a failed script, so that script alone is undone.
-fn eval_or_undo(scope: &mut Scope, lua: &mut Interpreter, spec: &Spec, args: &[&[u8]]) -> Answer {
-    let (mut saved, declared) = (Vec::new(), distinct_keys(spec, args, scope.meter)?);
+fn eval_or_undo<'a>(
+    program: &Program,
+    scope: &mut Scope<'_, 'a>,
+    lua: &mut Interpreter,
+    spec: &Spec,
+    args: &[&[u8]],
+) -> Answer {
+    let (mut saved, declared) = (BTreeMap::new(), distinct_keys(spec, args, scope.meter)?);
+    let mut save = |scope: &Scope<'_, 'a>, index: usize| {
+        if let Entry::Vacant(entry) = saved.entry(index) {
+            scope.meter.charge(cost::CELL_VISITED * (1 + scope.slots[index].edits.len()))?;
+            entry.insert(scope.slots[index].clone());
+        }
+        Ok(())
+    };
     for key in &declared {
-        let index = scope.index_of(key)?;
-        scope.meter.charge(cost::CELL_VISITED * (1 + scope.slots[index].edits.len()))?;
-        saved.push((index, scope.slots[index].clone()));
+        save(scope, scope.index_of(key)?)?;
     }
-    eval(scope, lua, spec, args, &declared).inspect_err(|_| {
+    eval(program, scope, lua, (spec, args), &declared, &mut save).inspect_err(|_| {
         for (index, slot) in saved {
             scope.slots[index] = slot;
         }
@@ -118,13 +135,15 @@ fn distinct_keys<'a>(spec: &Spec, args: &[&'a [u8]], meter: &Meter) -> Result<Ar
 }
 
 /// An error that a script returns is its answer, and its writes stand. One that it raises is a
-/// failure. `declared` are its [`distinct_keys`].
-fn eval(
-    scope: &mut Scope,
+/// failure. `declared` are its [`distinct_keys`]. `before_built` is given the slot of any other
+/// key before each use.
+fn eval<'a>(
+    program: &Program,
+    scope: &mut Scope<'_, 'a>,
     lua: &mut Interpreter,
-    spec: &Spec,
-    args: &[&[u8]],
+    (spec, args): (&Spec, &[&[u8]]),
     declared: &[&[u8]],
+    before_built: &mut dyn FnMut(&Scope<'_, 'a>, usize) -> Result<(), Reply>,
 ) -> Answer {
     if matches!(spec.verb, Verb::EvalSha | Verb::EvalShaRo) {
         return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
@@ -149,7 +168,14 @@ fn eval(
         if !called.is_script() {
             for name in called.key_indexes(args)?.map(|index| args[index]) {
                 meter.charge(cost::copying(name.len()))?;
-                declared.binary_search(&name).map_err(|_| meter.halt(undeclared(name)))?;
+                if declared.binary_search(&name).is_ok() {
+                    continue;
+                }
+                if declared.is_empty() || !program.may_build_keys {
+                    return Err(meter.halt(undeclared(name)));
+                }
+                let index = scope.index_of_built(name)?;
+                before_built(scope, index)?;
             }
         }
         scope.run(called, args)

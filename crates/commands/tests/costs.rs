@@ -42,7 +42,7 @@ fn cost(shard: &mut Shard, command: &Command) -> (usize, usize) {
     let effects = match shard.executor.execute(command, Version::default(), shard.now_ms, &cells) {
         Outcome::Done { effects, .. } => effects,
         Outcome::Overdue(key) => shard.executor.expire(&key, &cells).unwrap(),
-        Outcome::Locked(_) | Outcome::Lapsed => panic!(),
+        Outcome::Locked(_) | Outcome::Lapsed | Outcome::Unnamed(_) => panic!(),
     };
     (
         cells.1.get(),

@@ -186,3 +186,51 @@ fn the_guests_stack_is_as_deep_as_documented() {
         assert_eq!(shard.eval(script), Reply::Int(1), "{script}");
     }
 }
+
+#[test]
+fn a_script_may_build_keys_with_the_one_tag_of_its_request() {
+    let mut shard = Shard::default();
+    let count = "for n = 1, ARGV[1] + 0 do redis.call('INCR', '{ana}:' .. n) end return ARGV[1]";
+    let mut run = |keys: &[&str], built: &str| {
+        shard.call(&[&["EVAL", count, &keys.len().to_string()], keys, &[built]].concat())
+    };
+    assert_error(run(&[], "1"), "undeclared key '{ana}:1'");
+    assert_error(run(&["{bob}"], "1"), "undeclared key '{ana}:1'");
+    assert_error(run(&["{ana}", "{bob}"], "1"), "undeclared key '{ana}:1'");
+    assert_error(run(&["{ana}"], "256"), "over the limit of 256");
+    assert_eq!(run(&["{ana}"], "255"), Reply::bulk("255"));
+    assert_eq!(run(&["ana", "{ana}:2"], "2"), Reply::bulk("2"));
+    assert_eq!(
+        shard.run("MGET {ana}:2 {ana}:255"),
+        Reply::Array(["2", "1"].map(Reply::bulk).into())
+    );
+}
+
+#[test]
+fn a_script_that_builds_keys_runs_once_under_a_token_and_is_undone_alone_in_a_block() {
+    let mut shard = Shard::default();
+    let once = onetrip_commands::Once { token: "t".into(), ttl_ms: 60_000 };
+    let block = common::ops(&[
+        "EVAL return(redis.call('INCR',KEYS[1]..'n')) 1 {a}",
+        "EVAL redis.call('INCR',KEYS[1]..'n')redis.call('INCR',KEYS[1]..'m')error('no') 1 {a}",
+    ]);
+    let request =
+        onetrip_commands::Command::block(&block, &[], Some(&once), shard.moment()).unwrap();
+    let first = shard.submit(&request);
+    assert!(matches!(&first, Reply::Array(it) if it[0] == Reply::Int(1) && it[1].is_error()));
+    assert_eq!(shard.submit(&request), first);
+    assert_eq!(shard.run("MGET {a}n {a}m"), Reply::Array(vec![Reply::bulk("1"), Reply::Nil]));
+}
+
+/// Such a request may have completed with that error, and others may have followed it.
+#[test]
+fn a_request_of_the_first_release_is_replayed_without_building_keys() {
+    let mut shard = Shard::default();
+    let words = ["EVAL", "return redis.call('INCR', '{a}n')", "1", "{a}"];
+    let mut request = onetrip_commands::Command::parse(&words, Default::default()).unwrap();
+    // Its kind, time and seed come before the flags.
+    let mut program = request.program.to_vec();
+    program[3] = 0;
+    request.program = program.into();
+    assert_error(shard.submit(&request), "undeclared key");
+}

@@ -52,6 +52,12 @@ breaks! {
     UncommittedAgeTold,
     /// A long script may take the fast path, though no successor would replay it.
     LongScriptIsFast,
+    /// So may a script that has built a key, of which the witnesses know nothing.
+    BuiltKeyIsFast,
+    /// A write on a built key is no conflict for its session's later writes.
+    BuiltKeyIsFollowed,
+    /// A script that reads a built key has no conflict with its session's uncommitted writes.
+    BuiltKeyIsReadEarly,
     /// A write that changed nothing gets no log entry.
     SkipLoggingNoOps,
     /// The client counts accepts of any term.

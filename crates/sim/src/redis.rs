@@ -54,6 +54,8 @@ pub enum Form {
     Script {
         is_long: bool,
     },
+    /// Of one step, by a script that is given another key with the same tag.
+    Built,
     /// Of reads of text.
     Mget,
     /// Of the [`FLUSHED_SHARD`], among so many. Its steps clear every key that is there.
@@ -90,6 +92,16 @@ pub fn command(
             let count = steps.len().to_string();
             let words: Vec<_> =
                 ["EVAL", &source, &count].into_iter().chain(names()).chain([&*value]).collect();
+            Command::single(&op(&words), once.as_ref(), moment)
+        }
+        Form::Built => {
+            let key = &*history.keys[steps[0].key].name;
+            let (verb, call) = match steps[0].action {
+                Action::Read => ("EVAL_RO", vec!["GET", key]),
+                _ => ("EVAL", vec!["APPEND", key, &value]),
+            };
+            let given = format!("{{{key}}}given");
+            let words = [vec![verb, "return redis.call(unpack(ARGV))", "1", &given], call].concat();
             Command::single(&op(&words), once.as_ref(), moment)
         }
         Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
@@ -136,7 +148,7 @@ pub fn read_reply(
 ) -> Option<Vec<Seen>> {
     let steps = &history.operations[operation].steps;
     let replies = match (form, reply) {
-        (Form::Plain, reply) => std::slice::from_ref(reply),
+        (Form::Plain | Form::Built, reply) => std::slice::from_ref(reply),
         (Form::Flush { .. }, reply) => {
             return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
         }

@@ -91,7 +91,7 @@ impl Fuzzer {
                     effects
                 }
                 Outcome::Overdue(key) => self.used.expire(&key, &shard).unwrap_or_default(),
-                Outcome::Locked(_) | Outcome::Lapsed => continue,
+                Outcome::Locked(_) | Outcome::Lapsed | Outcome::Unnamed(_) => continue,
             };
             apply(&mut shard, effects);
             for deadlines in [Deadlines::Expiries, Deadlines::Timers] {
@@ -187,6 +187,7 @@ fn are_same(left: &Outcome, right: &Outcome) -> bool {
             reply == other && effects == others
         }
         (Outcome::Overdue(key), Outcome::Overdue(other))
+        | (Outcome::Unnamed(key), Outcome::Unnamed(other))
         | (Outcome::Locked(key), Outcome::Locked(other)) => key == other,
         (Outcome::Lapsed, Outcome::Lapsed) => true,
         _ => false,

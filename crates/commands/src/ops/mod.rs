@@ -26,7 +26,7 @@ use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
-use crate::{Moment, Reply, text};
+use crate::{Key, Moment, Reply, limits, text};
 
 /// An error that is not a halt (see [`Meter`]) has changed nothing.
 pub type Answer = Result<Reply, Reply>;
@@ -46,6 +46,8 @@ pub struct Scope<'s, 'a> {
     pub told_ms: Option<u64>,
     /// TTL or PTTL has gone by the date.
     pub has_caught_up: bool,
+    /// A key that a script has built, and for lack of which the request was halted.
+    pub unnamed: Option<Key>,
     /// Each deadline that the request has given as a span, with the time from which that counted.
     spans: BTreeMap<u64, u64>,
 }
@@ -84,6 +86,7 @@ impl<'s, 'a> Scope<'s, 'a> {
             fixed_time_ms,
             told_ms,
             has_caught_up,
+            unnamed: None,
             spans,
         }
     }
@@ -116,12 +119,33 @@ impl<'s, 'a> Scope<'s, 'a> {
     }
 
     pub fn index_of(&self, name: &[u8]) -> Result<usize, Reply> {
+        self.find(name).ok_or_else(|| self.meter.halt(undeclared(name)))
+    }
+
+    /// The same for a key that a script has built. All the request's keys must have its tag, so
+    /// that whether this works never depends on which tags share a shard.
+    pub fn index_of_built(&mut self, name: &[u8]) -> Result<usize, Reply> {
+        let key = Key::user(name);
+        self.meter.charge(self.slots.len() * (1 + cost::copying(key.tag().len())))?;
+        if self.slots.iter().any(|slot| slot.key.tag() != key.tag()) {
+            return Err(self.meter.halt(undeclared(name)));
+        }
+        if let Some(index) = self.find(name) {
+            return Ok(index);
+        }
+        let what = "the number of keys of a request whose script builds some";
+        self.meter.check(what, self.slots.len() + 1, limits::KEYS_WITH_BUILT)?;
+        self.unnamed = Some(key);
+        Err(self.meter.halt(undeclared(name)))
+    }
+
+    fn find(&self, name: &[u8]) -> Option<usize> {
         // Users' keys sort first, so a hidden one is greater than any name.
         self.slots
             .binary_search_by(|slot| {
                 slot.key.user_name().map_or(std::cmp::Ordering::Greater, |own| own.cmp(name))
             })
-            .map_err(|_| self.meter.halt(undeclared(name)))
+            .ok()
     }
 
     fn slot(&mut self, name: &[u8]) -> Result<&mut Slot<'a>, Reply> {
@@ -247,7 +271,8 @@ impl<'s, 'a> Scope<'s, 'a> {
 pub fn undeclared(name: &[u8]) -> Reply {
     let name = name[..name.len().min(128)].escape_ascii();
     Reply::error(format!(
-        "ERR undeclared key '{name}': a script must get all its keys in KEYS; nothing was changed"
+        "ERR undeclared key '{name}': a script must get its keys in KEYS, unless all the request's \
+         keys have one {{tag}} and this has it too; nothing was changed"
     ))
 }
 

@@ -210,7 +210,9 @@ impl<'a> Run<'a> {
             let mut trial = Trial::new(&program, &originals, stand_ins, self.date, lua);
             let (reply, copies) = trial.run(&request.program, &mut missing);
             (steps, bytes) = (steps + trial.steps, bytes + trial.bytes);
-            if missing.is_some() && !looks_ahead {
+            // A request that builds a key is within one shard, and was here only to stay behind
+            // others. Once they are done, its client sends it as a plain command.
+            if trial.has_unnamed_key || missing.is_some() && !looks_ahead {
                 break;
             }
             // Decoding it and copying its keys' edits were work too.

@@ -42,6 +42,8 @@ pub struct Trial<'t, 'a, 'p> {
     told_ms: Option<u64>,
     /// Whether TTL, PTTL or a time to live went by the date in it.
     has_caught_up: bool,
+    /// A script has built a key that the request does not name.
+    pub has_unnamed_key: bool,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
     pub bytes: usize,
@@ -65,6 +67,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             fixed_time_ms,
             told_ms,
             has_caught_up: false,
+            has_unnamed_key: false,
             steps,
             bytes,
         }
@@ -82,6 +85,10 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             let floor_ms = self.date.floor_ms(self.originals.iter().map(|it| it.told_elsewhere()));
             let sent_ms = self.date.steady_start_ms(self.program.moment.now_ms);
             outcome = self.run_again_at(steady_ms(sent_ms, floor_ms, self.date.now_ms));
+        }
+        if self.has_unnamed_key {
+            self.stand_ins.iter().for_each(StandIn::forget_misses);
+            return outcome;
         }
         // By the steady time it may have taken another way, and asked only then.
         if told_ms.or(self.told_ms).is_some()
@@ -145,6 +152,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
         self.told_ms = scope.told_ms;
+        self.has_unnamed_key |= scope.unnamed.is_some();
         self.has_caught_up = scope.has_caught_up || scope.has_put_off_a_span();
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
         self.bytes += meter.written_bytes() + reply.len();

@@ -126,6 +126,7 @@ impl Shard {
                     self.apply(self.executor.expire(&key, &self.cells).unwrap())
                 }
                 Outcome::Locked(key) => panic!("{key:?} is locked"),
+                Outcome::Unnamed(key) => return self.submit(&command.with_key(key)),
                 Outcome::Lapsed => panic!("a carried value has expired"),
             }
         }

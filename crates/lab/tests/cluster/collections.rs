@@ -187,3 +187,20 @@ fn lists_are_whole_in_a_backup_taken_during_moves_and_in_a_copy_from_the_feed() 
     assert!(ask("TTL {b}jobs").int().unwrap() > 0);
     assert_eq!(items(items(ask("SCAN 0 TYPE list")).remove(1)).len(), 2);
 }
+
+#[test]
+fn a_script_that_builds_keys_keeps_its_place_among_pipelined_trades() {
+    let cluster = TestCluster::on("three-regions");
+    let mut client = cluster.client(&cluster.names()[1]);
+    let push = "return(redis.call('RPUSH',KEYS[1]..':jobs',ARGV[1]))";
+    let length = "return(redis.call('LLEN',KEYS[1]..':jobs'))";
+    for job in 0..6 {
+        client.send(&words(&format!("ONCE job{job} EVAL {push} 1 {{a}} {job}")));
+        client.send(&words(&format!("EVAL_RO {length} 1 {{a}}")));
+        client.send(&words("LMOVE {a}:jobs {b}:jobs LEFT RIGHT"));
+    }
+    for job in 0..6 {
+        let replies = [(); 3].map(|()| client.receive().unwrap().int());
+        assert_eq!(replies, [Some(1), Some(1), Some(job)]);
+    }
+}

@@ -166,7 +166,11 @@ impl Callers {
         // Without one, a block may be a read.
         let counter = self.dice.chance(0.85).then(|| format!("{{t{tag}}}runs{block}"));
         if counter.is_some() && self.lines.has_lists {
-            lines.extend(self.lines.queue_job(tag, block));
+            let own_tag = format!("{{t{tag}}}");
+            let is_stray = |word: &str| word.starts_with('{') && !word.starts_with(&own_tag);
+            let may_build =
+                watches.is_empty() && !lines.iter().flatten().any(|word| is_stray(word));
+            lines.extend(self.lines.queue_job(tag, block, may_build));
         }
         lines.extend(counter.iter().map(|counter| vec!["INCR".into(), counter.clone()]));
         let has_token = counter.is_some() && watches.is_empty() && self.dice.chance(0.3);

@@ -55,8 +55,9 @@ impl Lines {
         format!("{{t{tag}}}queue")
     }
 
-    /// Adds a job to the tag's queue, and perhaps moves another job.
-    pub fn queue_job(&mut self, tag: usize, job: usize) -> Vec<Vec<String>> {
+    /// Adds a job to the tag's queue, and perhaps moves another job. If the block `may_build` a
+    /// key, a script sometimes builds the queue's name.
+    pub fn queue_job(&mut self, tag: usize, job: usize, may_build: bool) -> Vec<Vec<String>> {
         let is_stray = self.dice.chance(2.0 * self.stray_chance);
         let (own, other) = (
             Lines::queue(tag),
@@ -64,6 +65,11 @@ impl Lines {
         );
         let [from, to] = [(); 2].map(|()| self.dice.pick(&["LEFT", "RIGHT"]));
         let mut lines = vec![words(&format!("RPUSH {own} {job}"))];
+        if self.dice.chance(0.2) && may_build {
+            return vec![words(&format!(
+                "EVAL return(redis.call('RPUSH',KEYS[1]..'queue',ARGV[1])) 1 {{t{tag}}} {job}"
+            ))];
+        }
         lines.extend(
             self.dice.chance(0.5).then(|| words(&format!("LMOVE {other} {own} {from} {to}"))),
         );

@@ -56,7 +56,7 @@ impl Calls {
         verb = if verb == "aside" { words.word() } else { verb };
         let (once, shares_token) = (verb == "once", verb == "briefly");
         verb = if once || shares_token { words.word() } else { verb };
-        let value = if ["read", "flush"].contains(&verb) { "" } else { words.word() };
+        let value = if ["read", "read-built", "flush"].contains(&verb) { "" } else { words.word() };
         let operation = if verb == "repeat" {
             *self
                 .values
@@ -68,8 +68,8 @@ impl Calls {
             self.recorder.add_flush(world.map.shards())
         } else {
             let action = match verb {
-                "read" => Action::Read,
-                "append" | "maybe" | "ponder" => Action::Append,
+                "read" | "read-built" => Action::Read,
+                "append" | "append-built" | "maybe" | "ponder" => Action::Append,
                 "lease" => {
                     let (_for, time) = (words.word(), words.word());
                     Action::Swap {
@@ -89,6 +89,7 @@ impl Calls {
                 steps,
                 match verb {
                     "maybe" | "ponder" => Form::Script { is_long: verb == "ponder" },
+                    "read-built" | "append-built" => Form::Built,
                     _ => Form::Block,
                 },
                 once,

@@ -124,6 +124,7 @@ impl World {
                     ) {
                         _ if is_held => break None,
                         Outcome::Locked(_) => break None,
+                        Outcome::Unnamed(key) => panic!("a script has built {key:?}"),
                         Outcome::Overdue(key) => {
                             (None, self.executor.expire(&key, &self.cells).unwrap())
                         }

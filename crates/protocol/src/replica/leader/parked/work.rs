@@ -7,6 +7,7 @@ use crate::codec;
 use crate::ids::{ClientId, Index, NodeId, Now, Regions, RequestId, Seq, SessionId, ShardId};
 use crate::message::{Class, Execute, Read, Request, ToReplica, ViewVersion};
 use crate::replica::WarmId;
+use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::shard_message::Serial;
 
@@ -37,6 +38,8 @@ pub struct Write {
     /// If it is an early decision: the same with the values that the other shards have sent, once
     /// they all have. This runs in its place.
     pub completed: Option<Command>,
+    /// If its scripts have built keys: the same with those keys too. This runs in its place.
+    pub with_built_keys: Option<Command>,
     pub class: Class,
     pub wait: Wait,
     /// It is a [reader's decision](Write::is_readers_decision) that may wait no longer.
@@ -85,7 +88,15 @@ impl Write {
     /// A write as it arrives.
     pub fn new(request: Request, witnesses: Regions) -> Write {
         let (class, wait) = (Class::Plain, Wait::default());
-        Write { request, witnesses, completed: None, class, wait, is_given_up: false }
+        Write {
+            request,
+            witnesses,
+            completed: None,
+            with_built_keys: None,
+            class,
+            wait,
+            is_given_up: false,
+        }
     }
 
     /// Whether it is the decision of a read that takes locks, by a user who may not write. Writers
@@ -97,7 +108,7 @@ impl Write {
 
     /// The command to run.
     pub fn command(&self) -> &Command {
-        self.completed.as_ref().unwrap_or(&self.request.command)
+        self.completed.as_ref().or(self.with_built_keys.as_ref()).unwrap_or(&self.request.command)
     }
 }
 
@@ -105,6 +116,23 @@ impl Work {
     /// A read as it arrives.
     pub fn read(read: Read, class: Class) -> Work {
         Work::Read(read, class, Wait::default())
+    }
+
+    /// From now on it names a key that its script has built, and so waits for that key's locks and
+    /// replays, and conflicts with its writes, as for any other key.
+    pub fn add_built_key(&mut self, key: Key) {
+        let command = self.command().with_key(key);
+        match self {
+            Work::Write(write) => write.with_built_keys = Some(command),
+            Work::Read(read, ..) => {
+                read.command = command;
+                // Its client cannot know which of its own writes it has seen, so waits for none.
+                if !broken(Break::BuiltKeyIsReadEarly) {
+                    read.began_at = 0;
+                }
+            }
+            Work::Remote { .. } => unreachable!("a step runs no request that builds a key"),
+        }
     }
 
     pub(super) fn note_parked(&mut self, now: Now) {
@@ -187,6 +215,8 @@ pub enum Blocker {
     Barrier,
     /// It follows this write of its session, which is not logged.
     Write(RequestId),
+    /// Its script has built this key, which it does not name yet. Nothing is parked for that.
+    Unnamed(Key),
     /// A transaction has locked this key.
     Lock(Key),
     /// A read of several shards has pinned this key.

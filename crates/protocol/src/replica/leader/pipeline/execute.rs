@@ -70,6 +70,7 @@ impl Pipeline<'_, '_> {
                     return Ok(Output { reply, effects, depends_on_our_clock, told_time });
                 }
                 Outcome::Locked(key) => return Err(Blocker::Lock(key)),
+                Outcome::Unnamed(key) => return Err(Blocker::Unnamed(key)),
                 Outcome::Overdue(key) if passable.iter().any(|(locked, _)| *locked == key) => {
                     // A locked key does not expire, so the request waits for the lock after all.
                     passable.clear();

@@ -40,6 +40,8 @@ struct Executed<'w> {
     follow_up: Option<FollowUp>,
     /// It is a step of a transaction that no witness can replay.
     is_unwitnessed: bool,
+    /// Its scripts have built some of its keys, of which its client and the witnesses know nothing.
+    has_built_keys: bool,
     /// It is a step of a transaction that only reads.
     is_for_reading: bool,
     /// A successor that replayed it from a witness's record would come to the same reply.
@@ -107,6 +109,7 @@ impl Pipeline<'_, '_> {
             && !broken(Break::DecisionBeneathLockIsFast);
         // A long script is limited by time, which would run out at another point in a replay.
         let is_long = mode.is_long && !broken(Break::LongScriptIsFast);
+        let has_built_keys = write.with_built_keys.is_some();
         Ok(Executed {
             output,
             keys: &command.keys,
@@ -116,6 +119,7 @@ impl Pipeline<'_, '_> {
             passed_locks,
             follow_up,
             is_unwitnessed,
+            has_built_keys,
             is_for_reading: Step::is_for_reading(command)
                 || broken(Break::SnapshotMissesLock)
                     && Step::heading(command).is_some_and(|it| it.takes_locks),
@@ -123,6 +127,7 @@ impl Pipeline<'_, '_> {
                 || is_unwitnessed
                 || is_step_beneath_lock
                 || is_long
+                || has_built_keys && !broken(Break::BuiltKeyIsFast)
                 || depends_on_our_clock),
         })
     }
@@ -230,7 +235,10 @@ impl Pipeline<'_, '_> {
         }
         let is_lock_or_release =
             *is_unwitnessed && !executed.follow_up.as_ref().is_some_and(FollowUp::is_decision);
-        let writer = (!is_unwitnessed || broken(Break::EarlyDecisionIsFollowed)).then_some(id);
+        // A client does not know to wait for its own write on a key that a script has built.
+        let is_followed = (!is_unwitnessed || broken(Break::EarlyDecisionIsFollowed))
+            && (!executed.has_built_keys || broken(Break::BuiltKeyIsFollowed));
+        let writer = is_followed.then_some(id);
         let mut is_hot = false;
         for key in *keys {
             if is_lock_or_release {

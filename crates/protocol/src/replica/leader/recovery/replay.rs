@@ -329,5 +329,7 @@ fn run_again(
         // A long script never takes the fast path, nor does a write that goes by the date, and no
         // client sends a scan as a write.
         Some(Outcome::Locked(_)) | None => Replayed::Dropped,
+        // Nor does a script that builds a key.
+        Some(Outcome::Unnamed(_)) => Replayed::Dropped,
     }
 }
