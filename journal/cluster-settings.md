@@ -71,6 +71,14 @@ With users out of the files, a lost admin's password needed a new way back. A fl
 have been left in service files, and have brought old passwords back at each restart. So `config
 apply` is a command, which proves itself with a node's key. The lab uses it when it resumes.
 
+## Restores
+
+Moving users out of the files made a new hazard: a cluster that is created again after a disaster
+begins with whatever the old files say. So a backup records the users and settings, and a restore
+lengthens the promised times to match. Taking over the backup's users was rejected, since it may be
+older than a revocation too, and would end the admin's own connection half way. The restore names the
+differences instead, which still leaves the mending to the operator.
+
 ## The first values of an old cluster
 
 Its configs may disagree already. Taking the first node's would make the result depend on an order

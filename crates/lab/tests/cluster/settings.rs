@@ -157,3 +157,21 @@ fn a_lab_that_resumes_takes_new_flags_and_keeps_the_rest() {
     let all = succeeds(config(&lab, "us-east-1", "get"));
     assert!(all.contains("once_ttl_s = 60\n") && all.contains("feed_retention_s = 5\n"), "{all}");
 }
+
+#[test]
+fn a_restore_into_a_new_cluster_keeps_once_ttl_s_and_names_what_else_differs() {
+    let start = |password: &str| {
+        let (topology, password) = (Some("single-node".into()), Some(password.into()));
+        TestCluster::with(|options| UpOptions { topology, password, ..options })
+    };
+    let (old, new) = (start("current"), start("leaked"));
+    let (node, file) = (&old.names()[0], old.dir().join("backup").display().to_string());
+    succeeds(config(&old, node, "set once_ttl_s 3600"));
+    succeeds(config(&old, node, "set request_timeout_ms 20000"));
+    succeeds(old.onetrip(node, &["backup", "--to", &file]).unwrap());
+
+    let said = succeeds(new.onetrip(node, &["restore", "--from", &file]).unwrap());
+    assert!(said.contains("`request_timeout_ms` is 10000 here, and was 20000"), "{said}");
+    assert!(said.contains("REVOKED by the time of the backup: default"), "{said}");
+    assert_eq!(succeeds(config(&new, node, "get once_ttl_s")), "3600\n");
+}

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use onetrip_gateway::Lease;
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_transport::User;
 use serde::{Deserialize, Serialize};
 
 use super::users::{self, UserChange};
@@ -32,6 +33,9 @@ pub enum Change {
         stated: Stated,
         now: bool,
     },
+    /// Makes no time shorter that the cluster with these values had promised. A new cluster begins
+    /// with what its configs say, and those may be years old.
+    Restore(ClusterConfig),
 }
 
 impl Change {
@@ -41,6 +45,17 @@ impl Change {
             Change::Set { key, value, now } => {
                 ensure!(!now || key == "once_ttl_s", "--now is only for `once_ttl_s`");
                 (Values::from_iter([(key.clone(), config.settings.parse(key, value)?)]), *now)
+            }
+            Change::Restore(ClusterConfig { settings: former, .. }) => {
+                let own = &config.settings;
+                let longest = [
+                    ("once_ttl_s", own.once_ttl_s.max(former.once_ttl_s)),
+                    ("feed_retention_s", own.feed_retention_s.max(former.feed_retention_s)),
+                ];
+                (
+                    longest.map(|(key, value)| (key.into(), value.into())).into_iter().collect(),
+                    false,
+                )
             }
             Change::Apply { stated, now } => {
                 stated.users.iter().for_each(|it| users::keep_only(&mut config.users, it.clone()));
@@ -89,8 +104,11 @@ async fn make(server: Arc<Server>, change: Change) -> anyhow::Result<Vec<String>
         }
     });
     let (map, config) = outcome.await?;
-    tracing::info!(?change, version = map.version, "changed the cluster's users or settings");
+    tracing::info!(?change, version = map.version, "the cluster's users and settings have this");
     let away = wait_until_in_force(&server, &map).await?;
+    if let Change::Restore(former) = &change {
+        return Ok(differences_from_backup(&config, former));
+    }
     let mut notes = Vec::from_iter((!away.is_empty()).then(|| {
         format!("{} did not answer, and will serve no data before hearing of this", away.join(", "))
     }));
@@ -104,6 +122,36 @@ async fn make(server: Arc<Server>, change: Change) -> anyhow::Result<Vec<String>
         ));
     }
     Ok(notes)
+}
+
+/// Neither side is known to be right: the backup too may have a password that was revoked later.
+fn differences_from_backup(own: &ClusterConfig, former: &ClusterConfig) -> Vec<String> {
+    let formers = former.settings.values();
+    let differing = own.settings.values().into_iter().filter(|(key, it)| formers[key] != *it);
+    let mut notes = Vec::from_iter(differing.map(|(key, value)| {
+        format!(
+            "`{key}` is {value} here, and was {} at the backup; see `onetrip config`",
+            formers[&key]
+        )
+    }));
+    let mut compare = |users: &[User], others: &[User], what| {
+        let apart = Vec::from_iter(users.iter().filter(|it| !others.contains(it)).cloned());
+        let names = Vec::from_iter(users::list(&apart).into_iter().map(|user| user.name));
+        if !names.is_empty() {
+            notes.push(format!("{what}: {}; see `onetrip user`", names.join(", ")));
+        }
+    };
+    compare(
+        &own.users,
+        &former.users,
+        "these users have passwords that are new, or HAD BEEN REVOKED by the time of the backup",
+    );
+    compare(
+        &former.users,
+        &own.users,
+        "these users had passwords at the backup that are not valid here",
+    );
+    notes
 }
 
 /// Gives a cluster whose map has no users and settings those of its nodes' configs, once all its

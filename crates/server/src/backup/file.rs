@@ -15,6 +15,7 @@ use std::io::{self, Read, Write};
 use anyhow::{Context, Result, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::lineage::HistoryId;
+use onetrip_protocol::node::ConfigText;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -23,7 +24,7 @@ use crate::feed::{Cursor, Place};
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
-/// lists.
+/// lists, users or settings.
 pub const VERSION: u32 = 5;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
@@ -37,6 +38,8 @@ pub struct Summary {
     pub indexes: Vec<u64>,
     /// The history ids of those entries. Empty before format 4.
     pub histories: Vec<HistoryId>,
+    /// The cluster's users and settings. Empty before format 5.
+    pub config: ConfigText,
 }
 
 impl Summary {
@@ -103,8 +106,8 @@ impl<R: Read> Reader<R> {
             "it has format {version}, but this program understands only 1 to {VERSION}"
         );
         let mut summary = reader.take_record()?;
-        // Formats 3 and 4 each added a field.
-        for _ in version.max(2)..4 {
+        // Formats 3, 4 and 5 each added a field.
+        for _ in version.max(2)..5 {
             codec::encode_into::<[u64]>(&[], &mut summary);
         }
         Ok((reader, codec::decode(&summary)?))
@@ -165,8 +168,14 @@ impl<R: Read> Reader<R> {
 mod tests {
     use super::*;
 
-    const SUMMARY: Summary =
-        Summary { cluster: 7, shards: 32, taken_ms: 1, indexes: Vec::new(), histories: Vec::new() };
+    const SUMMARY: Summary = Summary {
+        cluster: 7,
+        shards: 32,
+        taken_ms: 1,
+        indexes: Vec::new(),
+        histories: Vec::new(),
+        config: ConfigText(String::new()),
+    };
 
     fn written() -> Vec<u8> {
         let mut writer = Writer::new(Vec::new(), &SUMMARY).unwrap();

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::node::ConfigText;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +31,7 @@ pub struct Plan {
     /// By shard: the place of its marker.
     pub markers: Vec<Place>,
     pub approximate_bytes: u64,
+    pub config: ConfigText,
 }
 
 /// Reads one page from the node that keeps the shard, which may be this one.
@@ -96,7 +98,8 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
         if confirmed.len() == sources.len() {
             let markers = confirmed.values().map(|one| one.marker).collect();
             let approximate_bytes = confirmed.values().map(|one| one.bytes).sum();
-            return Ok(Plan { cluster, backup, sources, markers, approximate_bytes });
+            let config = server.cluster_config().encode();
+            return Ok(Plan { cluster, backup, sources, markers, approximate_bytes, config });
         }
         ensure!(
             Instant::now() < deadline,

@@ -119,7 +119,8 @@ fn copy(target: &Target, plan: &Plan, file: File) -> Result<()> {
     let taken_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let shards = plan.sources.len() as u16;
     let (indexes, histories) = plan.markers.iter().map(|it| (it.index, it.history)).unzip();
-    let summary = Summary { cluster: plan.cluster, shards, taken_ms, indexes, histories };
+    let (cluster, config) = (plan.cluster, plan.config.clone());
+    let summary = Summary { cluster, shards, taken_ms, indexes, histories, config };
     let mut writer = Writer::new(BufWriter::new(file), &summary)?;
     let bar = bytes_bar(plan.approximate_bytes, "backing up");
     let next_shard = &AtomicUsize::new(0);

@@ -25,7 +25,7 @@ use crate::shards::chunks::{self, Chunk};
 const CHUNK_BYTES: usize = 256 << 10;
 const REQUEST_BYTES: usize = 2 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
-const KEEP_TRYING: Duration = Duration::from_secs(120);
+pub(super) const KEEP_TRYING: Duration = Duration::from_secs(120);
 /// A replica learns that its gate is open a moment after its leader.
 const READY_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -68,7 +68,13 @@ pub fn run(Args { target, from, check, replace }: Args) -> Result<()> {
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"])?;
     let ready: Readiness =
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
-    load(&target, &ready, replace, file.checksum, |wave| write(&from, &plan, &file, wave))?;
+    load(&target, &ready, replace, file.checksum, |wave| {
+        // A cluster that is only rolled back has newer users and settings than the backup.
+        if !replace {
+            super::settings::follow_backup(&target, &file.summary.config)?;
+        }
+        write(&from, &plan, &file, wave)
+    })?;
     let may_wait = for_up_to(READY_WITHIN);
     while may_wait() && target.status().is_ok_and(|status| status.restoring) {
         std::thread::sleep(RETRY_AFTER);
@@ -299,8 +305,14 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("latest");
         let take = |taken_ms, chunk: Chunk| {
-            let summary =
-                Summary { cluster: 1, shards: 1, taken_ms, indexes: vec![1], histories: vec![0] };
+            let summary = Summary {
+                cluster: 1,
+                shards: 1,
+                taken_ms,
+                indexes: vec![1],
+                histories: vec![0],
+                config: Default::default(),
+            };
             let mut writer = Writer::new(File::create(&path).unwrap(), &summary).unwrap();
             writer.add(&chunk.bytes).unwrap();
             writer.finish().unwrap();
@@ -317,8 +329,14 @@ mod tests {
     fn the_cells_of_a_large_locked_key_are_restored_in_bounded_waves() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("backup");
-        let summary =
-            Summary { cluster: 1, shards: 1, taken_ms: 0, indexes: vec![1], histories: vec![0] };
+        let summary = Summary {
+            cluster: 1,
+            shards: 1,
+            taken_ms: 0,
+            indexes: vec![1],
+            histories: vec![0],
+            config: Default::default(),
+        };
         Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
         let (mut plan, file) = survey(&path).unwrap();
         let (header, value) = (header_cell(&Key::user(b"items")), Bytes::from(vec![7; 100_000]));

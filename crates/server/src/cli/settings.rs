@@ -5,11 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::codec;
+use onetrip_protocol::node::ConfigText;
 use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
 
+use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
 use super::password::hash_of_input;
+use super::restore::KEEP_TRYING;
 use crate::admin::{Change, ListedUser, UserChange};
 use crate::config::{ClusterSettings, Config};
 use crate::node::NodeCall;
@@ -139,6 +142,18 @@ pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
             report(&done, ask(&target, "CONFIG", &Change::Set { key, value, now })?);
         }
         ConfigAction::Apply { file, haste: Haste { now } } => apply(&file, now)?,
+    }
+    Ok(())
+}
+
+/// Has a cluster that is being restored keep the promises of the one that was backed up.
+pub(super) fn follow_backup(target: &Target, config: &ConfigText) -> anyhow::Result<()> {
+    if !config.0.is_empty() {
+        let former =
+            serde_json::from_str(&config.0).ok().context("the backup's settings are damaged")?;
+        let change = Change::Restore(former);
+        let notes = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", &change))?;
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
     }
     Ok(())
 }

@@ -94,7 +94,14 @@ mod tests {
         let path = dir.path().join("latest");
         let take = |index| {
             let (indexes, histories) = (vec![index; 2], vec![7; 2]);
-            let summary = Summary { cluster: 1, shards: 2, taken_ms: 0, indexes, histories };
+            let summary = Summary {
+                cluster: 1,
+                shards: 2,
+                taken_ms: 0,
+                indexes,
+                histories,
+                config: Default::default(),
+            };
             Writer::new(File::create(&path).unwrap(), &summary).unwrap().finish().unwrap();
         };
         let mut out = Output::to_file(File::create(dir.path().join("out")).unwrap()).unwrap();
