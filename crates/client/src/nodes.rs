@@ -32,6 +32,7 @@ pub struct Nodes {
     holders: Vec<Option<Address>>,
     /// When the slot map is to be read again.
     refresh_at: Instant,
+    /// The longest that the cluster has had, since a send keeps the one that it began with.
     pub request_timeout: Duration,
     pub once_ttl_ms: Arc<AtomicU64>,
 }
@@ -39,6 +40,8 @@ pub struct Nodes {
 #[derive(Default)]
 struct Node {
     is_up: bool,
+    /// Unless it has, it may be a mistake among the seeds, and its refusals say nothing.
+    has_been_up: bool,
     /// It is in our region, as far as we know.
     is_near: bool,
     /// Why it turned us away for good, if its last probe ended so.
@@ -128,6 +131,11 @@ impl Nodes {
         due.into_iter().for_each(|(address, pause)| self.probe(now, address, pause));
     }
 
+    /// Has the slot map and the cluster's settings read again.
+    pub fn refresh_soon(&mut self, now: Instant) {
+        self.refresh_at = now;
+    }
+
     pub fn handle_silent(&mut self, now: Instant, address: Address) {
         self.probe(now, address, 4 * EAGER_PROBES);
     }
@@ -161,14 +169,14 @@ impl Nodes {
                 if !std::mem::replace(&mut node.is_up, true) {
                     node.connections.clear();
                 }
-                node.is_near = greeting.region == self.region;
+                (node.has_been_up, node.is_near) = (true, greeting.region == self.region);
                 self.learn(now, greeting);
             }
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
             Err(error) => {
                 std::mem::take(&mut node.connections).values().for_each(Connection::hang_up);
                 node.is_up = false;
-                if error.kind() == ErrorKind::PermissionDenied {
+                if node.has_been_up && error.kind() == ErrorKind::PermissionDenied {
                     node.rejection = Some(error.to_string());
                 }
             }
@@ -177,7 +185,7 @@ impl Nodes {
 
     fn learn(&mut self, now: Instant, greeting: Greeting) {
         let Greeting { region, regions, shards, slots, elsewhere, .. } = &greeting;
-        self.request_timeout = greeting.request_timeout;
+        self.request_timeout = self.request_timeout.max(greeting.request_timeout);
         self.once_ttl_ms.store(greeting.once_ttl.as_millis() as u64, Relaxed);
         let is_near = *region == self.region;
         let listed = || slots.iter().map(|(_, address)| address);

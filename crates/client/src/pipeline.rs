@@ -103,9 +103,10 @@ impl Pipeline {
         let is_across = tags.len() > 1 && keys().any(|(_, key)| key.shard(shards) != shard);
 
         let writes = least.is_some() && ops.iter().any(Op::writes);
-        let once = token.map(|token| self.given(token)).or_else(|| writes.then(|| self.own()));
         let (now, settings) = (Instant::now(), self.client.settings());
         let patience = Duration::from_micros(settings.give_up_after_us).min(LONGEST_WAIT);
+        let given = token.map(|token| self.given(token, patience));
+        let once = given.or_else(|| writes.then(|| self.own()));
         let send_time = once.as_ref().map_or(patience, |once| once.send_time.min(patience));
         let bytes = write(once.as_ref(), commands, is_block);
         let place = self.client.0.rooms[usize::from(shard)].enter(bytes.len(), settings);
@@ -123,12 +124,14 @@ impl Pipeline {
     }
 
     /// This call may be the caller's last repeat, at the very end of the token's life. So our own
-    /// repeats must fit well into the grace for which a token is kept beyond that.
-    fn given(&self, token: &[u8]) -> Once {
+    /// repeats must fit well into the grace for which a token is kept beyond that. A client that
+    /// is set to repeat for longer than any grace allows has its tokens kept for that much longer.
+    fn given(&self, token: &[u8], patience: Duration) -> Once {
         let life = self.once_ttl.unwrap_or_else(|| self.client.once_ttl()).min(LONGEST_WAIT);
-        let grace = Duration::from_millis(late::grace_ms(late::kept_ms(life.as_millis() as u64)));
-        let send_time = (life.min(grace) / 2).max(LEAST_SEND_TIME);
-        Once { token: Bytes::copy_from_slice(token), life, send_time }
+        let grace = |life_ms| Duration::from_millis(late::grace_ms(late::kept_ms(life_ms)));
+        let extra = patience.min(life / 2).saturating_sub(grace(u64::MAX) / 2);
+        let send_time = (life.min(grace(life.as_millis() as u64)) / 2).max(LEAST_SEND_TIME) + extra;
+        Once { token: Bytes::copy_from_slice(token), life: life + extra, send_time }
     }
 
     fn own(&self) -> Once {

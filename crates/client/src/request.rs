@@ -29,14 +29,14 @@ pub struct Request {
 pub enum Fate {
     /// None was applied, and none will be. That is always so for a read.
     Unapplied,
-    /// One may have been applied, or may be yet, but not after that time.
+    /// One may have been applied, or may be yet. The last of them ended at that time.
     InDoubt(Instant),
     /// Its token is used, so a repeat only fetches the reply.
     Applied,
 }
 
 impl Fate {
-    pub fn doubt_ends_at(self) -> Option<Instant> {
+    pub fn in_doubt_since(self) -> Option<Instant> {
         if let Fate::InDoubt(at) = self { Some(at) } else { None }
     }
 }

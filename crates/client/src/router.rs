@@ -6,7 +6,8 @@ use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use crate::chain::{Chain, Timing};
+use crate::Error;
+use crate::chain::{Chain, Now};
 use crate::connection::{ChainId, Connection, Event};
 use crate::nodes::Nodes;
 use crate::request::Request;
@@ -69,18 +70,23 @@ impl Router {
             tokio::select! {
                 count = submissions.recv_many(&mut batch, BATCH), if is_open => {
                     is_open = count > 0;
-                    let now = Instant::now();
+                    let now = self.now();
                     batch.drain(..).for_each(|submission| self.submit(now, submission));
                 }
-                Some(event) = events.recv() => self.handle(Instant::now(), event),
-                _ = ticks.tick() => self.tick(Instant::now()),
+                Some(event) = events.recv() => self.handle(self.now(), event),
+                _ = ticks.tick() => self.tick(self.now()),
             }
         }
     }
 
+    fn now(&self) -> Now {
+        let doubt = self.nodes.request_timeout + SLACK;
+        Now { at: Instant::now(), doubt, longest_pause: self.longest_pause }
+    }
+
     /// Chains run on different connections, so a command that links several must wait until all
     /// but its own are over.
-    fn submit(&mut self, now: Instant, Submission { tags, shard, request }: Submission) {
+    fn submit(&mut self, now: Now, Submission { tags, shard, request }: Submission) {
         let mut earlier: Vec<_> =
             tags.iter().filter_map(|tag| self.newest.get(tag)).copied().collect();
         let is_new_tag = earlier.len() < tags.len();
@@ -105,25 +111,26 @@ impl Router {
         self.advance(now, id);
     }
 
-    fn handle(&mut self, now: Instant, event: Event) {
+    fn handle(&mut self, now: Now, event: Event) {
         match event {
             Event::Outcomes(outcomes) => {
-                let doubt = self.nodes.request_timeout + SLACK;
-                let timing = Timing { doubt, longest_pause: self.longest_pause };
                 for (id, outcome) in outcomes {
+                    if let Err(Error::Unknown(_)) = outcome {
+                        self.nodes.refresh_soon(now.at);
+                    }
                     let entry = self.chains.get_mut(&id).expect("a chain outlasts its rounds");
-                    entry.chain.handle(now, timing, outcome);
+                    entry.chain.handle(now, outcome);
                     self.advance(now, id);
                 }
             }
-            Event::Silent(address) => self.nodes.handle_silent(now, address),
-            Event::Broken(address) => self.nodes.handle_broken(now, address),
-            Event::Probed(address, result) => self.nodes.handle_probed(now, &address, result),
+            Event::Silent(address) => self.nodes.handle_silent(now.at, address),
+            Event::Broken(address) => self.nodes.handle_broken(now.at, address),
+            Event::Probed(address, result) => self.nodes.handle_probed(now.at, &address, result),
         }
     }
 
-    fn tick(&mut self, now: Instant) {
-        self.nodes.tick(now);
+    fn tick(&mut self, now: Now) {
+        self.nodes.tick(now.at);
         let due = self.chains.iter_mut().filter_map(|(&id, entry)| {
             entry.chain.give_up(now);
             (!entry.chain.is_in_round()).then_some(id)
@@ -132,7 +139,7 @@ impl Router {
     }
 
     /// Sends what the chain has to send. If it is over, its followers go on.
-    fn advance(&mut self, now: Instant, first: ChainId) {
+    fn advance(&mut self, now: Now, first: ChainId) {
         let (mut next, mut freed) = (Some(first), Vec::new());
         while let Some(id) = next.take().or_else(|| freed.pop()) {
             let Some(entry) = self.chains.get_mut(&id).filter(|entry| entry.blockers == 0) else {

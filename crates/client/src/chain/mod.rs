@@ -27,8 +27,10 @@ use crate::request::{Fate, Request};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 
+/// The time, and the waits as they are now. The cluster's timeout can be changed while it runs.
 #[derive(Clone, Copy)]
-pub struct Timing {
+pub struct Now {
+    pub at: Instant,
     /// For how long after we have given it up a send may still take effect.
     pub doubt: Duration,
     pub longest_pause: Duration,
@@ -45,6 +47,8 @@ pub struct Chain {
     passed: usize,
     /// No round begins before this.
     resume_at: Option<Instant>,
+    /// Nor while a send that ended at this time may still take effect.
+    outlasts: Option<Instant>,
     failed_rounds: u32,
 }
 
@@ -75,20 +79,20 @@ impl Chain {
     }
 
     /// Whether nothing of it can take effect any more.
-    pub fn is_over(&self, now: Instant) -> bool {
-        self.requests.is_empty() && self.resume_at.is_none_or(|at| at <= now)
+    pub fn is_over(&self, now: Now) -> bool {
+        self.requests.is_empty() && self.has_waited(now)
     }
 
     /// Whether [`Chain::send`] may have something to send.
-    pub fn is_ready(&self, now: Instant) -> bool {
+    pub fn is_ready(&self, now: Now) -> bool {
         match self.is_in_round() {
             true => self.round == Round::Open && self.under_way < self.requests.len(),
-            false => !self.requests.is_empty() && self.resume_at.is_none_or(|at| at <= now),
+            false => !self.requests.is_empty() && self.has_waited(now),
         }
     }
 
     /// Gives `send` the messages that are due. The chain must [be ready](Self::is_ready).
-    pub fn send(&mut self, now: Instant, mut send: impl FnMut(Message)) {
+    pub fn send(&mut self, now: Now, mut send: impl FnMut(Message)) {
         let count = if self.is_in_round() { self.requests.len() } else { self.plan_round(now) };
         for request in self.requests.range(self.under_way..count) {
             match (self.round, request.fate) {
@@ -101,17 +105,17 @@ impl Chain {
     }
 
     /// Returns how many requests at the front are in the round.
-    fn plan_round(&mut self, now: Instant) -> usize {
+    fn plan_round(&mut self, now: Now) -> usize {
         self.drop_expired(now);
         let fates = || self.requests.iter().map(|request| request.fate);
-        let doubt_ends_at = fates().filter_map(Fate::doubt_ends_at).max();
+        let in_doubt_since = fates().filter_map(Fate::in_doubt_since).max();
         let last_applied = fates().rposition(|fate| fate == Fate::Applied);
         let may_be_overtaken = fates().skip(1).any(|fate| fate != Fate::Unapplied);
-        let (round, count) = match (doubt_ends_at, last_applied) {
+        let (round, count) = match (in_doubt_since, last_applied) {
             _ if !self.is_ready(now) => (Round::Closed, 0),
             (Some(_), _) if !may_be_overtaken => (Round::Closed, 1),
-            (Some(at), _) if now < at => {
-                self.resume_at = Some(at);
+            (Some(since), _) if now.at < since + now.doubt => {
+                self.outlasts = Some(since);
                 (Round::Closed, 0)
             }
             (Some(_), _) => (Round::Checking, self.requests.len()),
@@ -132,11 +136,11 @@ impl Chain {
     }
 
     /// Takes the outcome of the oldest message that is under way.
-    pub fn handle(&mut self, now: Instant, timing: Timing, outcome: Outcome) {
+    pub fn handle(&mut self, now: Now, outcome: Outcome) {
         self.under_way -= 1;
         let is_settled = match self.round {
             Round::Checking => self.handle_check(outcome),
-            _ => self.handle_send(now + timing.doubt, outcome),
+            _ => self.handle_send(now.at, outcome),
         };
         if !is_settled && self.round == Round::Open {
             self.round = Round::Closed;
@@ -145,19 +149,19 @@ impl Chain {
             return;
         }
         let has_failed = match self.round {
-            Round::Checking => self.requests.iter().any(|it| it.fate.doubt_ends_at().is_some()),
+            Round::Checking => self.requests.iter().any(|it| it.fate.in_doubt_since().is_some()),
             _ => self.passed > 0,
         };
         self.passed = 0;
         if has_failed {
             let pause = FIRST_PAUSE * (1 << self.failed_rounds.min(16));
-            self.wait_until(now + pause.min(timing.longest_pause));
+            self.resume_at = Some(now.at + pause.min(now.longest_pause));
         }
         self.failed_rounds = if has_failed { self.failed_rounds.saturating_add(1) } else { 0 };
     }
 
     fn handle_check(&mut self, outcome: Outcome) -> bool {
-        while self.requests[self.passed].fate.doubt_ends_at().is_none() {
+        while self.requests[self.passed].fate.in_doubt_since().is_none() {
             self.passed += 1;
         }
         let request = &mut self.requests[self.passed];
@@ -170,7 +174,7 @@ impl Chain {
         true
     }
 
-    fn handle_send(&mut self, doubt_ends_at: Instant, outcome: Outcome) -> bool {
+    fn handle_send(&mut self, now: Instant, outcome: Outcome) -> bool {
         let request = &mut self.requests[self.passed];
         let is_write = request.token.is_some();
         match outcome {
@@ -178,7 +182,7 @@ impl Chain {
             Err(Error::Unknown(why)) => {
                 request.why = why;
                 if is_write && request.fate != Fate::Applied {
-                    request.fate = Fate::InDoubt(doubt_ends_at);
+                    request.fate = Fate::InDoubt(now);
                 }
             }
             // That says nothing of the earlier send.
@@ -203,12 +207,12 @@ impl Chain {
     }
 
     /// Tells the callers who have waited too long.
-    pub fn give_up(&mut self, now: Instant) {
+    pub fn give_up(&mut self, now: Now) {
         let sent = match self.round {
             Round::Checking => 0..0,
             _ => self.passed..self.passed + self.under_way,
         };
-        let overdue = self.requests.iter_mut().take_while(|request| request.give_up_at <= now);
+        let overdue = self.requests.iter_mut().take_while(|request| request.give_up_at <= now.at);
         for (position, request) in overdue.enumerate() {
             if sent.contains(&position) && request.token.is_some() {
                 request.tell(Err(Error::Unknown("the write was not confirmed in time")));
@@ -229,8 +233,8 @@ impl Chain {
     }
 
     /// Ends the requests that may not be sent again, and those that one of them may have overtaken.
-    fn drop_expired(&mut self, now: Instant) {
-        let is_expired = |it: &Request| it.caller.is_none() || it.message.send_by <= now;
+    fn drop_expired(&mut self, now: Now) {
+        let is_expired = |it: &Request| it.caller.is_none() || it.message.send_by <= now.at;
         let last =
             self.requests.iter().rposition(|it| is_expired(it) && it.fate != Fate::Unapplied);
         self.fail_front(last.map_or(0, |last| last + 1));
@@ -247,7 +251,7 @@ impl Chain {
         for _ in 0..count {
             let mut request = self.remove(0);
             request.fail();
-            request.fate.doubt_ends_at().into_iter().for_each(|at| self.wait_until(at));
+            self.outlasts = self.outlasts.max(request.fate.in_doubt_since());
         }
     }
 
@@ -255,7 +259,8 @@ impl Chain {
         self.requests.remove(position).expect("it is in the chain")
     }
 
-    fn wait_until(&mut self, at: Instant) {
-        self.resume_at = self.resume_at.max(Some(at));
+    fn has_waited(&self, now: Now) -> bool {
+        self.resume_at.is_none_or(|at| at <= now.at)
+            && self.outlasts.is_none_or(|since| since + now.doubt <= now.at)
     }
 }

@@ -12,8 +12,11 @@ use super::*;
 use crate::ClientSettings;
 use crate::request::Room;
 
-const TIMING: Timing =
-    Timing { doubt: Duration::from_secs(11), longest_pause: Duration::from_millis(700) };
+const DOUBT: Duration = Duration::from_secs(11);
+
+fn at(at: Instant) -> Now {
+    Now { at, doubt: DOUBT, longest_pause: Duration::from_millis(700) }
+}
 
 /// Its bytes and its token are its number.
 fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Receiver<Outcome>) {
@@ -59,7 +62,7 @@ impl Model {
             _ if message.send_by <= now => return Err(Error::TryAgain("")),
             (0, _) => return Err(Error::TryAgain("")),
             (1, true) => _ = self.write(number, round),
-            (2, true) => self.strays.push((number, now + TIMING.doubt, round)),
+            (2, true) => self.strays.push((number, now + DOUBT, round)),
             (1..4, _) => {}
             (_, true) => return Ok(self.write(number, round)),
             (_, false) => return Ok(Reply::Int(self.applied.len() as i64)),
@@ -74,7 +77,7 @@ fn run(seed: u64) -> [usize; 2] {
     let (mut chain, mut model, mut wire) = (Chain::default(), Model::default(), VecDeque::new());
     let (mut calls, mut round) = (BTreeMap::new(), 0);
     let faults = random.random_range(5..40);
-    while calls.len() < 12 || !chain.is_over(now) {
+    while calls.len() < 12 || !chain.is_over(at(now)) {
         match random.random_range(0..6) {
             0 if calls.len() < 12 => {
                 let (number, is_write) = (calls.len() as u8, random.random_bool(0.7));
@@ -84,7 +87,7 @@ fn run(seed: u64) -> [usize; 2] {
             }
             1 | 2 if let Some(message) = wire.pop_front() => {
                 let outcome = model.serve(&message, now, round, random.random_range(0..faults));
-                chain.handle(now, TIMING, outcome);
+                chain.handle(at(now), outcome);
             }
             3 if !model.strays.is_empty() && random.random_bool(0.1) => {
                 let stray = model.strays.remove(random.random_range(0..model.strays.len()));
@@ -94,11 +97,11 @@ fn run(seed: u64) -> [usize; 2] {
             }
             4 => {
                 now += Duration::from_millis(random.random_range(0..1_000));
-                chain.give_up(now);
+                chain.give_up(at(now));
             }
-            5 if chain.is_ready(now) => {
+            5 if chain.is_ready(at(now)) => {
                 round += u32::from(!chain.is_in_round());
-                chain.send(now, |message| wire.push_back(message));
+                chain.send(at(now), |message| wire.push_back(message));
             }
             _ => {}
         }
@@ -137,16 +140,12 @@ fn a_refusal_after_a_lost_send_is_unknown_and_nothing_is_sent_after_its_time() {
     let (request, mut answer) = request(0, true, until);
     chain.push(request);
     let mut outcome = Err(Error::Unknown("lost"));
-    while !chain.is_over(now) {
-        if chain.is_ready(now) {
-            chain.send(now, |_| assert!(now < until));
+    while !chain.is_over(at(now)) {
+        if chain.is_ready(at(now)) {
+            chain.send(at(now), |_| assert!(now < until));
         }
         if chain.is_in_round() {
-            chain.handle(
-                now,
-                TIMING,
-                std::mem::replace(&mut outcome, Err(Error::TryAgain("full"))),
-            );
+            chain.handle(at(now), std::mem::replace(&mut outcome, Err(Error::TryAgain("full"))));
         }
         now += Duration::from_millis(100);
     }

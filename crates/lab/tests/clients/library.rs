@@ -138,17 +138,21 @@ async fn count_through(store: &Pipeline, key: &str, fault: impl FnOnce()) {
     assert_eq!(store.call(&["GET", key]).await, Ok(Reply::bulk("600")));
 }
 
-/// A client that has had time to hear of the other regions, and that never gives up.
+/// A client that never gives up, and whose first seed is down.
 async fn patient_client(cluster: &Cluster) -> Pipeline {
     let seed = cluster.node(0).resp;
     let knows_others = async || {
         let info = Wire::open(&seed).call(&["INFO", "onetrip"]).text;
-        (1..3).all(|other| info.contains(&cluster.node(other).resp)).then_some(())
+        let mut others = cluster.cluster().unwrap().nodes.into_iter();
+        others
+            .all(|it| it.region == cluster.node(0).region || info.contains(&it.resp))
+            .then_some(())
     };
-    eventually("the seed has heard of the others", knows_others).await;
+    eventually("the seed has heard of the other regions", knows_others).await;
     let mut options = Options::new(["127.0.0.1:1", &seed]);
     options.settings.give_up_after_us = u64::MAX;
-    let store = Client::connect(options).await.unwrap().pipeline();
+    let connect = async || Client::connect(options.clone()).await.ok();
+    let store = eventually("the seed answers", connect).await.pipeline();
     assert_eq!(store.call(&["GET", "n"]).await, Ok(Reply::Nil));
     store
 }
@@ -180,7 +184,7 @@ async fn the_library_routes_by_slot_and_goes_on_through_a_restart() {
         nodes_per_region: Some(2),
         ..options.set("request_timeout_ms", 4000)
     });
-    let store = connect(&cluster, 0).await.pipeline();
+    let store = patient_client(&cluster).await;
     let writes_through = |node| {
         let info = Wire::open(&cluster.node(node).resp).call(&["INFO", "onetrip"]).text;
         let counts = info.lines().filter_map(|line| line.split_once("_writes:"));
