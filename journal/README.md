@@ -84,6 +84,8 @@ repository.
 
 ## Threads and the network
 
+- [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library
+  repeats pipelines over the Redis port.
 - [pacing](pacing.md): one rule for how long threads and links gather work.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.

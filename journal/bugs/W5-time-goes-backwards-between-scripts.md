@@ -56,4 +56,4 @@ On a real node, a read-only user's scripts, `EVALSHA`, `MULTI`, repeats under `O
 `DBSIZE`, `FLUSHDB` and a restore into the flushed cluster all behaved. Backups of b542b10 and
 f25aecf, each taken with 20 such scripts under way, restored with their sums intact.
 
-The forged time is now the known issue [S650](S650-a-writer-puts-time-ahead.md).
+The forged time became [S650](S650-a-writer-puts-time-ahead.md).
