@@ -41,6 +41,7 @@ repository.
 - [catching-up](catching-up.md): a node that returns at peak load.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
   machines.
+- [frozen-machines](frozen-machines.md): clocks that stood still, and the date in small regions.
 - [old-disks](old-disks.md): empty and old disks. **Partly replaced** by the next entry.
 - [members-note](members-note.md): which emptied nodes may answer for their lost voters.
 - [vouching-and-bootstrap](vouching-and-bootstrap.md): who may vouch for a disk, or create a

@@ -263,10 +263,12 @@ date also stayed within the 2 s that are promised beside wrong clocks. But the o
 parts in a million would need nearly three hours without a majority of the nodes to drift half a
 second.
 
-Nothing was changed, so the seed still fails. A node cannot tell a slow monotonic clock from a wall
+Nothing was changed then. A node cannot tell a slow monotonic clock from a wall
 clock that creeps, and must not follow the latter
 ([H746](bugs/H746-drifting-monotonic-clocks-lose-the-date.md)). It could let exactly half of the nodes
-confirm its date, as one without a date does. That would cover this seed, and has not been tried.
+confirm its date, as one without a date does. That would cover this seed alone.
+[Counting one clock for each region](frozen-machines.md#one-clock-for-each-region) later closed the
+whole class.
 
 ## The last sweeps with old disks
 

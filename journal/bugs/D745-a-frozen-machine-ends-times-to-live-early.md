@@ -1,4 +1,4 @@
-# D745: a machine that was frozen ends times to live early (fixed for one fault, open for two)
+# D745: a machine that was frozen ends times to live early (fixed, but for its first instant)
 
 ## How it showed
 
@@ -15,41 +15,36 @@ until it hears another. The leader took the command for one that was a minute on
 
 ## The fix
 
-A time to live counts from no more than 2 s before the leader's date (`crates/commands/src/date.rs`).
-The leader need not know whether the command was slow or its sender frozen. It takes effect only when
-the leader runs it, so Redis would count from later still. Such a write completes by the ordered path,
-like any that the leader's date has shaped. A refusal was weighed too, but it would have failed
-commands that were merely slow, and a ONCE token would have had to forget it.
+A time to live counts from no more than 2 s before the leader's date
+(`crates/commands/src/date.rs`). The leader need not know whether the command was slow or its sender
+frozen. It takes effect only when the leader runs it, so Redis would count from later still. Such a
+write completes by the ordered path, like any that the leader's date has shaped. A refusal was
+weighed too, but it would have failed commands that were merely slow, and a ONCE token would have
+had to forget it.
 
-With the fix, no key of 720 was more than 2.0 s early, after twelve freezes in three and five regions.
+With the fix, no key of 720 was more than 2.0 s early, after twelve freezes in three and five
+regions.
 
-## What is still open
+## With a second fault
 
-Both cases need a second fault.
-
-- The leader fails before it has replicated the write. Its successor must replay by the date in the
-  request, since the write may have completed at that date. Witnesses could refuse old requests. But
-  the frozen machine is a witness itself, and may be the only one of a home's that the successor
-  hears, so that was not built.
-- The frozen machine wakes into a bare majority. Its count then lies between the clocks that it
-  hears, so it keeps it, and may lead by it until another node is back or its wall clock is set. It
-  could take a peer's date whenever that is later. But then one date that is wrongly ahead would
-  spread and delete keys, which is worse.
+Two cases were left at 0.1.0, and [frozen-machines](../frozen-machines.md) tells how they were
+closed: the leader fails before it has replicated the write, or the frozen machine wakes into a bare
+majority. That entry also shows why the instant before the machine hears anybody stays open.
 
 ## The test
 
 `a_machine_that_was_frozen_ends_no_time_to_live_early` and
 `times_to_live_with_an_old_date_count_from_the_leaders` in `crates/sim/tests/expiry/dates/` fail
 without the fix. They give the leader such commands, and do not freeze a node.
-`a_replay_ends_no_time_to_live_from_a_frozen_machine_early` and
-`a_frozen_machine_learns_the_date_from_its_only_peer` are expected to fail.
+The tests beside them cover the second faults, and
+`a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early` is expected to fail.
 
 ## The cost
 
 A write that gives a time to live does one more comparison. If it is over 2 s old, it takes the
-ordered path, and so waits during a stall of the log. So does every such write while the date is over
-2 s behind that of the shard's last expiry, as after the majority's clocks were set back. No message
-or stored form changes.
+ordered path, and so waits during a stall of the log. So does every such write while the date is
+over 2 s behind that of the shard's last expiry, as after the majority's clocks were set back. No
+message or stored form changes.
 
 ## The review
 
@@ -59,5 +54,5 @@ The fix gave wrong deadlines to some scripts across shards, which is
 One remedy for the replay was built. The leader logged its date every second, so that a successor
 saw that the write was too old to have completed, and dropped it. That passed the first of the two
 expected failures. But no shard was idle any more, and ten scenarios went otherwise. In one the
-cluster did not settle. Nor would it help if the log had stalled since before the freeze. It was taken
-out again.
+cluster did not settle. Nor would it help if the log had stalled since before the freeze. It was
+taken out again.

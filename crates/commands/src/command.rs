@@ -174,18 +174,7 @@ impl Command {
 
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
-        match self.program.split_first() {
-            Some((
-                &(kind::SINGLE
-                | kind::BLOCK
-                | kind::WATCH
-                | kind::KEEP
-                | kind::STEP
-                | kind::REFUSED),
-                body,
-            )) => Reader(body).number().unwrap_or(0),
-            _ => 0,
-        }
+        clock_ms(&self.program)
     }
 
     /// The same command as if it had been made at `date_ms`. Its client calls this before it first
@@ -264,6 +253,17 @@ impl Command {
 fn token_key(tag: &[u8], token: &[u8]) -> Result<Key, Reply> {
     limits::check("the ONCE token's size in bytes", token.len(), limits::TOKEN_BYTES)?;
     Ok(Key::hidden(Space::Token, tag, token))
+}
+
+/// See [`Command::clock_ms`].
+pub(crate) fn clock_ms(program: &[u8]) -> u64 {
+    match program.split_first() {
+        Some((
+            &(kind::SINGLE | kind::BLOCK | kind::WATCH | kind::KEEP | kind::STEP | kind::REFUSED),
+            body,
+        )) => Reader(body).number().unwrap_or(0),
+        _ => 0,
+    }
 }
 
 /// Scripts share 256 tags, which spreads them over the shards.

@@ -99,6 +99,19 @@ pub struct CommandRef<'a> {
     program: &'a [u8],
 }
 
+impl CommandRef<'_> {
+    /// As [`Command::clock_ms`].
+    pub fn clock_ms(&self) -> u64 {
+        crate::command::clock_ms(self.program)
+    }
+
+    /// Whether it may give a key a time to live that counts from that time. This parses it.
+    pub fn may_give_span(&self) -> bool {
+        let (read_only, program) = (self.read_only, Bytes::copy_from_slice(self.program));
+        !read_only && crate::date::may_give_span(&Command { keys: Vec::new(), read_only, program })
+    }
+}
+
 impl From<CommandRef<'_>> for Command {
     fn from(CommandRef { keys, read_only, program }: CommandRef) -> Command {
         Command { keys, read_only, program: Bytes::copy_from_slice(program) }

@@ -15,7 +15,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::keyspace::layout::TOLD_TIME;
-use crate::{Cells, Effects, Key, transaction};
+use crate::program::{Call, Program};
+use crate::table::Verb;
+use crate::transaction::Step;
+use crate::{Cells, Command, Effects, Key, text, transaction};
 
 /// A time that was told and is further ahead than this came from a wrong date, and must not stick.
 const MAX_AHEAD_MS: u64 = 600_000;
@@ -25,6 +28,8 @@ const MAX_BEHIND_MS: u64 = 2_000;
 /// The date of one run of a command.
 pub struct Date<'a> {
     pub now_ms: u64,
+    /// No time to live counts from before this.
+    pub earliest_span_ms: u64,
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
     has_mattered: Cell<bool>,
@@ -41,6 +46,24 @@ pub struct Dating {
     pub told_time: Effects,
 }
 
+/// Whether the command may give a key a time to live that counts from the command's date.
+pub fn may_give_span(command: &Command) -> bool {
+    if let Some(Step::Decide { requests, .. }) = Step::of(command) {
+        return requests.iter().any(may_give_span);
+    }
+    let gives = |call: &Call| match call {
+        Call::Run(spec, args) => match spec.verb {
+            Verb::SetEx | Verb::PSetEx | Verb::Expire | Verb::PExpire => true,
+            Verb::Set | Verb::GetEx => {
+                args.iter().any(|it| text::is(it, "EX") || text::is(it, "PX"))
+            }
+            _ => spec.is_script(),
+        },
+        Call::Constant(_) => false,
+    };
+    Program::decode(&command.program).is_some_and(|program| program.calls.iter().any(gives))
+}
+
 /// `None` for a hidden key, on which no script runs.
 fn cell_of(key: &Key) -> Option<[u8; 3]> {
     let [.., high, low] = transaction::hash(key.user_name()?).to_be_bytes();
@@ -49,7 +72,8 @@ fn cell_of(key: &Key) -> Option<[u8; 3]> {
 
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
-        Date { now_ms, cells, has_mattered: Cell::new(false), told_ms: RefCell::default() }
+        let (has_mattered, told_ms) = Default::default();
+        Date { now_ms, earliest_span_ms: 0, cells, has_mattered, told_ms }
     }
 
     pub fn dating(&self) -> Dating {
@@ -69,6 +93,7 @@ impl<'a> Date<'a> {
     /// yet to learn the date. It takes effect only now, so to count from later is never wrong.
     /// Counting from the limit, and not from now, keeps a pipeline's deadlines in their order.
     pub fn start_of_span_ms(&self, sent_ms: u64) -> u64 {
+        let sent_ms = sent_ms.max(self.earliest_span_ms);
         let is_old = sent_ms.saturating_add(MAX_BEHIND_MS) < self.now_ms;
         if is_old { self.go_by() - MAX_BEHIND_MS } else { sent_ms }
     }

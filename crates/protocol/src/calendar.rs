@@ -8,6 +8,9 @@
 //! has stood still, as it does in a machine that is suspended. So it knows no date until it has
 //! heard from the others again.
 
+use onetrip_commands::CommandRef;
+use serde::{Deserialize, Serialize};
+
 use crate::ids::Now;
 use crate::sabotage::{Break, broken};
 
@@ -61,6 +64,37 @@ impl Span {
         let nearest_ms = offset_ms.max(self.low_ms).min(self.high_ms);
         (nearest_ms.abs_diff(offset_ms) <= 2 * TOLERANCE_MS as u64).then_some(nearest_ms)
     }
+}
+
+/// A spell in which both of a machine's clocks stood still, as in a paused virtual machine.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Freeze {
+    /// The machine's date at a moment before the freeze.
+    pub before_ms: u64,
+    /// Its date when it noticed.
+    pub noticed_ms: u64,
+    /// How far that was behind.
+    pub lost_ms: u64,
+}
+
+impl Freeze {
+    /// The right date for one that the machine may have gone by after it woke. It cannot tell which
+    /// of those it went by just before it froze.
+    pub fn corrected_ms(self, date_ms: u64) -> Option<u64> {
+        let range = self.before_ms..=self.noticed_ms.saturating_add(TOLERANCE_MS as u64);
+        range.contains(&date_ms).then(|| date_ms.saturating_add(self.lost_ms))
+    }
+}
+
+/// Whether a command may give a time to live, and is or may be too old for a witness.
+///
+/// A replay counts times to live from the request's date, since it may have completed by that. So a
+/// request from a machine that was frozen must not be found in the witnesses. The limit allows for
+/// two nodes whose dates are each 2 s out.
+pub fn is_too_old_to_record(command: &CommandRef, now: Now) -> bool {
+    const OLDEST_MS: u64 = 4_000;
+    let is_old = !now.knows_date() || now.wall_ms.saturating_sub(command.clock_ms()) > OLDEST_MS;
+    is_old && command.may_give_span()
 }
 
 /// How a host's clocks related to the cluster's date when that was last confirmed.

@@ -2,13 +2,14 @@
 //!
 //! Each node judges only itself and its own links, and says so in its heartbeats. Everyone who
 //! hears it then holds the same opinion of it, so two leaders never each think the other better
-//! placed. None of this bears on safety: it decides where leaders and witnesses go, and what
-//! `/readyz` says.
+//! placed. This decides where leaders and witnesses go, and what `/readyz` says. Only a
+//! [`Freeze`] bears on any answer.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::calendar::Freeze;
 use crate::ids::NodeId;
 
 /// A node is [`Condition::Stalled`] once a write, a sync or a worker's round has taken this long.
@@ -70,6 +71,8 @@ pub struct NodeHealth {
     pub is_slow_only_to_sync: bool,
     /// The peers with which it should exchange heartbeats and does not, in one direction or both.
     pub unreachable: Vec<NodeId>,
+    /// The last time that it has found its clocks to have stood still.
+    pub freeze: Option<Freeze>,
 }
 
 impl NodeHealth {
@@ -82,6 +85,7 @@ impl NodeHealth {
         slow_by_us: 0,
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),
+        freeze: None,
     };
 
     /// How much later than its distance explains its witnesses answer.

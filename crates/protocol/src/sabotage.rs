@@ -204,6 +204,10 @@ breaks! {
     ClocksOfTwoMomentsAgree,
     /// A node whose peers have no date counts on from its own, though it may have been suspended.
     CountOutlivesSuspension,
+    /// A node keeps its date, though a peer's monotonic clock shows that its own have stood still.
+    FreezeGoesUnnoticed,
+    /// It keeps its date beside a peer's that is later.
+    FrozenCountIsKept,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

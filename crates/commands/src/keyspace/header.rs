@@ -17,6 +17,9 @@ pub struct Header {
     /// By the cluster's date. A token or an absent key has this only if it came from a backup of
     /// format 1.
     pub expire_at_ms: Option<u64>,
+    /// How long it had to live when it was given that deadline, or zero if that is not known. It
+    /// means nothing without a deadline.
+    pub span_ms: u64,
     /// How long a token, or the watch mark of an absent key, is to be kept.
     pub timer: Option<Timer>,
     /// Left by the first WATCH since the key last changed, and unique to that request.
@@ -108,21 +111,26 @@ const LIST: u8 = u8::MAX - 3;
 /// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
 /// timed hash.
 const GENERATION: u8 = u8::MAX;
-/// The same for a number that comes before any generation, and is ignored. A backup of format 8 may
-/// have what TIME had answered there.
-const TOLD_TIME: u8 = u8::MAX - 1;
+/// The same for the span, which comes before any generation. An old backup may have a date there,
+/// which reads as a span that began long ago.
+const SPAN: u8 = u8::MAX - 1;
 
 impl Header {
+    /// When it was given its deadline, if that is known.
+    pub fn deadline_given_ms(&self) -> Option<u64> {
+        self.expire_at_ms.filter(|_| self.span_ms > 0)?.checked_sub(self.span_ms)
+    }
+
     pub fn is_overdue(&self, now_ms: u64) -> bool {
         self.holder.is_none() && self.expire_at_ms.is_some_and(|at_ms| at_ms < now_ms)
     }
 
     /// `None` if the key needs no cell.
     pub fn encode(&self) -> Option<Bytes> {
-        if *self == Header::default() {
+        if *self == (Header { span_ms: self.span_ms, ..Header::default() }) {
             return None;
         }
-        let mut out = Vec::with_capacity(self.value.string_bytes() + 12);
+        let mut out = Vec::with_capacity(self.value.string_bytes() + 16);
         out.push(0);
         if let Some(at_ms) = self.expire_at_ms {
             out[0] |= EXPIRES;
@@ -185,17 +193,21 @@ impl Header {
             prefix.put_number(self.generation);
             out.splice(..0, prefix);
         }
-        if out[0] == TOLD_TIME {
-            out.splice(..0, [TOLD_TIME, 0]);
+        let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
+        if span_ms > 0 || out[0] == SPAN {
+            let rest = out.len();
+            out.push(SPAN);
+            out.put_number(span_ms);
+            out.rotate_left(rest);
         }
         Some(out.into())
     }
 
     pub fn decode(cell: &Bytes) -> Option<Header> {
         let mut reader = Reader(cell);
-        let flags = match reader.byte()? {
-            TOLD_TIME => reader.number().and_then(|_| reader.byte())?,
-            flags => flags,
+        let (span_ms, flags) = match reader.byte()? {
+            SPAN => (reader.number()?, reader.byte()?),
+            flags => (0, flags),
         };
         let (generation, flags) = match flags {
             GENERATION => (reader.number()?, reader.byte()?),
@@ -233,7 +245,18 @@ impl Header {
                 name_bytes: size(&mut reader)?,
             }),
         };
-        Some(Header { value, expire_at_ms, timer, mark, holder, claimant, traffic, generation })
+        let span_ms = expire_at_ms.map_or(0, |_| span_ms);
+        Some(Header {
+            value,
+            expire_at_ms,
+            span_ms,
+            timer,
+            mark,
+            holder,
+            claimant,
+            traffic,
+            generation,
+        })
     }
 
     /// The store checksums its cells, so one that does not decode is our own bug.

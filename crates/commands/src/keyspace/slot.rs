@@ -85,7 +85,7 @@ impl<'a> Slot<'a> {
             meter.charge_write(self.cell.len() + self.header.value.string_bytes())?;
         }
         self.touch();
-        self.header.expire_at_ms = at_ms;
+        (self.header.expire_at_ms, self.header.span_ms) = (at_ms, 0);
         Ok(())
     }
 

@@ -93,9 +93,12 @@ fn replace(scope: &mut Scope, from: &[u8], to: &[u8]) -> Result<(), Reply> {
     let (meter, now_ms) = (scope.meter, scope.moment.now_ms);
     let source = scope.slot(from)?;
     let (contents, expire_at_ms) = (Contents::read(source, meter)?, source.expire_at_ms());
+    let span_ms = source.header.span_ms;
     let target = scope.slot(to)?;
     contents.write(target, now_ms, meter)?;
-    target.set_expiry(expire_at_ms, meter)
+    target.set_expiry(expire_at_ms, meter)?;
+    target.header.span_ms = span_ms;
+    Ok(())
 }
 
 pub fn rename(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {

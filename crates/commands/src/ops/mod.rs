@@ -44,7 +44,7 @@ pub struct Scope<'s, 'a> {
     pub fixed_time_ms: Option<u64>,
     /// What TIME has answered. It stands still from then on.
     pub told_ms: Option<u64>,
-    /// TTL or PTTL has gone by the date.
+    /// TTL or PTTL has gone by the date, or under a fixed time by when a key got its deadline.
     pub has_caught_up: bool,
     /// A key that a script has built, and for lack of which the request was halted.
     pub unnamed: Option<Key>,
@@ -98,13 +98,22 @@ impl<'s, 'a> Scope<'s, 'a> {
 
     /// Keys expire by the date, so the time that one has left counts from that too, unless the
     /// request has given it that time itself. So do later spans, which may be made of the answer.
+    ///
+    /// A fixed time must be the same in the next try, so it moves on only to when the key was given
+    /// its deadline. Otherwise the key would have more time left than it ever had.
     fn catch_up_for_ttl(&mut self, index: usize, clock: Clock) {
-        if let Some(at_ms) = self.slots[index].expire_at_ms()
-            && !self.spans.contains_key(&at_ms)
-            && self.fixed_time_ms.is_none()
-            && clock.tell(at_ms, self.date.now_ms) < clock.tell(at_ms, self.moment.now_ms)
-        {
-            (self.moment.now_ms, self.has_caught_up) = (self.date.go_by(), true);
+        let slot = &self.slots[index];
+        let Some(at_ms) = slot.expire_at_ms().filter(|it| !self.spans.contains_key(it)) else {
+            return;
+        };
+        let now_ms = match self.fixed_time_ms {
+            Some(_) => slot.header.deadline_given_ms().unwrap_or(0).min(self.date.now_ms),
+            None => self.date.now_ms,
+        };
+        if clock.tell(at_ms, now_ms) < clock.tell(at_ms, self.moment.now_ms) {
+            self.date.go_by();
+            (self.moment.now_ms, self.has_caught_up) = (now_ms, true);
+            self.fixed_time_ms = self.fixed_time_ms.map(|fixed_ms| fixed_ms.max(now_ms));
         }
     }
 
@@ -330,7 +339,9 @@ impl Call<'_, '_> {
             if !self.is_alone && !clock.since_epoch {
                 self.spans.insert(at_ms as u64, self.now_ms);
             }
-            self.slot.set_expiry(Some(at_ms as u64), self.meter)
+            self.slot.set_expiry(Some(at_ms as u64), self.meter)?;
+            self.slot.header.span_ms = at_ms as u64 - self.now_ms;
+            Ok(())
         }
     }
 }

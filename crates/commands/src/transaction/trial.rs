@@ -84,7 +84,14 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             // The date is another in each try, so it would never have what it needs.
             let floor_ms = self.date.floor_ms(self.originals.iter().map(|it| it.told_elsewhere()));
             let sent_ms = self.date.steady_start_ms(self.program.moment.now_ms);
-            outcome = self.run_again_at(steady_ms(sent_ms, floor_ms, self.date.now_ms));
+            let steady_ms = steady_ms(sent_ms, floor_ms, self.date.now_ms);
+            outcome = self.run_again_at(steady_ms);
+            // A key's deadline has moved that time on, and TIME must not lag behind it.
+            if let Some(later_ms) = self.fixed_time_ms.filter(|&it| it > steady_ms)
+                && self.told_ms.is_some()
+            {
+                outcome = self.run_again_at(later_ms);
+            }
         }
         if self.has_unnamed_key {
             self.stand_ins.iter().for_each(StandIn::forget_misses);
@@ -115,7 +122,8 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         let misses = || Vec::from_iter(stand_ins.iter().map(StandIn::misses));
         let first = misses();
         first.iter().any(Option::is_some) && {
-            self.run_again_at(told_ms.saturating_add(LATER_MS));
+            stand_ins.iter().for_each(StandIn::forget_misses);
+            self.run_by(&Date::new(told_ms.saturating_add(LATER_MS), None));
             misses() != first
         }
     }
@@ -139,20 +147,24 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
     }
 
     fn run_once(&mut self) -> (Bytes, Vec<Slot<'a>>) {
+        self.run_by(self.date)
+    }
+
+    fn run_by(&mut self, date: &Date) -> (Bytes, Vec<Slot<'a>>) {
         let originals = || Vec::from_iter(self.originals.iter().copied().cloned());
         let (mut copies, meter) = (originals(), Meter::default());
         // Its keys count against it as they would on one shard. If they are too much, it is halted.
         _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
-        let mut scope = Scope::new(&mut copies, &meter, self.program.moment, self.date);
+        let mut scope = Scope::new(&mut copies, &meter, self.program.moment, date);
         scope.fixed_time_ms = self.fixed_time_ms;
         if self.fixed_time_ms.is_some() {
-            scope.moment.now_ms = self.date.steady_start_ms(scope.moment.now_ms);
+            scope.moment.now_ms = date.steady_start_ms(scope.moment.now_ms);
         }
         self.stand_ins.iter().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
-        self.told_ms = scope.told_ms;
         self.has_unnamed_key |= scope.unnamed.is_some();
+        (self.told_ms, self.fixed_time_ms) = (scope.told_ms, scope.fixed_time_ms);
         self.has_caught_up = scope.has_caught_up || scope.has_put_off_a_span();
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();
         self.bytes += meter.written_bytes() + reply.len();

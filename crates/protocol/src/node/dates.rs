@@ -8,14 +8,17 @@
 //! That holds only for what the clocks said at one moment. One that has just gone wrong and one
 //! that has just been put right must not make a majority together. So each reading says since when
 //! its clock has been steady, and counts only if all the others were taken after that.
+//!
+//! A machine whose two clocks have both stood still sees no step. Only its peers can show it that
+//! time has passed: by their monotonic clocks, or failing that by their later dates.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::map::{ClusterMap, MemberState};
-use crate::calendar::{Calendar, OffsetMs, Span, is_near, offset_ms};
-use crate::ids::{NodeId, Now, Regions, majority};
+use crate::calendar::{Calendar, Freeze, OffsetMs, Span, is_near, offset_ms};
+use crate::ids::{NodeId, Now, Region, Regions, majority};
 use crate::sabotage::{Break, broken};
 
 /// For how long a peer's clock is taken to be as it was heard. One heartbeat may be lost.
@@ -27,6 +30,9 @@ const PATIENCE_US: u64 = 2_500_000;
 /// How far the operator's date may be from the clocks that it bears out, its time on the way
 /// included.
 const OPERATOR_TOLERANCE_MS: u64 = 2_000;
+
+/// A peer that is further ahead than this shows that our clocks have stood still.
+const SHORTEST_FREEZE_MS: u64 = 1_000;
 
 /// What a heartbeat says of the time at which it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +62,10 @@ pub(super) struct Dates {
     pub expected: Vec<NodeId>,
     /// The offset of the clock of an operator who has told this node to do without the silent ones.
     pub operator_ms: Option<OffsetMs>,
+    /// The last one that it has noticed, and has learnt the date after.
+    pub freeze: Option<Freeze>,
+    /// One that it has yet to learn the date after, with the offset of the date that it had.
+    waking: Option<(Freeze, OffsetMs)>,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// When the host last did so.
@@ -77,6 +87,8 @@ impl Dates {
             calendar: Calendar::UNSET,
             expected: Vec::new(),
             operator_ms: None,
+            freeze: None,
+            waking: None,
             own_ms: None,
             read_at_us: 0,
             stepped_at_us: 0,
@@ -115,13 +127,33 @@ impl Dates {
         }
     }
 
+    /// A peer has counted `passed_us` since our heartbeat of `sent_us` reached it. True if that
+    /// shows that our clocks have stood still, since no drift could explain it.
+    pub fn compare_elapsed(&mut self, sent_us: u64, passed_us: u64, at_us: u64) -> bool {
+        let explained_us = 2 * at_us.saturating_sub(sent_us) + SHORTEST_FREEZE_MS * 1000;
+        if passed_us <= explained_us
+            || sent_us < self.stepped_at_us
+            || self.calendar == Calendar::UNSET
+            || broken(Break::FreezeGoesUnnoticed)
+        {
+            return false;
+        }
+        let old_ms = std::mem::replace(&mut self.calendar, Calendar::UNSET).date_ms;
+        let [before_ms, noticed_ms] =
+            [sent_us, at_us].map(|us| (us / 1000).saturating_add_signed(old_ms));
+        self.waking = Some((Freeze { before_ms, noticed_ms, lost_ms: 0 }, old_ms));
+        (self.stepped_at_us, self.has_counted_on) = (at_us, false);
+        self.heard.clear();
+        true
+    }
+
     /// Those of the expected peers whose clocks it has not been shown lately. They may be the right
     /// ones, so a minority's must not set the date unless the operator's bears them out.
     pub fn missing(&self) -> impl Iterator<Item = NodeId> {
         self.expected.iter().copied().filter(|peer| !self.heard.contains_key(peer))
     }
 
-    /// Takes a reading of the own clocks. True if the wall clock has stepped.
+    /// Takes a reading of the own clocks. True if the wall clock has stepped, or a freeze is over.
     pub fn note_clocks(
         &mut self,
         clocks: Now,
@@ -147,6 +179,11 @@ impl Dates {
             // Until it runs it needs no date, and the right clocks may merely be starting later.
             let waits = is_running && !knows_date;
             self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
+            if let Some((freeze, old_ms)) = self.waking.take_if(|_| knows_date) {
+                let lost_ms = self.calendar.date_ms.saturating_sub(old_ms).max(0) as u64;
+                self.freeze = Some(Freeze { lost_ms, ..freeze });
+                return true;
+            }
         }
         has_stepped
     }
@@ -164,12 +201,13 @@ impl Dates {
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
-        let mut of_one_moment = Vec::new();
+        let mut by_region = Vec::new();
         for node in map.present() {
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls += 1;
-                of_one_moment.extend((!self.is_newer_than_others(node.id)).then_some(wall));
+                by_region
+                    .extend((!self.is_newer_than_others(node.id)).then_some((node.region, wall)));
                 regions = regions.with(node.region);
             } else {
                 // A dead node that has been replaced stays in the map until the shards have let it
@@ -178,6 +216,7 @@ impl Dates {
             }
             nodes += 1;
         }
+        let of_one_moment = Vec::from_iter(by_region.iter().map(|&(_, wall)| wall));
         let bounds = shared_by(majority(nodes), &of_one_moment);
         if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
             return self.calendar.confirm(own_ms, bounds);
@@ -186,6 +225,19 @@ impl Dates {
         let count_ms = self.calendar.date_ms;
         if self.calendar.date_ms(clocks).is_some() {
             if is_possible(count_ms) {
+                // Regions of unequal size can serve without most of the nodes. Their clocks may
+                // all be wrong, so they only keep the count from drifting, and never step it. So
+                // do the clocks of half of the nodes, which may be on the other side of a cut.
+                let by_regions = || shared_by_regions(&by_region, map.regions.len());
+                let by_half = || shared_by(nodes.div_ceil(2), &of_one_moment);
+                let agrees = |span: &Span| span.is_narrow() && span.admits(count_ms);
+                if walls < majority(nodes)
+                    && let Some(span) = by_regions().filter(agrees).or(by_half().filter(agrees))
+                {
+                    self.calendar.confirm(own_ms, span);
+                } else if let Some(date_ms) = self.later_date_ms().filter(|&it| is_possible(it)) {
+                    self.calendar = Calendar { date_ms, own_ms };
+                }
                 return;
             }
             self.calendar = Calendar::UNSET;
@@ -205,6 +257,16 @@ impl Dates {
         {
             self.calendar.confirm(own_ms, span);
         }
+    }
+
+    /// A peer's date that is well ahead of ours, and that its own wall clock bears out. A freeze
+    /// only ever puts a count behind, and no wall clock can put one ahead, so it is ours that is
+    /// wrong. This is the least that it can be, so that two nodes cannot push each other on.
+    fn later_date_ms(&self) -> Option<OffsetMs> {
+        let dates = self.heard.values().filter_map(|it| Some((it.wall, it.date?.low_ms)));
+        let latest_ms = dates.filter(|&(wall, ms)| wall.admits(ms)).map(|(_, ms)| ms).max()?;
+        let is_later = latest_ms > self.calendar.date_ms + SHORTEST_FREEZE_MS as i64;
+        (is_later && !broken(Break::FrozenCountIsKept)).then_some(latest_ms)
     }
 
     /// Whether the clock of this node, or of a peer that was heard, may have stepped since some
@@ -248,6 +310,15 @@ impl Dates {
         self.operator_ms.is_some_and(|it| it.abs_diff(clocks.low_ms) <= OPERATOR_TOLERANCE_MS)
             || broken(Break::MinorityDateIsTrusted)
     }
+}
+
+/// What a majority of so many regions share, if each has one clock: that of most of its nodes.
+fn shared_by_regions(clocks: &[(Region, Span)], regions: usize) -> Option<Span> {
+    let of_region = |region| {
+        let own = Vec::from_iter(clocks.iter().filter(|it| it.0 == region).map(|it| it.1));
+        shared_by(majority(own.len()), &own)
+    };
+    shared_by(majority(regions), &Vec::from_iter((0..regions as Region).filter_map(of_region)))
 }
 
 /// From the latest date that `count` of the clocks have reached, to the earliest that as many have

@@ -144,6 +144,7 @@ impl Monitor {
             slow_by_us: self.load_tracker.slow_by_us,
             is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,
+            freeze: None,
         }
     }
 }

@@ -53,6 +53,7 @@ use self::saving::Saves;
 use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
+use crate::calendar::is_too_old_to_record;
 use crate::codec;
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
@@ -312,6 +313,9 @@ impl Replica {
         // may turn out to be the one that welcomes our next run, whose disk may lack the record.
         let is_led = core.standing.led_term == term || broken(Break::RecordWithoutLeader);
         if !(core.is_sure() && is_led || broken(Break::DoubtedRecords)) {
+            return;
+        }
+        if is_too_old_to_record(&request.command, cx.now) {
             return;
         }
         if !core.witness.admits(id.session, &core.committed) {

@@ -183,12 +183,15 @@ impl<'a> Stage<'a> {
                     if error.starts_with('-') { -error_ms } else { error_ms },
                 );
             }
-            "suspend" => {
+            verb @ ("suspend" | "freeze") => {
                 let (node, time) = (words.word(), words.word());
                 let (node, time_us) = (words.node(node), words.duration_us(time));
                 self.world.pause(node);
                 self.run(time_us, |_| false)?;
                 self.world.machines[usize::from(node)].clock.started_us += time_us;
+                if verb == "freeze" {
+                    self.world.set_wall_error(Host::Node(node), -(time_us as i64 / 1000));
+                }
                 self.world.resume(node);
             }
             "status" => self.print_status(),

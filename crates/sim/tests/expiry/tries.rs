@@ -80,24 +80,51 @@ fn an_old_script_that_gives_a_key_the_time_that_it_has_left_keeps_its_deadline()
     assert_eq!(before, after);
 }
 
-/// Known issue W756. It is run by the time at which it was sent, and the key was set after that.
-#[test]
-#[should_panic(expected = "W756")]
-fn a_slow_script_that_names_a_field_after_a_time_to_live_is_told_no_more_than_was_set() {
+/// Gives `{a}pass` 100 s by `setting`, and then runs a script that was sent a second before that.
+/// It works out `left` and `more`, and names a field after each in two hashes that cannot travel.
+fn run_slow_script(setting: &str, begins: &str) -> [i64; 2] {
     in_cluster(Setup { shards: 2, ..Setup::calm(5) }, |world| {
         fill(world, "HSET {a}hash pad");
         fill(world, "HSET {b}hash pad");
-        call(world, 0, "SET {a}pass 1 PX 100000");
+        let at_ms = world.gateway_date_ms(0) + 100_000;
+        call(world, 0, &setting.replace("THEN", &at_ms.to_string()));
         world.gateways[3].clock.date_error_ms = -1_000;
-        let script = "local left = redis.call('PTTL',KEYS[1]) redis.call('HSET',KEYS[2],left,1) \
-                      redis.call('HSET',KEYS[3],left,1) return left";
-        let line = format!("EVAL {} 3 {{a}}pass {{a}}hash {{b}}hash", script.replace(' ', "\t"));
-        let Reply::Int(left_ms) = call(world, 3, &line) else { panic!("it failed") };
-        assert!(left_ms <= 100_000, "W756: it was told {left_ms} ms");
-    });
+        let ends = "redis.call('HSET',KEYS[2],left,1) redis.call('HSET',KEYS[3],left,1)";
+        let script = format!("{begins} {ends} return {{left,more}}").replace(' ', "\t");
+        let reply = call(world, 3, &format!("EVAL {script} 3 {{a}}pass {{a}}hash {{b}}hash"));
+        let Reply::Array(items) = &reply else { panic!("it was answered {reply:?}") };
+        let [Reply::Int(left), Reply::Int(more)] = items[..] else { panic!("it got {items:?}") };
+        [left, more]
+    })
 }
 
-/// A steady time that is ahead of the date would cure W756, and break this.
+#[test]
+fn a_slow_script_that_names_a_field_after_a_time_to_live_is_told_no_more_than_was_set() {
+    for setting in [
+        "SET {a}pass 1 PX 100000",
+        "SET {a}pass 1 PXAT THEN",
+        "SET {a}pass 1 PX 100000; SET {a}pass 2 KEEPTTL",
+        "SADD {a}pass 1; EXPIRE {a}pass 100; SADD {a}pass 2; SREM {a}pass 1",
+        "SET {a}old 1 PX 100000; RENAME {a}old {a}pass",
+        "SET {b}old 1 PX 100000; COPY {b}old {a}pass",
+    ] {
+        let [left_ms, _] =
+            run_slow_script(setting, "local left,more = redis.call('PTTL',KEYS[1]),0");
+        assert!((95_000..=100_000).contains(&left_ms), "it was told {left_ms} ms after {setting}");
+    }
+}
+
+#[test]
+fn the_time_that_such_a_script_is_told_and_the_time_left_add_up_to_the_deadline() {
+    let [left_ms, lacking_ms] = run_slow_script(
+        "SET {a}pass 1 PX 100000",
+        "local now = redis.call('TIME') local left = redis.call('PTTL',KEYS[1]) \
+         local more = redis.call('PEXPIRETIME',KEYS[1]) - now[1] * 1000 - now[2] / 1000 - left",
+    );
+    assert!(left_ms <= 100_000 && lacking_ms == 0, "it was told {left_ms} ms, {lacking_ms} short");
+}
+
+/// A steady time that is ahead of the date would tell no script too much either, but break this.
 #[test]
 fn a_time_to_live_does_not_rise_after_a_script_that_names_a_field_after_it() {
     in_cluster(Setup { shards: 2, ..Setup::calm(5) }, |world| {

@@ -36,6 +36,12 @@ impl Node {
             return self.handle_stranger(from, out);
         }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
+        if let Some(last) = self.peers.get(&from).filter(|last| last.boot.id == heartbeat.boot.id)
+            && let Some(Echo { sent_us, held_us, .. }) = last.answer
+        {
+            let passed_us = held_us.saturating_add(heartbeat.sent_us.saturating_sub(last.sent_us));
+            self.has_news |= self.dates.compare_elapsed(sent_us, passed_us, arrived_us);
+        }
         let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo);
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {

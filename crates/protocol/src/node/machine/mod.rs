@@ -194,6 +194,7 @@ impl Node {
 
     fn judge_health(&mut self, now_us: u64) {
         let mut health = self.monitor.judge(now_us, self.targets());
+        health.freeze = self.dates.freeze;
         // Its leaders run no request without the date, so they must make way.
         if self.dates.is_lost(now_us) {
             health.condition = health.condition.max(Condition::Stalled);

@@ -2,9 +2,11 @@
 
 use onetrip_commands::Reply;
 use onetrip_protocol::client::Path;
+use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Filter, Host, Hosts, Kind};
+use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
 
+use super::starting::with_more_nodes;
 use super::{DAY_MS, assert_keys_keep_their_times, silence, wait_with_right_dates};
 use crate::{answer, call, in_cluster, outcome, send, wait};
 
@@ -70,38 +72,134 @@ fn times_to_live_with_an_old_date_count_from_the_leaders() {
     }
 }
 
-/// Known issue D745. To the next leader, this is a write that completed a minute ago.
+/// Stops both of the node's clocks for so long.
+fn freeze(world: &mut World, node: NodeId, ms: u64) {
+    world.pause(node);
+    wait(world, ms);
+    world.machines[usize::from(node)].clock.started_us += ms * 1000;
+    world.set_wall_error(Host::Node(node), -(ms as i64));
+    world.resume(node);
+}
+
+fn hold_heartbeats(world: &mut World, to: NodeId) {
+    let to = Hosts::from_iter([Host::Node(to)]);
+    let filter = Filter::losing(&[Kind::NodeHeartbeat], Hosts::ALL, to);
+    world.env.network.add_filter(Filter { holds: true, ..filter });
+}
+
+fn stall_log(world: &mut World) {
+    world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+}
+
+/// The leader fails with the write in no log but its own. Gives how long `pass` then has left.
+fn time_left_after_failover_ms(world: &mut World) -> i64 {
+    wait(world, 300);
+    world.cut_power(world.leader(0).unwrap().0);
+    world.heal();
+    assert_eq!(answer(world, 0).0, Reply::Int(1));
+    let Reply::Int(left_ms) = call(world, 0, "PTTL pass") else { panic!("it failed") };
+    left_ms
+}
+
+/// If the witnesses had it, the next leader would take it for a write that completed a minute ago.
 #[test]
-#[should_panic(expected = "D745")]
 fn a_replay_ends_no_time_to_live_from_a_frozen_machine_early() {
     in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
         call(world, 0, "SET pass 1");
         wait(world, 1_000);
-        world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
+        stall_log(world);
         world.gateways[2].clock.date_error_ms = -60_000;
         send(world, 2, 0, "EXPIRE pass 30");
-        wait(world, 300);
-        world.cut_power(world.leader(0).unwrap().0);
-        world.heal();
-        assert_eq!(answer(world, 0).0, Reply::Int(1));
-        assert_eq!(call(world, 0, "EXISTS pass"), Reply::Int(1), "D745: the key is gone");
+        assert!(time_left_after_failover_ms(world) > 25_000, "the key ends early");
     });
 }
 
-/// Known issue D745. Its date lies between the two clocks, so nothing tells it that it is old.
+/// The machine's own witness takes the write, since it has the same old date. The only other
+/// witness of the tag's home is the leader.
 #[test]
-#[should_panic(expected = "a date is wrong")]
+fn a_replay_from_the_frozen_machines_own_witness_ends_no_time_to_live_early() {
+    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 2, "SET pass 1");
+        wait(world, 1_000);
+        hold_heartbeats(world, 2);
+        // A gateway that is frozen with it does not hear that other witnesses have been named.
+        world.env.network.add_filter(Filter::losing(&[Kind::View], Hosts::ALL, Hosts::ALL));
+        stall_log(world);
+        freeze(world, 2, 20_000);
+        // Neither it nor its gateway has heard the others yet.
+        world.gateways[2].clock.date_error_ms = -20_000;
+        send(world, 2, 0, "EXPIRE pass 30");
+        let left_ms = time_left_after_failover_ms(world);
+        assert!((25_000..=30_000).contains(&left_ms), "it has {left_ms} ms left");
+    });
+}
+
+#[test]
+fn a_write_that_completed_well_before_its_witness_froze_keeps_its_deadline_in_a_replay() {
+    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 2, "SET pass 1");
+        wait(world, 1_000);
+        stall_log(world);
+        send(world, 2, 0, "EXPIRE pass 100; PEXPIRETIME pass");
+        let (Reply::Array(replies), Path::Fast) = answer(world, 0) else { panic!("it was slow") };
+        wait(world, 1_000);
+        freeze(world, 2, 20_000);
+        wait(world, 1_000);
+        world.cut_power(world.leader(0).unwrap().0);
+        world.heal();
+        assert_eq!(call(world, 0, "PEXPIRETIME pass"), replies[1]);
+    });
+}
+
+/// Its date lies between the two clocks, so only its peer's count can tell it that it is old.
+#[test]
 fn a_frozen_machine_learns_the_date_from_its_only_peer() {
     in_cluster(Setup::calm(3), |world| {
         world.crash(2);
-        world.pause(0);
-        wait(world, 60_000);
-        world.machines[0].clock.started_us += 60_000_000;
-        world.set_wall_error(Host::Node(0), -60_000);
-        world.resume(0);
-        wait(world, 10_000);
-        wait_with_right_dates(world, 1_000);
+        freeze(world, 0, 60_000);
+        wait(world, 100);
+        wait_with_right_dates(world, 10_000);
+        assert_keys_keep_their_times(world, 0);
     });
+}
+
+/// A known issue. Nothing that it has seen yet differs from a run in which it was never frozen.
+#[test]
+#[should_panic(expected = "the key is gone")]
+fn a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early() {
+    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        call(world, 0, "SET pass 1");
+        world.crash(2);
+        hold_heartbeats(world, 0);
+        freeze(world, 0, 6_000);
+        world.gateways[0].clock.date_error_ms = -6_000;
+        assert_eq!(call(world, 0, "EXPIRE pass 5"), Reply::Int(1));
+        world.heal();
+        wait(world, 1_000);
+        assert_eq!(call(world, 1, "EXISTS pass"), Reply::Int(1), "the key is gone");
+    });
+}
+
+/// Two regions of three serve, but have only two of five nodes. Or one region has two of four.
+#[test]
+fn a_minority_of_the_nodes_keeps_the_date_though_their_monotonic_clocks_are_off() {
+    let cases: [(&[Region], [NodeId; 2]); 2] = [(&[0, 0], [1, 2]), (&[1], [1, 3])];
+    for ((more, left), speed) in cases.into_iter().flat_map(|it| [(it, 810), (it, 1_190)]) {
+        in_cluster(with_more_nodes(more), |world| {
+            for node in left {
+                world.crash(node);
+                world.machines[usize::from(node)].clock.speed = speed;
+                world.start(node);
+                wait(world, 10_000);
+            }
+            (0..world.machines.len() as NodeId)
+                .filter(|it| !left.contains(it))
+                .for_each(|node| world.crash(node));
+            wait_with_right_dates(world, 60_000);
+            let date_ms = world.machines[1].date_ms(world.env.now_us);
+            assert_eq!(date_ms, Some(world.gateway_date_ms(0)));
+        });
+    }
 }
 
 /// Wall clocks that gain on the monotonic ones stand for monotonic ones that are slow.

@@ -10,7 +10,7 @@ use super::{DAY_MS, ERRORS_MS, assert_keys_keep_their_times};
 use crate::{call, in_cluster, outcome, send, wait};
 
 /// Three regions. The first three nodes are one in each, and the others are in `more`.
-fn with_more_nodes(more: &[Region]) -> Setup {
+pub fn with_more_nodes(more: &[Region]) -> Setup {
     let mut setup = Setup::calm(3);
     setup.bootstrap_nodes.extend(more);
     setup

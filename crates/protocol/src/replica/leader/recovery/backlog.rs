@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::bounds::{Bounds, hash_key};
 use crate::codec;
-use crate::ids::{Regions, RequestId, Seq, SessionId, Term};
+use crate::ids::{Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::message::Request;
 use crate::replica::Core;
 use crate::sabotage::{Break, broken};
@@ -47,6 +47,8 @@ pub struct Backlog {
     bodies: Bodies,
     /// How many of the regions that did not list a request may have held it all the same.
     pub forgetful: usize,
+    /// The witnesses whose lists it was made of.
+    pub heard: Vec<ReplicaId>,
     /// Each with every region that holds it or was silent. Nothing runs until all have moved to
     /// `waiting`.
     unindexed: BTreeMap<RequestId, Regions>,
@@ -78,6 +80,7 @@ impl Backlog {
             bounds,
             bodies,
             forgetful,
+            heard: Vec::new(),
             unindexed: may_hold,
             waiting: BTreeMap::new(),
             by_key: HashMap::default(),

@@ -108,12 +108,14 @@ impl Recovery {
         let silent = Regions::all(core.settings.regions).without(self.answered);
         let silent = if broken(Break::SilenceIsAbsence) { Regions::NONE } else { silent };
         let held = std::mem::take(&mut self.held).into_iter();
-        Backlog::new(
+        let mut backlog = Backlog::new(
             held.map(|(id, held)| (id, held.holders.union(silent))).collect(),
             self.forgetful,
             std::mem::take(&mut self.bodies),
             core.settings.bounds,
-        )
+        );
+        backlog.heard = self.answered.iter().map(|it| self.voters[usize::from(it)]).collect();
+        backlog
     }
 
     fn restart(&mut self, core: &Core, cx: &mut Context, state: &State) {

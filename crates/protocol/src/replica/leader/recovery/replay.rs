@@ -208,6 +208,20 @@ impl Replay {
         }
     }
 
+    /// The request's right date, if only witnesses that were frozen at about its date have listed
+    /// it. Any other would have refused it as too old, had it been made after the freeze. If it was
+    /// made just before, its keys now end late, which is the lesser harm.
+    fn date_after_freeze_ms(
+        &self,
+        cx: &Context,
+        request: &Request,
+        may_hold: Regions,
+    ) -> Option<u64> {
+        let holders = self.backlog.heard.iter().filter(|it| may_hold.contains(it.region()));
+        let freezes = holders.map(|it| cx.surroundings.health.of(it.node()).freeze);
+        freezes.map(|freeze| freeze?.corrected_ms(request.command.clock_ms())).min()?
+    }
+
     /// Takes one write out of the backlog, and runs it again if it may have completed.
     pub fn replay(
         &mut self,
@@ -234,7 +248,9 @@ impl Replay {
             true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {
-                run_again(core, cx, shard, flusher, &request, self.watermarks(&request))
+                let spans_from_ms = self.date_after_freeze_ms(cx, &request, may_hold).unwrap_or(0);
+                let watermarks = self.watermarks(&request);
+                run_again(core, cx, shard, flusher, &request, watermarks, spans_from_ms)
             }
             _ => Replayed::Dropped,
         };
@@ -285,6 +301,7 @@ fn run_again(
     flusher: &Flusher,
     request: &Request,
     watermarks: Watermarks,
+    spans_from_ms: u64,
 ) -> Replayed {
     // Such a copy was skipped the first time too, if it came that far.
     if request.origin.as_ref().is_some_and(|origin| !shard.may_run_copy(origin)) {
@@ -302,7 +319,9 @@ fn run_again(
     // will now.
     while matches!(flusher.delete_flushed(core, cx, shard, &command.keys), Ok(false)) {}
     let cells = tokens::unpacked(core, &shard.tail, cx.store);
-    let outcome = cx.executor.replay(command, request.id.version(), now_ms, &cells);
+    let outcome = cx.executor.with_spans_from(spans_from_ms, |executor| {
+        executor.replay(command, request.id.version(), now_ms, &cells)
+    });
     drop(cells);
     match outcome {
         Some(Outcome::Done { mut reply, effects }) => {
