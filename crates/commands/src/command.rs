@@ -3,10 +3,10 @@
 use bytes::Bytes;
 
 use crate::key::Space;
-use crate::op::{Form, check_script_size};
+use crate::op::check_script_size;
 use crate::program::{self, Program, kind};
 use crate::wire::{Put, Reader};
-use crate::{Key, Op, Reply, late, limits, sha1_hex, token, unsupported};
+use crate::{Key, Op, Reply, late, limits, sha1_hex, token};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,11 +71,7 @@ impl Command {
     }
 
     pub fn single(op: &Op, once: Option<&Once>, moment: Moment) -> Result<Command, Reply> {
-        if let Form::Call { spec, .. } = op.0
-            && spec.blocks()
-        {
-            return Err(unsupported::would_block(spec.name));
-        }
+        op.check_outside_block()?;
         Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, moment)
     }
 

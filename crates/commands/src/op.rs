@@ -4,7 +4,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::table::{Spec, Verb};
-use crate::unsupported::unknown_command;
+use crate::unsupported::{unknown_command, would_block};
 use crate::{Reply, limits, sha1_hex};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
@@ -60,6 +60,14 @@ impl Op {
 
     pub fn writes(&self) -> bool {
         matches!(self.0, Form::Call { spec, .. } if spec.writes)
+    }
+
+    /// A command that blocks runs only in a block or a script, where Redis does not wait either.
+    pub fn check_outside_block(&self) -> Result<(), Reply> {
+        match self.0 {
+            Form::Call { spec, .. } if spec.blocks() => Err(would_block(spec.name)),
+            _ => Ok(()),
+        }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {

@@ -18,6 +18,9 @@ use crate::program::Program;
 use crate::wire::{Put, Reader};
 use crate::{Cell, Key, Reply};
 
+pub const REUSED: &str =
+    "ERR this ONCE token was used with a different command; nothing was changed";
+
 /// The names of all packs are at least the first of these, and less than the second.
 pub const PACK_CELLS: (&[u8], &[u8]) = (&[layout::TOKEN_PACKS], &[layout::TOKEN_PACKS + 1]);
 
@@ -195,10 +198,7 @@ pub(crate) fn earlier_reply(
         Value::String(kept) if kept.starts_with(fingerprint) => {
             Some(kept.slice(fingerprint.len()..))
         }
-        _ => {
-            let text = "ERR this ONCE token was used with a different command; nothing was changed";
-            Some(Reply::error(text).encode())
-        }
+        _ => Some(Reply::error(REUSED).encode()),
     }
 }
 

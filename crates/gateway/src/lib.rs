@@ -32,6 +32,7 @@ mod input;
 mod key_count;
 mod lease;
 mod limiters;
+mod members;
 mod replies;
 mod resp;
 mod room;

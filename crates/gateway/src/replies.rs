@@ -11,12 +11,15 @@ use onetrip_driver::{Error, Outcome, Recipient};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
+use crate::members::Members;
 use crate::resp::Version;
 use crate::scripts::Sha;
 
 /// What to do with a reply when its turn comes.
 pub enum Purpose {
     Answer,
+    /// Its items answer this command of a batch, and some of the following ones.
+    Group(Box<Members>),
     /// The bulk string is a part of an answer that is in the Redis protocol already.
     Encoded,
     /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been
@@ -31,6 +34,12 @@ pub enum Purpose {
         sha: Sha,
         answers: bool,
     },
+}
+
+impl Purpose {
+    fn held_bytes(&self) -> usize {
+        if let Purpose::Group(members) = self { members.held_bytes() } else { 0 }
+    }
 }
 
 /// The places that a connection keeps when it has no use for them.
@@ -113,12 +122,41 @@ impl Replies {
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {
-        self.push_slot(Slot {
-            bytes: reply.memory_bytes(),
-            state: State::Made(reply),
-            purpose: Purpose::Answer,
-            version,
-        });
+        self.push_for(Purpose::Answer, reply, version);
+    }
+
+    pub fn push_for(&mut self, purpose: Purpose, reply: Reply, version: Version) {
+        let bytes = reply.memory_bytes();
+        self.push_slot(Slot { bytes, state: State::Made(reply), purpose, version });
+    }
+
+    /// Replaces the `index`th reply that is waiting, which has only held the place.
+    pub fn put_at(&mut self, index: usize, purpose: Purpose, reply: Reply) {
+        self.push_for(purpose, reply, self.slots[index].version);
+        self.move_last_to(index);
+    }
+
+    /// As [`Replies::expect`], at the place that the `index`th reply has held.
+    pub fn expect_at(
+        &mut self,
+        index: usize,
+        purpose: Purpose,
+        command: &Command,
+    ) -> (Arc<dyn Recipient>, u64) {
+        let (recipient, _) = self.expect(purpose, self.slots[index].version, command);
+        self.move_last_to(index);
+        (recipient, self.first_ticket + index as u64)
+    }
+
+    /// Holds the place of the reply that was just popped again.
+    pub fn unpop(&mut self, version: Version) {
+        self.push(Reply::Nil, version);
+        self.slots.rotate_right(1);
+        self.first_ticket -= 1;
+    }
+
+    fn move_last_to(&mut self, index: usize) {
+        self.bytes -= self.slots.swap_remove_back(index).expect("the place is held").bytes;
     }
 
     pub fn push_encoded(&mut self, part: Bytes, version: Version) {
@@ -142,7 +180,9 @@ impl Replies {
         let key_bytes =
             command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES).sum();
         let expected_bytes = match purpose {
-            Purpose::Answer => self.usual_bytes.saturating_sub(bytes).max(key_bytes),
+            Purpose::Answer | Purpose::Group(_) => {
+                self.usual_bytes.saturating_sub(bytes).max(key_bytes)
+            }
             _ => key_bytes,
         };
         self.expected_bytes += expected_bytes;
@@ -152,7 +192,7 @@ impl Replies {
     }
 
     fn push_slot(&mut self, slot: Slot) {
-        self.bytes += slot.bytes;
+        self.bytes += slot.bytes + slot.purpose.held_bytes();
         self.slots.push_back(slot);
     }
 
@@ -192,7 +232,7 @@ impl Replies {
     pub fn pop(&mut self) -> Option<(Reply, Purpose, Version)> {
         let slot = self.slots.pop_front_if(|slot| !matches!(slot.state, State::UnderWay { .. }))?;
         self.first_ticket += 1;
-        self.bytes -= slot.bytes;
+        self.bytes -= slot.bytes + slot.purpose.held_bytes();
         if self.slots.capacity() > SPARE_SLOTS.max(4 * self.slots.len()) {
             self.slots.shrink_to(SPARE_SLOTS.max(2 * self.slots.len()));
         }

@@ -6,9 +6,12 @@
 //! `Session::after`.
 
 mod admission;
+mod apart;
+mod batch;
 mod block;
 mod cluster;
 mod describe;
+mod groups;
 mod handshake;
 mod info;
 mod scripting;
@@ -25,6 +28,7 @@ use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words
 use onetrip_transport::Access;
 use tokio::time::timeout;
 
+use self::batch::not_begun;
 use self::block::Block;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
@@ -41,9 +45,18 @@ impl Session {
     /// Carries on with a suspended command, as far as it can.
     pub fn resume(&mut self, cx: &mut Context) {
         while let Some(suspended) = &mut self.suspended {
-            suspended.behind_earlier &= !self.replies.is_empty();
             if suspended.behind_earlier {
-                return;
+                if !self.replies.is_empty() {
+                    return;
+                }
+                suspended.behind_earlier = false;
+                if let Some(batch) = &mut self.batch {
+                    batch.groups.note_all_answered();
+                    if batch.has_failed {
+                        self.suspended = None;
+                        return self.finish(Err(not_begun()));
+                    }
+                }
             }
             let Poll::Ready(continuation) = suspended.work.as_mut().poll(cx) else { return };
             self.suspended = None;
@@ -69,6 +82,10 @@ impl Session {
         while let Some((reply, purpose, version)) = self.replies.pop() {
             let answer = match purpose {
                 Purpose::Answer => Some(reply),
+                Purpose::Group(members) => match self.handle_group(members, reply, version) {
+                    None => continue,
+                    answer => answer,
+                },
                 Purpose::Encoded => {
                     let Reply::Bulk(part) = reply else {
                         unreachable!("it was pushed as a bulk string")
@@ -86,6 +103,9 @@ impl Session {
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error);
             }
+            if let Some(batch) = &mut self.batch {
+                batch.note_reply(answer.as_ref());
+            }
             answer.inspect(|answer| resp::encode(answer, version, output));
             if output.len() >= end_bytes {
                 return cx.waker().wake_by_ref();
@@ -95,7 +115,7 @@ impl Session {
 
     pub fn handle(&mut self, request: Parsed) {
         let handled = match request {
-            Parsed::Nothing => Ok(()),
+            Parsed::Nothing => return,
             Parsed::Command(words) => {
                 let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
                 self.command_bytes = words_memory_bytes(&words);
@@ -120,14 +140,18 @@ impl Session {
     fn finish(&mut self, handled: Handled) {
         if let Err(error) = handled {
             self.block.iter_mut().for_each(Block::doom);
+            self.end_round_at(&error);
             self.replies.push(error, self.version);
+        }
+        if self.suspended.is_none() {
+            self.advance_batch();
         }
     }
 
     fn dispatch(&mut self, mut words: Vec<Bytes>) -> Handled {
-        if self.block.is_some() {
-            // Words share the input buffer's memory, and a block would keep all of that alive
-            // uncounted.
+        if self.block.is_some() || self.batch.is_some() {
+            // Words share the input buffer's memory, and a block or a batch would keep all of that
+            // alive uncounted.
             words.iter_mut().for_each(|word| *word = Bytes::copy_from_slice(word));
         }
         let Some(verb) = Verb::named(&words[0]) else {
@@ -135,6 +159,7 @@ impl Session {
             return self.start(Op::parse(words)?, None);
         };
         let about = verb.about();
+        self.send_round();
         if verb == Verb::Exec && words.len() > 1 {
             return self.refuse_exec();
         }
@@ -160,6 +185,7 @@ impl Session {
                 self.submit(Command::is_token_used(&args[0], &args[1])?, Purpose::Answer);
                 return Ok(());
             }
+            Verb::Batch => return self.begin_batch(&args),
             Verb::Exec => return self.exec(None),
             Verb::Watch => return self.watch(args),
             Verb::Script => return self.script(args),
@@ -177,6 +203,7 @@ impl Session {
             Verb::Keys => {
                 return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
             }
+            Verb::FlushDb | Verb::FlushAll if let Some(reply) = self.instead_of_flush() => reply,
             Verb::FlushDb | Verb::FlushAll => {
                 return self.answer_in_turn(flush::flush(self.shared.clone(), args));
             }

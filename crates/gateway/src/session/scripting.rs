@@ -80,8 +80,8 @@ impl Session {
         match source {
             Some(source) => op.supply_script(source),
             // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL
-            // refused.
-            None if self.block.is_none() => {
+            // refused. In a batch it is sent, or a repeat could run it after the caller's EVAL.
+            None if self.block.is_none() && (self.batch.is_none() || once.is_some()) => {
                 return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
             }
             None => {}

@@ -7,11 +7,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, late, limits};
-use onetrip_driver::{Client, StreamId, moment};
+use onetrip_driver::{Client, Recipient, StreamId, moment};
 use onetrip_transport::{Access, BoxFuture, IoThread};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::OUT_OF_TOUCH;
+use super::batch::Batch;
 use super::block::{Block, Watches};
 use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version};
@@ -59,6 +60,8 @@ pub struct Session {
     /// Set between MULTI and EXEC.
     pub(super) block: Option<Block>,
     pub(super) watches: Watches,
+    /// Set from BATCH to its last command.
+    pub(super) batch: Option<Box<Batch>>,
     pub(super) suspended: Option<Suspended>,
     /// The memory of the latest command, and of the block that it may have ended. Both are held
     /// while it is suspended.
@@ -67,7 +70,7 @@ pub struct Session {
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
     /// The command that is being handled arrived after this. `None` if nobody can tell when.
-    arrived_after: Option<Instant>,
+    pub(super) arrived_after: Option<Instant>,
 }
 
 impl Session {
@@ -87,6 +90,7 @@ impl Session {
             name: None,
             block: None,
             watches: Watches::default(),
+            batch: None,
             suspended: None,
             command_bytes: 0,
             closing: false,
@@ -141,6 +145,7 @@ impl Session {
         self.replies.held_bytes()
             + self.watches.held_bytes()
             + self.block.as_ref().map_or(0, Block::held_bytes)
+            + self.batch.as_ref().map_or(0, |batch| batch.groups.held_bytes())
             + if self.suspended.is_some() { self.command_bytes } else { 0 }
     }
 
@@ -154,12 +159,19 @@ impl Session {
         if self.block.is_some() {
             return self.queue(op);
         }
+        if self.batch.is_some() {
+            return self.gather(op, once);
+        }
         self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
         Ok(())
     }
 
     pub(super) fn submit(&mut self, command: Command, purpose: Purpose) {
         let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
+        self.send(command, recipient, ticket);
+    }
+
+    pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
         if self.shared.draining.load(Relaxed) {
             let why = onetrip_driver::Error::TryAgain(SHUTTING_DOWN);
             return recipient.complete(ticket, Err(why));

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use onetrip_commands::{Command, Once, Reply, limits};
 use onetrip_driver::moment;
 
+use super::batch::not_begun;
 use super::block::Block;
 use super::state::{Handled, Session};
 use crate::replies::Purpose;
@@ -27,7 +28,9 @@ impl Session {
 
     pub(super) fn exec(&mut self, once: Option<Once>) -> Handled {
         let block = self.block.take().ok_or_else(|| Reply::error("ERR EXEC without MULTI"))?;
-        if self.watches.marked.len() < self.watches.keys.len() {
+        let is_behind_its_tags = (self.batch.as_ref())
+            .is_some_and(|batch| block.ops.iter().any(|op| batch.groups.is_under_way(op)));
+        if is_behind_its_tags || self.watches.marked.len() < self.watches.keys.len() {
             return self.after_earlier(async {}, move |session, ()| session.run_block(block, once));
         }
         self.run_block(block, once)
@@ -45,6 +48,9 @@ impl Session {
 
     fn run_block(&mut self, block: Block, once: Option<Once>) -> Handled {
         let watches = self.watches.take();
+        if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
+            return Err(not_begun());
+        }
         if block.doomed {
             return Err(Reply::error(
                 "EXECABORT Transaction discarded because of previous errors.",
@@ -52,6 +58,9 @@ impl Session {
         }
         if watches.broken {
             return Err(Reply::error("TRYAGAIN a WATCH failed, so the transaction was discarded"));
+        }
+        if self.batch.is_some() {
+            return self.exec_in_batch(block.ops, watches.marked, once);
         }
         self.submit(
             Command::block(&block.ops, &watches.marked, once.as_ref(), moment())?,

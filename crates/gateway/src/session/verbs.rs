@@ -45,6 +45,7 @@ macro_rules! verbs {
 verbs! {
     Once "once", -3, Some(ReadWrite), Immediate;
     OnceUsed "onceused", 3, Some(ReadWrite), Refused;
+    Batch "batch", -3, Some(ReadOnly), Immediate;
     Multi "multi", 1, Some(ReadOnly), Immediate;
     Exec "exec", 1, Some(ReadOnly), Immediate;
     Discard "discard", 1, Some(ReadOnly), Immediate;

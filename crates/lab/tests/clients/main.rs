@@ -1,5 +1,6 @@
 //! What clients see of a running cluster.
 
+mod batch;
 mod budgets;
 mod buffers;
 #[path = "../common/mod.rs"]

@@ -1,0 +1,23 @@
+//! The commands of a batch that run as one block, while they wait for its reply.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use onetrip_commands::Op;
+
+pub struct Members {
+    /// Those that have no reply yet, each with its place in the batch.
+    pub waiting: VecDeque<(usize, Op)>,
+    /// The request under way has the first so many of them.
+    pub running: usize,
+    /// The token of the block that had them all.
+    pub token: Bytes,
+    pub arrived_after: Option<Instant>,
+}
+
+impl Members {
+    pub fn held_bytes(&self) -> usize {
+        self.waiting.iter().map(|(_, op)| size_of::<(usize, Op)>() + op.memory_bytes()).sum()
+    }
+}

@@ -1,0 +1,72 @@
+//! Gives the commands of a batch's group their replies.
+//!
+//! A block can meet a limit that none of its commands would meet alone. It has then changed nothing,
+//! and its token gives every repeat the same error. So its commands run in blocks of half the size,
+//! each under a token of its own, and each only when the one before has its reply.
+
+use onetrip_commands::{Command, Reply, token};
+use onetrip_driver::moment;
+
+use super::batch::invites_repeat;
+use super::state::Session;
+use crate::members::Members;
+use crate::replies::Purpose;
+use crate::resp::Version;
+
+impl Session {
+    /// Takes the reply that was just popped. Returns the first member's answer, if it has one yet.
+    pub(super) fn handle_group(
+        &mut self,
+        mut members: Box<Members>,
+        reply: Reply,
+        version: Version,
+    ) -> Option<Reply> {
+        let count = members.waiting.len();
+        let answers = match reply {
+            Reply::Array(items) => items,
+            error if invites_repeat(&error) || error == Reply::error(token::REUSED) => {
+                vec![error; count]
+            }
+            error if members.running == 1 => {
+                // This command was the cause, so the rest may well fit in one block.
+                members.running = count;
+                vec![error]
+            }
+            _ => {
+                members.running = members.running.div_ceil(2);
+                self.replies.unpop(version);
+                self.run_first(members, 0);
+                return None;
+            }
+        };
+        let popped = members.waiting[0].0;
+        let mut answered = members.waiting.drain(..answers.len()).zip(answers);
+        let first = answered.next().map(|(_, answer)| answer);
+        for ((place, _), answer) in answered {
+            self.replies.put_at(place - popped - 1, Purpose::Answer, answer);
+        }
+        if let Some(&(place, _)) = members.waiting.front() {
+            self.run_first(members, place - popped - 1);
+        }
+        first
+    }
+
+    /// Sends the next block. Its reply is the `index`th that is waiting.
+    fn run_first(&mut self, mut members: Box<Members>, index: usize) {
+        members.running = members.running.min(members.waiting.len());
+        let ops = Vec::from_iter(members.waiting.range(..members.running).map(|it| it.1.clone()));
+        let once =
+            self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
+        let command = Command::block(&ops, &[], Some(&once), moment());
+        let arrived_after = std::mem::replace(&mut self.arrived_after, members.arrived_after);
+        match command {
+            Ok(command) => {
+                let (recipient, ticket) =
+                    self.replies.expect_at(index, Purpose::Group(members), &command);
+                self.send(command, recipient, ticket);
+            }
+            Err(error) => self.replies.put_at(index, Purpose::Group(members), error),
+        }
+        self.arrived_after = arrived_after;
+    }
+}

@@ -1,0 +1,146 @@
+//! Sorts a batch's commands into groups that have no tag in common.
+//!
+//! A group runs as one block under one token, so it happens whole or not at all. Groups without a
+//! common tag may take effect in any order. So repeating those that failed reorders nothing.
+//!
+//! Invariant: the groups depend on the commands alone, since a repeat may reach another gateway and
+//! must present the same block under each token.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hasher};
+
+use onetrip_commands::{Key, Op};
+
+/// Leaves most of a request's limit on work to the commands themselves.
+const GROUP_COMMANDS: usize = 1024;
+/// A round is what is gathered before any of it is sent.
+const ROUND_COMMANDS: usize = 8192;
+const ROUND_BYTES: usize = 1 << 20;
+/// Beyond this many tags, a batch waits for its replies, so as to forget the tags.
+const TAGS_UNDER_WAY: usize = 65_536;
+/// A tag's place in a table that is at least half full.
+const TAG_MEMORY_BYTES: usize = 34;
+
+#[derive(Default)]
+pub struct Group {
+    pub ops: Vec<Op>,
+    /// Each op's place in the batch.
+    pub places: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct Groups {
+    round: Vec<Group>,
+    /// By the hash of a tag, the group of `round` that has it.
+    owners: HashMap<u64, usize>,
+    /// The tags of earlier rounds, which may still be under way.
+    sent: HashSet<u64>,
+    commands: usize,
+    bytes: usize,
+    memory_bytes: usize,
+}
+
+impl Groups {
+    /// Whether the op may be part of this round. If not, it begins the next.
+    pub fn has_room(&self, op: &Op) -> bool {
+        let mut owners = tags(op).filter_map(|tag| self.owners.get(&tag));
+        let has_one_group = owners.next().is_none_or(|&first| {
+            owners.all(|&other| other == first) && self.round[first].ops.len() < GROUP_COMMANDS
+        });
+        has_one_group && self.commands < ROUND_COMMANDS && self.bytes + op.size() <= ROUND_BYTES
+    }
+
+    /// Whether the op must wait until all that was sent has been answered.
+    pub fn is_under_way(&self, op: &Op) -> bool {
+        self.sent.len() > TAGS_UNDER_WAY || tags(op).any(|tag| self.sent.contains(&tag))
+    }
+
+    pub fn add(&mut self, op: Op, place: usize) {
+        let owner = tags(&op).find_map(|tag| self.owners.get(&tag).copied()).unwrap_or_else(|| {
+            self.round.push(Group::default());
+            self.round.len() - 1
+        });
+        self.owners.extend(tags(&op).map(|tag| (tag, owner)));
+        self.commands += 1;
+        self.bytes += op.size();
+        self.memory_bytes += op.memory_bytes() + size_of::<Group>() + 4 * size_of::<Op>();
+        self.round[owner].ops.push(op);
+        self.round[owner].places.push(place);
+    }
+
+    /// Ends the round. Its groups are in the order of their first commands.
+    pub fn take_round(&mut self) -> Vec<Group> {
+        self.sent.extend(self.owners.drain().map(|(tag, _)| tag));
+        (self.commands, self.bytes, self.memory_bytes) = (0, 0, 0);
+        std::mem::take(&mut self.round)
+    }
+
+    /// For the application's own block or ONCE command, which is sent as it is.
+    pub fn note_sent(&mut self, ops: &[Op]) {
+        self.sent.extend(ops.iter().flat_map(tags));
+    }
+
+    pub fn note_all_answered(&mut self) {
+        self.sent.clear();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.round.is_empty()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.memory_bytes + (self.owners.len() + self.sent.len()) * TAG_MEMORY_BYTES
+    }
+}
+
+fn tags(op: &Op) -> impl Iterator<Item = u64> {
+    op.keys().map(|name| {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(Key::user(name).tag());
+        hasher.finish()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn op(line: &str) -> Op {
+        Op::parse(line.split(' ').map(|word| word.to_owned().into()).collect()).unwrap()
+    }
+
+    fn gathered(lines: &[&str]) -> Groups {
+        let mut groups = Groups::default();
+        for (place, line) in lines.iter().enumerate() {
+            assert!(groups.has_room(&op(line)), "{line}");
+            groups.add(op(line), place);
+        }
+        groups
+    }
+
+    #[test]
+    fn commands_that_share_a_tag_share_a_group() {
+        let mut groups = gathered(&["SET {a}x 1", "GET b", "MSET {a}y 1 c 2", "GET {c}z", "GET b"]);
+        let places = Vec::from_iter(groups.take_round().into_iter().map(|group| group.places));
+        assert_eq!(places, [vec![0, 2, 3], vec![1, 4]]);
+    }
+
+    #[test]
+    fn a_command_that_would_join_two_groups_waits_for_both() {
+        let mut groups = gathered(&["INCR a", "INCR b"]);
+        assert!(!groups.has_room(&op("RENAME a b")));
+        groups.take_round();
+        assert!(groups.is_under_way(&op("RENAME a b")));
+        assert!(!groups.is_under_way(&op("INCR c")));
+        groups.note_all_answered();
+        assert!(!groups.is_under_way(&op("RENAME a b")));
+    }
+
+    #[test]
+    fn groups_and_rounds_are_bounded() {
+        let groups = gathered(&["INCR a"; GROUP_COMMANDS]);
+        assert!(!groups.has_room(&op("INCR a")));
+        assert!(groups.has_room(&op("INCR b")));
+        assert!(!groups.has_room(&op(&format!("SET b {}", "x".repeat(ROUND_BYTES)))));
+    }
+}

@@ -1,0 +1,144 @@
+//! BATCH, on which the packages in `clients/` rely.
+
+use onetrip_commands::sha1_hex;
+use onetrip_lab::Fault;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+fn open(cluster: &Cluster, node: usize) -> Wire {
+    Wire::open(&cluster.node(node).resp)
+}
+
+#[test]
+fn a_batch_that_is_sent_again_gets_its_first_replies_and_changes_nothing() {
+    let cluster = Cluster::start("three-regions", |options| options.set("shards", 4));
+    let commands = [
+        ("GET {a}n", "$-1"),
+        ("INCR b", ":1"),
+        ("INCR {a}n", ":1"),
+        ("HSET {a}n f v", "-WRONGTYPE"),
+        ("EVAL \"return redis.call('INCRBY', KEYS[1], 10)\" 1 {a}n", ":11"),
+        ("GET c", "$-1"),
+        ("NOSUCH b", "-ERR unknown"),
+        ("MSET b 5 c 6", "+OK"),
+        ("PING", "+PONG"),
+        ("MULTI", "+OK"),
+        ("INCR b", "+QUEUED"),
+        ("INCR {a}n", "+QUEUED"),
+        ("EXEC", "*2"),
+        ("ONCE own INCR c", ":7"),
+        ("INCR c", ":8"),
+        ("GET {a}n", "$12"),
+    ];
+    for (node, header) in [(0, "BATCH t 16"), (2, "BATCH t 16 AGAIN 50 0")] {
+        open(&cluster, node).expect(&[&[(header, "+OK")], &commands[..]].concat());
+    }
+    open(&cluster, 1).expect(&[("GET {a}n", "$12"), ("GET b", "$6"), ("GET c", "$8")]);
+}
+
+#[test]
+fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut wire = open(&cluster, 0);
+    wire.expect(&[
+        ("BATCH t 4", "+OK"),
+        ("SET other 1", "+OK"),
+        ("ONCE refused EVAL \"return redis.error_reply('TRYAGAIN no')\" 1 {a}save", "-TRYAGAIN"),
+        ("SET {a}unlocked 1", "-TRYAGAIN"),
+        ("DBSIZE", "-TRYAGAIN"),
+        ("GET {a}unlocked", "$-1"),
+        ("BATCH t 4 AGAIN 50 1", "+OK"),
+        ("SET other 1", "+SKIPPED"),
+        ("ONCE accepted SET {a}save 1", "+OK"),
+        ("SET {a}unlocked 1", "+OK"),
+        ("DBSIZE", ":3"),
+    ]);
+}
+
+#[test]
+fn a_block_whose_watch_was_lost_gets_its_first_reply_or_is_aborted() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let block =
+        |header, reply| [(header, "+OK"), ("MULTI", "+OK"), ("INCR n", "+QUEUED"), ("EXEC", reply)];
+    let (mut here, mut there) = (open(&cluster, 0), open(&cluster, 1));
+    here.expect(&[("WATCH guard", "+OK")]);
+    here.expect(&block("BATCH ran 3", "*1"));
+    there.expect(&block("BATCH ran 3 AGAIN 50 0 LOSTWATCH", "*1"));
+    there.expect(&block("BATCH lost 3 AGAIN 50 0 LOSTWATCH", "*-1"));
+    // The first send of that one arrives after all.
+    here.expect(&block("BATCH lost 3", "*-1"));
+    here.expect(&[("GET n", "$1")]);
+}
+
+#[test]
+fn a_repeat_runs_neither_a_script_that_was_unknown_nor_a_flush() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let script = "return redis.call('INCR', KEYS[1])";
+    let by_hash = format!("EVALSHA {} 1 n", sha1_hex(script.as_bytes()));
+    open(&cluster, 0).expect(&[
+        ("BATCH flush 2", "+OK"),
+        ("FLUSHDB", "+OK"),
+        ("SET kept 1", "+OK"),
+        ("BATCH flush 2 AGAIN 50 0", "+OK"),
+        ("FLUSHDB", "-ERR this FLUSHDB may or may not"),
+        ("SET kept 1", "+OK"),
+        ("GET kept", "$1"),
+        ("BATCH hash 1", "+OK"),
+        (&by_hash, "-NOSCRIPT"),
+        (&format!("EVAL \"{script}\" 1 n"), ":1"),
+        ("BATCH hash 1 AGAIN 50 0", "+OK"),
+        (&by_hash, "-NOSCRIPT"),
+        ("GET n", "$1"),
+    ]);
+}
+
+#[test]
+fn commands_that_are_too_much_for_one_block_run_in_smaller_ones() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let fields: String = (0..2000).map(|field| format!(" {field} v")).collect();
+    let fills = Vec::from_iter((0..10).map(|hash| format!("HSET {{a}}{hash}{fields}")));
+    for header in ["BATCH t 14", "BATCH t 14 AGAIN 50 0"] {
+        let mut exchanges = vec![(header, "+OK"), ("INCR {a}n", ":1"), ("INCR b", ":1")];
+        exchanges.extend(fills.iter().map(|fill| (&fill[..], ":2000")));
+        exchanges.push(("EVAL \"return redis.call('GET', 'undeclared')\" 1 {a}n", "-ERR"));
+        exchanges.push(("INCR {a}n", ":2"));
+        open(&cluster, 0).expect(&exchanges);
+    }
+    open(&cluster, 0).expect(&[("GET {a}n", "$2")]);
+}
+
+#[test]
+fn a_late_or_malformed_batch_is_refused() {
+    let cluster = Cluster::start("single-node", |options| options.set("once_ttl_s", 20));
+    open(&cluster, 0).expect(&[
+        ("BATCH t 1 AGAIN 10001 0", "-ERR it is too late"),
+        ("INCR n", "-TRYAGAIN"),
+        ("BATCH t -1", "-ERR use BATCH"),
+        ("BATCH t 1 AGAIN 5", "-ERR use BATCH"),
+        (&format!("BATCH {} 1", "t".repeat(129)), "-ERR use BATCH"),
+        ("BATCH t 0", "+OK"),
+        ("BATCH t 1", "+OK"),
+        ("BATCH u 1", "-ERR BATCH is not allowed"),
+        ("GET n", "$-1"),
+    ]);
+}
+
+#[test]
+fn a_long_batch_keeps_each_tags_order_and_survives_a_restart() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let lines = Vec::from_iter(
+        (0..20_000)
+            .map(|place| (format!("APPEND {{{}}}s x", place % 7), format!(":{}", place / 7 + 1))),
+    );
+    for header in ["BATCH t 20000", "BATCH t 20000 AGAIN 50 0"] {
+        let mut exchanges = vec![(header, "+OK")];
+        exchanges.extend(lines.iter().map(|(command, reply)| (&command[..], &reply[..])));
+        open(&cluster, 0).expect(&exchanges);
+        let nodes = vec![cluster.node(0).name];
+        cluster.fault(Fault::Kill { nodes: nodes.clone() }).unwrap();
+        cluster.fault(Fault::Start { nodes, env: Vec::new() }).unwrap();
+        cluster.onetrip(&cluster.node(0).name, &["status", "--wait", "60"]).unwrap();
+    }
+    open(&cluster, 0).expect(&[("STRLEN {0}s", ":2858")]);
+}
