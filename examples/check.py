@@ -1,108 +1,18 @@
-"""Tries the examples with lost answers and bad arguments. `run` calls it with a cluster in
-REDIS_URL, the socket of a Redis, and the folder of the examples' libraries."""
+"""Tries the examples with bad arguments. `run` calls it with a cluster in REDIS_URL, and the socket
+of a Redis."""
 
-import contextlib
 import os
 import re
-import socket
-import subprocess
 import sys
-import threading
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import redis
 from moving import compare
 
-REDIS_SOCKET, LIBRARIES = sys.argv[1:]
+REDIS_SOCKET = sys.argv[1]
 HERE = Path(__file__).resolve().parent
-PROGRAMS = [
-    ("python", [sys.executable, "purchase.py"]),
-    ("python", [sys.executable, "game.py"]),
-    ("go", [f"{LIBRARIES}/purchase"]),
-    ("node", ["node", "purchase.js"]),
-    ("java", ["java", "-cp", f"{LIBRARIES}/java/*", "Purchase.java"]),
-]
-
-
-class Doubter:
-    """Stands in front of the Redis. It answers the first ONCE with UNKNOWN after a delay, and every
-    later one with a refusal."""
-
-    def __init__(self, delay_s, refusal):
-        self.listener, self.delay_s, self.sends = socket.create_server(("127.0.0.1", 0)), delay_s, 0
-        self.refusal = b"-%s\r\n" % refusal
-        self.url = f"redis://127.0.0.1:{self.listener.getsockname()[1]}"
-        in_background(self.accept)
-
-    def accept(self):
-        while True:
-            near, far = self.listener.accept()[0], socket.socket(socket.AF_UNIX)
-            far.connect(REDIS_SOCKET)
-            in_background(self.pass_requests, near, far)
-            in_background(self.pass_replies, near, far)
-
-    def pass_requests(self, near, far):
-        with near, far, near.makefile("rb") as requests:
-            while request := requests.readline():
-                for _ in range(int(request[1:])):
-                    length = requests.readline()
-                    request += length + requests.read(int(length[1:]) + 2)
-                verb = request.split(b"\r\n")[2].upper()
-                if verb == b"ONCE":
-                    self.sends += 1
-                    time.sleep(self.delay_s if self.sends == 1 else 0)
-                    near.sendall(b"-UNKNOWN lost\r\n" if self.sends == 1 else self.refusal)
-                elif verb == b"FEED":
-                    near.sendall(b"+cursor\r\n")
-                else:
-                    far.sendall(request)
-
-    def pass_replies(self, near, far):
-        while replies := far.recv(1 << 16):
-            near.sendall(replies)
-
-
-def in_background(work, *arguments):
-    def quietly():
-        with contextlib.suppress(OSError):
-            work(*arguments)
-
-    threading.Thread(target=quietly, daemon=True).start()
-
-
-def run_all(delay_s, refusal=b"TRYAGAIN full", **settings):
-    """For each program: its command, how often it sent a ONCE, and what it complained of."""
-
-    def run(program):
-        (folder, command), doubter = program, Doubter(delay_s, refusal)
-        env = {**os.environ, **settings, "REDIS_URL": doubter.url}
-        done = subprocess.run(command, cwd=HERE / folder, env=env, capture_output=True, text=True)
-        return command, doubter.sends, done.stderr
-
-    with ThreadPoolExecutor(len(PROGRAMS)) as pool:
-        return list(pool.map(run, PROGRAMS))
-
-
-class Repeats(unittest.TestCase):
-    def test_an_order_that_was_once_unknown_does_not_end_as_tryagain(self):
-        for command, sends, complaint in run_all(delay_s=0):
-            with self.subTest(command):
-                self.assertGreater(sends, 1, complaint)
-                self.assertIn("may or may not have gone through", complaint)
-
-    def test_nor_does_it_end_with_the_error_of_a_full_node(self):
-        for command, _, complaint in run_all(0, b"ERR max number of clients reached"):
-            with self.subTest(command):
-                self.assertIn("may or may not have gone through", complaint)
-
-    def test_nothing_is_repeated_after_half_of_the_tokens_life(self):
-        for command, sends, complaint in run_all(delay_s=1.1, ONCE_TTL_S="2"):
-            with self.subTest(command):
-                self.assertLessEqual(sends, 1)
-                self.assertIn("may or may not have gone through", complaint)
 
 
 class Game(unittest.TestCase):

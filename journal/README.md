@@ -17,6 +17,7 @@ repository.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.
+- [client-packages](client-packages.md): making stock libraries safe to retry, with `BATCH`.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.
 - [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.
 

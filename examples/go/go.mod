@@ -2,7 +2,12 @@ module purchase
 
 go 1.26.0
 
-require github.com/redis/go-redis/v9 v9.24.0
+require (
+	github.com/redis/go-redis/v9 v9.24.0
+	onetrip v0.2.0
+)
+
+replace onetrip => ../../clients/go
 
 require (
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect

@@ -5,9 +5,9 @@
   <version>1</version>
   <dependencies>
     <dependency>
-      <groupId>redis.clients</groupId>
-      <artifactId>jedis</artifactId>
-      <version>8.0.2</version>
+      <groupId>onetrip</groupId>
+      <artifactId>onetrip-jedis</artifactId>
+      <version>0.2.0</version>
     </dependency>
   </dependencies>
   <build>

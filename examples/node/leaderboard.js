@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import Redis from "ioredis";
+import Redis from "onetrip-ioredis";
 import { Leaderboard, LeaderboardMatrix, PeriodicLeaderboard } from "redis-rank";
 
 const store = new Redis(process.env.REDIS_URL ?? "redis://127.0.0.1:7001");

@@ -2,22 +2,16 @@
 
 import json
 import os
-import time
 import uuid
 from pathlib import Path
 
+import onetrip
 import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
 
-# Half of a token's life. Once the token has gone, a repeat would be applied again.
-REPEAT_FOR_S = float(os.environ.get("ONCE_TTL_S", 600)) / 2
 url = os.environ.get("REDIS_URL", "redis://127.0.0.1:7001")
-# The library's own repeats are turned off, since they know of no such limit. The feed shows every
-# key of the store, and so values that are not UTF-8.
-store = redis.Redis.from_url(
-    url, decode_responses=True, encoding_errors="surrogateescape", socket_timeout=15,
-    retry=Retry(NoBackoff(), 0))
+# The feed shows every key of the store, and so values that are not UTF-8.
+store = onetrip.from_url(url, decode_responses=True, encoding_errors="surrogateescape")
+send = store.execute_command
 GAME = uuid.uuid4().hex[:8]  # So that one run does not meet the keys of another.
 BOARD = f"{GAME}:board"
 
@@ -42,23 +36,6 @@ redis.call('INCRBY', KEYS[1], price)
 redis.call('SET', KEYS[5], ARGV[3], 'EX', 3600)
 return redis.call('DECRBY', KEYS[3], price)
 """
-
-
-def send(*command):
-    """Sends a command until it is answered. That is safe for a read, and for a write under ONCE."""
-    deadline = time.monotonic() + REPEAT_FOR_S
-    for _ in range(50):
-        try:
-            return store.execute_command(*command)
-        except (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError):
-            pass
-        except redis.ResponseError as error:
-            if not str(error).startswith(("TRYAGAIN", "UNKNOWN")):
-                raise
-        time.sleep(0.2)
-        if time.monotonic() > deadline:
-            break
-    raise TimeoutError(f"{command[:2]} may or may not have gone through")
 
 
 def gold(player):

@@ -1,0 +1,178 @@
+package onetrip
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"time"
+)
+
+var greetings = []string{"HELLO", "AUTH", "SELECT", "CLIENT", "READONLY"}
+
+// A conn is what go-redis takes for its socket. It outlives the real sockets, and sends what was
+// written to it as a batch when the library reads.
+type conn struct {
+	conversation
+	dial      func(context.Context) (net.Conn, error)
+	repeatFor time.Duration
+	// Ends with Close, which another goroutine may call.
+	life context.Context
+	end  context.CancelFunc
+
+	socket   net.Conn
+	reader   *bufio.Reader
+	detach   func() bool
+	deadline time.Time
+	// The commands that set the connection up, for its later sockets.
+	greeting []frame
+	isSetUp  bool
+
+	written, replies bytes.Buffer
+}
+
+func newConn(repeatFor time.Duration, dial func(context.Context) (net.Conn, error)) *conn {
+	c := &conn{dial: dial, repeatFor: repeatFor}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *conn) Write(data []byte) (int, error) { return c.written.Write(data) }
+
+func (c *conn) Read(into []byte) (int, error) {
+	if c.replies.Len() == 0 {
+		if c.written.Len() == 0 {
+			return 0, os.ErrDeadlineExceeded
+		}
+		var commands []frame
+		for written := bufio.NewReaderSize(&c.written, 256); c.written.Len()+written.Buffered() > 0; {
+			command, err := appendFrame(nil, written)
+			if err != nil {
+				return 0, err
+			}
+			commands = append(commands, command)
+			c.isSetUp = c.isSetUp || !slices.Contains(greetings, command.name())
+		}
+		if err := c.run(newBatch(&c.conversation, commands)); err != nil {
+			return 0, err
+		}
+	}
+	return c.replies.Read(into)
+}
+
+// run fails only if nothing was sent. Otherwise each command gets a reply.
+func (c *conn) run(b *batch) error {
+	end := earlier(b.began.Add(c.repeatFor), c.deadline)
+	for pause := 50 * time.Millisecond; b.answered() < len(b.commands); pause = min(2*pause, time.Second) {
+		err := c.exchange(b)
+		if err != nil {
+			b.problem = err
+			c.hangUp()
+		}
+		refusal, isReply := err.(frame)
+		isHopeless := isReply && !refusal.invitesRepeat() || c.life.Err() != nil
+		if b.answered() == len(b.commands) || isHopeless || time.Until(end) < pause {
+			break
+		}
+		time.Sleep(pause/2 + rand.N(pause/2))
+	}
+	if !b.wasSent && b.answered() < len(b.commands) {
+		return b.problem
+	}
+	for place, reply := range b.finish() {
+		c.replies.Write(reply)
+		if !c.isSetUp && !reply.isError() {
+			c.greeting = append(c.greeting, b.commands[place])
+		}
+	}
+	return nil
+}
+
+func (c *conn) exchange(b *batch) error {
+	if err := c.connect(c.life); err != nil {
+		return err
+	}
+	// BATCH needs a login, so the greeting goes without it.
+	var header frame
+	if c.isSetUp {
+		header = b.header()
+	}
+	if err := c.send(append([]frame{header}, b.commands...)); err != nil {
+		return err
+	}
+	if header != nil {
+		if err := c.receiveSuccess(); err != nil {
+			return err
+		}
+	}
+	for place := range b.commands {
+		reply, err := c.receive()
+		if err != nil {
+			return err
+		}
+		b.noteReply(place, reply)
+	}
+	return nil
+}
+
+func (c *conn) connect(ctx context.Context) error {
+	if c.socket != nil {
+		return nil
+	}
+	socket, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	c.socket, c.reader = socket, bufio.NewReader(socket)
+	c.detach = context.AfterFunc(c.life, func() { socket.Close() })
+	err = c.send(c.greeting)
+	for place := 0; place < len(c.greeting) && err == nil; place++ {
+		err = c.receiveSuccess()
+	}
+	return err
+}
+
+func (c *conn) hangUp() {
+	if c.socket != nil {
+		c.detach()
+		c.socket.Close()
+	}
+	c.socket, c.hasLostWatch = nil, true
+}
+
+func (c *conn) send(commands []frame) error {
+	c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
+	_, err := c.socket.Write(slices.Concat(commands...))
+	return err
+}
+
+func (c *conn) receive() (frame, error) {
+	c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
+	return appendFrame(nil, c.reader)
+}
+
+func (c *conn) receiveSuccess() error {
+	reply, err := c.receive()
+	if err == nil && reply.isError() {
+		return reply
+	}
+	return err
+}
+
+// earlier takes a zero deadline for none.
+func earlier(limit, deadline time.Time) time.Time {
+	if !deadline.IsZero() && deadline.Before(limit) {
+		return deadline
+	}
+	return limit
+}
+
+func (c *conn) Close() error                       { c.end(); return nil }
+func (c *conn) SetDeadline(at time.Time) error     { c.deadline = at; return nil }
+func (c *conn) SetReadDeadline(at time.Time) error { c.deadline = at; return nil }
+func (c *conn) SetWriteDeadline(time.Time) error   { return nil }
+func (c *conn) LocalAddr() net.Addr                { return &net.TCPAddr{} }
+func (c *conn) RemoteAddr() net.Addr               { return &net.TCPAddr{} }

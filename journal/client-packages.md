@@ -1,0 +1,63 @@
+# Client packages, and BATCH
+
+## The problem
+
+With redis-py set up as our own guide said, a node's crash paid 28 to 37 of 50 busy players twice,
+with no error. Libraries send a command again after a lost connection, and none sends `ONCE`. Code
+that is handed a client, such as a rate limiter, cannot be taught to.
+
+## The options
+
+**A token on each write, in the client.** This was the first plan, and it is wrong for pipelines. If
+`SET a 1` is refused and the `SET a 2` behind it runs, repeating the first leaves 1, and both report
+success. After a lost connection the client cannot even tell that this has happened. Each package
+would also need a table of which commands write.
+
+**One write at a time for each tag.** This is right, but a player's pipeline of ten writes takes ten
+round trips, and each of four packages needs the position of every command's keys.
+
+**The whole pipeline as one block.** It needs no keys, but a bulk load becomes one transaction over
+all shards, and meets the limits of one request.
+
+**A token that names its predecessor,** so that a write runs only if that token exists. It keeps one
+token for each command and never waits. But it changes what a command is, for the leader and for
+replay, and the predecessor's token may be in another shard. It was only argued.
+
+**Blocks by tag, made by the gateway.** This was chosen. The client puts `BATCH token count` before
+what it would have sent anyway, and sends the same bytes again until all is answered. The logic is
+written once, and the protocol between nodes is untouched. Only ioredis still needs keys, because it
+has several batches under way on one connection.
+
+## What went wrong on the way
+
+- The groups must be the same in every send. The first draft ended a round whenever a command had to
+  wait, and whether it had to depended on timing. Waiting now changes no group.
+- An `EVALSHA` that got `NOSCRIPT` spent no token. Its caller sends `EVAL`, and a repeat of the batch
+  for another command's sake could then find the script and run it again. In a batch it now spends
+  the token.
+- We guessed that a block's limits would not matter. The first real library that we tried,
+  redis-rank, sent several heavy scripts on one key in one turn, and together they were over the limit
+  on work. Running them one at a time then took over a minute, since there were 1,200. A block that
+  fails as a whole is now halved.
+- A repeat of a block under `WATCH` has lost its watch, and would run unguarded. `LOSTWATCH` gives it
+  a watch that must fail, so it gets its token's reply or is aborted.
+
+## What it costs
+
+These are milliseconds from us-east on five regions, where the floor is 90, with redis-py. Each cell
+has three alternate runs on a crowded machine.
+
+| | Plain | With the package |
+|---|---|---|
+| `INCR` | 96, 91, 91 | 93, 92, 92 |
+| `GET` | 91, 91, 91 | 92, 92, 92 |
+| `SET` of 500 kB | 104, 97, 97 | 97, 99, 95 |
+| A pipeline of 10 `SET`s on one tag | 97, 95, 92 | 92, 93, 93 |
+| 5,000 on one tag | 285, 216, 312 | 663, 662, 617 |
+| 20,000 on 400 tags | 1,118, 855, 825 | 950, 914, 901 |
+| 20,000 on as many tags | 1,624, 927, 995 | 1,332, 1,217, 1,110 |
+| 20,000 `GET`s | 529, 561, 648 | 848, 853, 1,008 |
+
+The worst gap is a long pipeline on one tag, which takes a round trip for each 1,024 commands. Reads
+beyond a round of 8,192 take tokens, since the gateway cannot know that no write will follow. The
+other three packages were not timed.
