@@ -1,6 +1,6 @@
 //! Gives the commands of a batch's group their replies.
 //!
-//! A block can meet a limit that none of its commands would meet alone. It has then changed nothing,
+//! A block can meet a limit that none of its commands would meet alone. That changes nothing,
 //! and its token gives every repeat the same error. So its commands run in blocks of half the size,
 //! each under a token of its own, and each only when the one before has its reply.
 

@@ -213,7 +213,7 @@ impl Session {
                 continue;
             }
             let once = self.token_for(&ops, places[0]);
-            // Only a block's token takes an EVALSHA for the same whether or not its script is known.
+            // Only a block's token is blind to whether the script of an EVALSHA is known.
             let is_script = ops[0].script_source().or(ops[0].script_sha()).is_some();
             if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || is_script) {
                 let (at, block) =
