@@ -64,6 +64,9 @@ tests:
       - { series: 'onetrip_elections_total{instance="good", shard="0"}', values: 0+1x4 4x46 }
       - { series: 'onetrip_elections_total{instance="bad", shard="1"}', values: 0x10 0+1x40 }
 
+      - { series: 'onetrip_late_snapshots_total{instance="good", shard="0"}', values: 0x50 }
+      - { series: 'onetrip_late_snapshots_total{instance="bad", shard="1"}', values: 0x10 1x40 }
+
       # One fsync in two hundred is slow, or one in twenty.
       - { series: 'onetrip_fsync_seconds_bucket{instance="good", le="0.025"}', values: 0+995x50 }
       - { series: 'onetrip_fsync_seconds_bucket{instance="good", le="0.05"}', values: 0+1000x50 }
@@ -91,6 +94,7 @@ tests:
           - { value: 1, labels: '{alertname="OnetripRequestsFailing", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripWritesFarFromFloor", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripFrequentElections", shard="1"}' }
+          - { value: 1, labels: '{alertname="OnetripSnapshotTooLate", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripSlowDisk", instance="bad"}' }
 
     alert_rule_test:

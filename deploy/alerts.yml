@@ -100,6 +100,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader"
 
+      - alert: OnetripSnapshotTooLate
+        expr: sum by (instance) (increase(onetrip_late_snapshots_total[15m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not keep the log that a rebuilt node needs, and must send it a snapshot again"
+
       - alert: OnetripSlowDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(onetrip_fsync_seconds_bucket[5m]))) > 0.025
         for: 5m

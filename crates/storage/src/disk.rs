@@ -285,6 +285,11 @@ impl Disk {
         self.store.freeze(cells, Box::new(then));
     }
 
+    /// About how much a set of cells takes. It may block.
+    pub fn approximate_bytes(&self, cells: CellsId) -> u64 {
+        self.store.approximate_bytes(cells)
+    }
+
     /// An empty set of cells, to be filled and then named by a [`ShardSave`].
     pub fn stage(&self) -> Staged {
         Staged::new(self.store.clone())

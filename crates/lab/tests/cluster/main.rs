@@ -22,6 +22,7 @@ mod membership;
 mod old_disks;
 mod owners;
 mod pipelines;
+mod rebuilds;
 mod restore;
 mod settings;
 mod snapshots;

@@ -98,6 +98,7 @@ fn writes_that_only_witnesses_hold_are_replayed() {
     let nodes = Nodes::start(dir, &expected.members);
     nodes.trust_disks();
     nodes.wait_until_whole();
+    assert!(nodes.recovered_writes() >= 50, "five players made ten writes each during the stall");
     assert_opens_whole(&nodes, &expected);
 }
 

@@ -115,6 +115,14 @@ impl Nodes {
         assert!(output.status.success(), "{output:?}");
     }
 
+    /// How many writes new leaders have replayed from witnesses.
+    pub fn recovered_writes(&self) -> u64 {
+        let status = self.onetrip(&["status", "--json"]).stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.filter_map(|node| node["recovered_writes"].as_u64()).sum()
+    }
+
     pub fn feed(&self, args: &[&str]) -> Vec<serde_json::Value> {
         let output = self.onetrip(&[&["feed", "--exec", "cat"], args].concat());
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -154,8 +154,10 @@ pub enum PeerBody {
     ForwardedFromShard(Box<ShardMessage>),
     /// From the leader: some member is behind, so keep the log for it if there is room.
     KeepLog {
-        /// That member lacks the entries after this one.
-        after: Index,
+        /// A member that is away or slow lacks the entries after this one.
+        after: Option<Index>,
+        /// The members that are being rebuilt, each with the entry after which it needs the log.
+        rebuilds: Vec<(ReplicaId, Index)>,
     },
 }
 

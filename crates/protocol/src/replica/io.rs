@@ -112,8 +112,8 @@ pub enum Task {
     /// Off this thread, call [`Warm::run`] with disk reads allowed, then `handle_warmed`.
     Warm(Warm),
     /// Stream a consistent copy of all the store's cells to `to`, whose host makes it durable
-    /// beside its own cells and calls `handle_snapshot`. Then, or on failure, call
-    /// `handle_snapshot_sent`.
+    /// beside its own cells and calls `handle_snapshot`. Call `handle_snapshot_begun` just before
+    /// making the copy, and `handle_snapshot_sent` at the end. Fail a transfer that stands still.
     SendSnapshot {
         /// The replica that needs it.
         to: ReplicaId,
@@ -173,6 +173,11 @@ pub enum Milestone {
     },
     /// The barrier is committed.
     Serving,
+    /// No step of that: a member needs another snapshot, since the log after its last one is gone.
+    SnapshotTooLate {
+        /// That member.
+        to: ReplicaId,
+    },
 }
 
 /// One atomic write to the write-ahead log. The parts take effect in the order of the fields.
@@ -451,4 +456,6 @@ pub struct Counters {
     pub witness_full: u64,
     /// How often it replaced its cells with a snapshot.
     pub snapshots_installed: u64,
+    /// Snapshots that it sent in vain, since it could not keep the log that had to follow them.
+    pub late_snapshots: u64,
 }

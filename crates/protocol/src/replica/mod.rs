@@ -22,6 +22,7 @@ mod lost;
 mod members_note;
 mod peers;
 pub mod raft;
+mod rebuilds;
 mod resuming;
 mod retention;
 mod roll_call;

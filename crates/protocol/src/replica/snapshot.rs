@@ -43,8 +43,19 @@ impl Replica {
         taken
     }
 
-    /// A [`Task::SendSnapshot`](super::Task::SendSnapshot) has ended, and succeeded if `ok`.
+    /// A [`Task::SendSnapshot`](super::Task::SendSnapshot) has its turn. The copy must have every
+    /// apply batch that was reported as stored before this call.
+    pub fn handle_snapshot_begun(&mut self, cx: &mut Context, to: ReplicaId) {
+        if self.leader.is_some() {
+            self.retention.rebuilds.begin(&mut self.core, cx, to);
+        }
+    }
+
+    /// It has ended, and succeeded if `ok`.
     pub fn handle_snapshot_sent(&mut self, _: &mut Context, to: ReplicaId, ok: bool) {
+        if !ok {
+            self.retention.rebuilds.note_failure(&self.core, to);
+        }
         self.core.raft.report_snapshot(to, ok);
     }
 }

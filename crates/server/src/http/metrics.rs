@@ -170,6 +170,11 @@ impl Reading {
             "Times that the replica was filled from a snapshot.",
             |c| c.snapshots_installed,
         )?;
+        by_shard(
+            "late_snapshots",
+            "Snapshots that were sent in vain, since the log after them could not be kept.",
+            |c| c.late_snapshots,
+        )?;
 
         let help = "Times that this node, as leader or witness, kept a write off the fast path.";
         let mut family =

@@ -95,6 +95,7 @@ pub struct SyncedSave {
 pub enum Done {
     ApplyBatch(CellsId, Progress),
     Warmed(WarmId),
+    SnapshotBegun { to: ReplicaId, number: u64 },
     SnapshotSent { to: ReplicaId, number: u64, ok: bool },
     SnapshotStaged(Box<StagedSnapshot>),
 }

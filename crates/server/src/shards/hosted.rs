@@ -198,6 +198,11 @@ impl HostedReplica {
                 self.step(step, |replica, _| replica.handle_durable(index, has_room));
             }
             Done::Warmed(id) => self.step(step, |replica, cx| replica.handle_warmed(cx, id)),
+            Done::SnapshotBegun { to, number } => {
+                if self.transfers.is_newest(to, number) {
+                    self.step(step, |replica, cx| replica.handle_snapshot_begun(cx, to))
+                }
+            }
             Done::SnapshotSent { to, number, ok } => {
                 if self.transfers.end(to, number) {
                     self.step(step, |replica, cx| replica.handle_snapshot_sent(cx, to, ok))

@@ -1,8 +1,9 @@
-//! The log lines of a change of leader. `docs/operating.md` says how to read them.
+//! The log lines of a change of leader, and of a late snapshot. `docs/operating.md` says
+//! how to read them.
 
 use onetrip_protocol::ids::{ShardId, Term};
 use onetrip_protocol::replica::Milestone;
-use tracing::info;
+use tracing::{info, warn};
 
 pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
     match milestone {
@@ -22,5 +23,11 @@ pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
         Milestone::Fetched => info!(shard, term, "replaying"),
         Milestone::Replayed { writes } => info!(shard, term, writes, "replayed"),
         Milestone::Serving => info!(shard, term, "fast path open"),
+        Milestone::SnapshotTooLate { to } => warn!(
+            shard,
+            ?to,
+            "a snapshot came too late and must be sent again, since the log after it could not be \
+             kept; free some space on this disk, or raise `snapshot_mb_per_s`"
+        ),
     }
 }

@@ -46,6 +46,7 @@ mod tests;
 mod threads;
 mod throttle;
 mod transfers;
+mod turns;
 mod warm;
 mod worker;
 mod worker_time;

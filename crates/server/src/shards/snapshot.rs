@@ -64,11 +64,22 @@ async fn try_send(
     cells: CellsId,
     transfers: &Transfers,
 ) -> Result<usize> {
-    let _permit = host.snapshots.sends_to(offer.to.node()).acquire_owned().await?;
+    let (disk, turns) = (host.disk.clone(), host.snapshots.turns_at(offer.to.node()));
+    let size_bytes = spawn_blocking(move || disk.approximate_bytes(cells)).await?;
+    let _turn = turns.wait(size_bytes, &host.throttle).await;
+    let check_is_wanted = || {
+        ensure!(transfers.leads_in(offer.term), "this replica no longer leads");
+        ensure!(transfers.is_newest(offer.to, number), "a later one has taken its place");
+        Ok(())
+    };
+    check_is_wanted()?;
     let mut stream = host.endpoint.open_stream(offer.to.node()).await?;
     stream.send(&codec::encode(&offer)).await?;
 
-    // Only now, so that a transfer that had to wait leaves the least log to follow.
+    // Only now, so that no log is kept for a transfer that waits. The replica takes its events in
+    // order, so it hears of this before it could compact anything that the copy lacks.
+    let what = Done::SnapshotBegun { to: offer.to, number };
+    host.inbox(offer.shard).tell(Event::Done { shard: offer.shard, id: offer.from, what });
     let (frozen, wait) = oneshot::channel();
     host.disk.freeze(cells, |cells| drop(frozen.send(cells)));
     let frozen = wait.await?;
@@ -77,8 +88,7 @@ async fn try_send(
     let mut reader = Box::new(Reader::new(frozen));
     let mut sent_bytes = 0;
     loop {
-        ensure!(transfers.leads_in(offer.term), "this replica no longer leads");
-        ensure!(transfers.is_newest(offer.to, number), "a later one has taken its place");
+        check_is_wanted()?;
         let chunk;
         (chunk, reader) = spawn_blocking(move || (reader.next_chunk(), reader)).await?;
         let Some(chunk) = chunk?.filter(|chunk| chunk.cells > 0) else { break };

@@ -11,9 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-/// Enough to hide the round trips of many small transfers. It is for each receiving node, since one
-/// that has stopped reading keeps its places until its streams time out.
-const SENDS_AT_ONCE: usize = 8;
+use super::turns::Turns;
 
 const RECEIVES_AT_ONCE: usize = 32;
 
@@ -65,7 +63,7 @@ impl Transfers {
 
 pub struct Snapshots {
     replicas: Mutex<HashMap<ShardId, (ReplicaId, Weak<Transfers>)>>,
-    sends: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+    sends: Mutex<HashMap<NodeId, Arc<Turns>>>,
     pub receives: Semaphore,
 }
 
@@ -78,12 +76,10 @@ impl Snapshots {
         }
     }
 
-    pub fn sends_to(&self, node: NodeId) -> Arc<Semaphore> {
-        self.sends
-            .lock()
-            .entry(node)
-            .or_insert_with(|| Semaphore::new(SENDS_AT_ONCE).into())
-            .clone()
+    /// Each receiving node has its own, since one that has stopped reading keeps its turns until
+    /// its streams time out.
+    pub fn turns_at(&self, node: NodeId) -> Arc<Turns> {
+        self.sends.lock().entry(node).or_default().clone()
     }
 
     /// Snapshots for this replica are accepted for as long as the result lives.

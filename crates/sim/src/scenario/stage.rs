@@ -231,6 +231,12 @@ impl<'a> Stage<'a> {
             "stop" => world.ask_to_stop(node),
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
+            "stall-snapshots" => machine.snapshots_wait = true,
+            "show-log" => {
+                let (first, last) = machine.disk.replicas.get(&0)?.saved().log?;
+                self.print(format!("n{node} has {} entries", last + 1 - first));
+            }
+            "fill-disk" => machine.is_disk_full = true,
             "wipe" => world.replace_disk(node, None),
             "rebuild" => world.rebuild(node),
             "wipe-alike" => {
@@ -332,6 +338,7 @@ impl<'a> Stage<'a> {
                 (status.witness_records as u64, "held"),
                 (status.counters.recovered_writes, "recovered"),
                 (status.counters.snapshots_installed, "snapshot"),
+                (status.counters.late_snapshots, "sent too late"),
             ];
             let counts = counts
                 .iter()

@@ -59,6 +59,10 @@ pub struct Machine {
     pub backlog: Option<Vec<Event>>,
     pub log_stalled_until_us: u64,
     pub store_stalled_until_us: u64,
+    /// The disk has no room to keep the log for others.
+    pub is_disk_full: bool,
+    /// No snapshot that it is to send gets its turn.
+    pub snapshots_wait: bool,
     /// Until then it hands off whatever it leads, as if placement had found a better region.
     pub unwilling_until_us: u64,
     /// The share of its leaders' requests that it would say wait for the disk.
@@ -104,6 +108,8 @@ impl Machine {
             backlog: None,
             log_stalled_until_us: 0,
             store_stalled_until_us: 0,
+            is_disk_full: false,
+            snapshots_wait: false,
             unwilling_until_us: 0,
             cold_share: 0.0,
         }

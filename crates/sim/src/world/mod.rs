@@ -192,6 +192,7 @@ impl<'a> World<'a> {
         for node in 0..self.machines.len() {
             self.machines[node].log_stalled_until_us = 0;
             self.machines[node].store_stalled_until_us = 0;
+            self.machines[node].snapshots_wait = false;
             self.slow_down(node as NodeId, Slowness::default());
             self.resume(node as NodeId);
         }

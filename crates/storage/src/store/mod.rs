@@ -149,6 +149,10 @@ impl Store {
         self.enqueue(cells, Job::Freeze(then));
     }
 
+    pub fn approximate_bytes(&self, cells: CellsId) -> u64 {
+        self.db.approximate_bytes(cells, cells.next())
+    }
+
     pub fn discard(&self, cells: CellsId) {
         self.enqueue(cells, Job::Discard);
     }

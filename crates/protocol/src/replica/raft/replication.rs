@@ -47,12 +47,6 @@ impl Progress {
         };
         Progress { matched: raw.matched, next: raw.next_idx, flow }
     }
-
-    /// How much of the log the member has or is getting in a snapshot, if we know of any.
-    pub fn held(self) -> Option<Index> {
-        let coming = if let Flow::Snapshot(index) = self.flow { index } else { 0 };
-        Some(self.matched.max(coming)).filter(|&index| index > 0)
-    }
 }
 
 impl Raft {
@@ -135,6 +129,22 @@ impl Raft {
     /// The member has gone silent, so streaming to it stops until it answers a probe.
     pub fn report_unreachable(&mut self, id: ReplicaId) {
         self.node.report_unreachable(id.0);
+    }
+
+    /// The host is about to copy the store for `to`. Returns the least index that the copy has, or
+    /// `None` if the member needs no snapshot.
+    ///
+    /// raft-rs would go on after the index at which it asked for the snapshot. That may be long
+    /// compacted by the time that the transfer has its turn. The follower checks the next append as
+    /// usual, so a wrong index here could only cost a rejection.
+    pub fn begin_snapshot(&mut self, to: ReplicaId) -> Option<Index> {
+        self.assert_leads();
+        let stored = self.log().stored();
+        let progress = self.node.raft.mut_prs().get_mut(to.0)?;
+        (progress.state == ProgressState::Snapshot).then(|| {
+            progress.pending_snapshot = stored;
+            stored
+        })
     }
 
     /// The host has finished sending a snapshot to `to`, or has failed to.

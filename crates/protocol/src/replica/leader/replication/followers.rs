@@ -5,7 +5,7 @@
 //! by time suits any load, which a number of entries would not. These judgements decide only where
 //! things go and how much log is kept, never what is safe.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::ids::{Index, Now, ReplicaId};
 use crate::replica::Core;
@@ -17,8 +17,6 @@ pub struct Followers {
     /// The commit index as it was every half an election timeout, newest first.
     marks: [Index; 8],
     mark_at_us: u64,
-    /// Those that were sent a snapshot, and have yet to catch up from it.
-    restoring: BTreeSet<ReplicaId>,
     /// Where our log began when we took over. A member that we have not heard from may lack all
     /// after it.
     first_compacted: Index,
@@ -37,7 +35,6 @@ impl Followers {
             heard_us: members.map(|id| (id, now.mono_us)).chain(old_leader).collect(),
             marks: [core.committed.index; 8],
             mark_at_us: now.mono_us,
-            restoring: BTreeSet::new(),
             first_compacted: core.raft.log().compacted(),
             began_us: now.mono_us,
             now_us: now.mono_us,
@@ -58,14 +55,8 @@ impl Followers {
             self.marks[0] = core.committed.index;
         }
         self.heard_us.retain(|&id, _| core.committed.members.contains(id));
-        self.restoring.retain(|&id| core.committed.members.contains(id));
         for id in core.committed.members.all() {
             self.heard_us.entry(id).or_insert(now.mono_us);
-            if self.is_caught_up(core, id) {
-                self.restoring.remove(&id);
-            } else if let Some(Progress { flow: Flow::Snapshot(_), .. }) = core.raft.progress(id) {
-                self.restoring.insert(id);
-            }
             if self.is_up(core, id) {
                 core.raft.resume_stream(id);
             } else {
@@ -109,24 +100,26 @@ impl Followers {
         id == core.id || self.is_up(core, id) && core.raft.progress(id).is_some_and(keeps_up)
     }
 
-    /// Whether one that is up is getting a snapshot, or has yet to catch up from one.
-    pub fn is_restoring_one(&self, core: &Core) -> bool {
-        self.restoring.iter().any(|&id| self.is_up(core, id))
-    }
-
     /// How much of the log the member has that is furthest behind, of those that are away or not
     /// keeping up, and that our log could still bring up to date.
     pub fn furthest_behind(&self, core: &Core) -> Option<Index> {
-        let behind = core.raft.all_progress().filter(|&(id, _)| !self.is_caught_up(core, id));
-        let held = behind.map(|(_, it)| it.held().unwrap_or(self.first_compacted));
+        let behind = fed_from_log(core).filter(|&(id, _)| !self.is_caught_up(core, id));
+        let held = behind.map(|(_, matched)| matched.unwrap_or(self.first_compacted));
         held.filter(|&index| index >= core.raft.log().compacted()).min()
     }
 
-    /// The index up to which the slowest member that is up has, or is about to have, the log.
+    /// The index up to which the slowest member has the log, of those that are up and need no
+    /// snapshot.
     pub fn slowest_live(&self, core: &Core) -> Option<Index> {
-        let live = core.raft.all_progress().filter(|&(id, _)| self.is_up(core, id));
-        live.map(|(_, it)| it.held().unwrap_or(0)).min()
+        let live = fed_from_log(core).filter(|&(id, _)| self.is_up(core, id));
+        live.map(|(_, matched)| matched.unwrap_or(0)).min()
     }
+}
+
+/// The members that are not known to need a snapshot, each with what it has confirmed, if anything.
+fn fed_from_log(core: &Core) -> impl Iterator<Item = (ReplicaId, Option<Index>)> {
+    let progress = core.raft.all_progress().filter(|(_, it)| !matches!(it.flow, Flow::Snapshot(_)));
+    progress.map(|(id, it)| (id, Some(it.matched).filter(|&matched| matched > 0)))
 }
 
 #[cfg(test)]
