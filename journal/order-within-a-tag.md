@@ -54,3 +54,22 @@ lock on another key of its tag.
 
 `FLUSHDB`, `SCAN`, `KEYS` and `DBSIZE` already waited for all earlier answers and held up all later
 commands. `WATCH` is a write in its connection's stream, so it joins its line. A test now says so.
+
+## What it costs
+
+Pipelines of 33 commands on different keys of one tag, on five regions in one busy machine, in ms.
+Each is the median of five, first for 0.1.0 and then for this change.
+
+| From | Writes | Reads at the tag's home | Reads away from it | Trades across shards |
+|---|---|---|---|---|
+| us-east | 91, 91 | 91, 92 | 91, 91 | 99, 191 |
+| eu | 141, 141 | 141, 142 | 141, 153 | 158, 310 |
+| asia | 152, 153 | 151, 153 | 153, 163 | 167, 328 |
+
+The trades take two turns, since the first goes alone and the rest together behind it.
+
+All but the last of those reads are now logged, as reads of one key were before, so they cost as
+much disk and network as writes. That is not needed while only reads follow. Each answer could carry
+the leader's place in its log, and the gateway could take a read again if it had seen an earlier
+place than the one before it. But a read that waits for the disk is often overtaken, so the leader
+would also have to hold reads behind it. That has not been built.
