@@ -5,6 +5,9 @@ Both come from one mistake: a node that could not know something guessed, so as 
 The rule that is chosen below lost writes, and the exact rule has replaced it: see
 [O1](bugs/O1-two-old-disks-vouch-for-each-other.md).
 
+[D18](bugs/D18-bootstrap-creates-a-second-cluster.md) tells how a request for a cluster has since been
+made impossible to repeat.
+
 ## A peer that was away vouched for an old disk
 
 **The bug.** A starting node ran once `f` of the `2f` other regions had no objection. A region that

@@ -117,3 +117,8 @@ pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
         .and_then(|()| std::fs::rename(&staged, path))
         .with_context(|| format!("cannot write {}", path.display()))
 }
+
+/// The id that empty nodes want confirmed before they create a cluster, if their refusal names one.
+pub fn id_to_confirm(refusal: &str) -> Option<&str> {
+    refusal.split_once("--confirm ")?.1.split(|c: char| !c.is_ascii_hexdigit()).next()
+}

@@ -226,6 +226,8 @@ breaks! {
     ReuseReplicaId,
     /// Empty bootstrap nodes create a cluster that nobody has asked for.
     BootstrapUnasked,
+    /// The request that created a cluster is obeyed a second time.
+    BootstrapRepeated,
     /// A replica that is opened from a disk takes part at once.
     TrustEveryDisk,
     /// A leader welcomes a restarted replica into the term in which it may have forgotten things.

@@ -159,7 +159,7 @@ impl Endpoint {
     }
 
     /// Takes the cluster's id and its nodes from `map`.
-    pub fn set_map(&self, map: &ClusterMap, bootstrap_nodes: usize) {
+    pub fn set_map(&self, map: &ClusterMap) {
         if self.0.cluster.set(map.cluster).is_ok() {
             // Links made without a cluster id may lead to another cluster. Dial again, and find
             // out.
@@ -176,7 +176,7 @@ impl Endpoint {
             address: member.address.clone(),
             shares_shards: partners.contains(&member.id),
         };
-        self.set_peers(&map.dialled(bootstrap_nodes).map(peer).collect::<Vec<_>>());
+        self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
     }
 
     /// Replaces the list of (node, boot) pairs from which only node messages are accepted.

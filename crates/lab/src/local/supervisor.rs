@@ -15,7 +15,7 @@ use crate::cluster::{self, Cluster, NodeState};
 use crate::login::{self, Login};
 use crate::process::{self, wait_for};
 use crate::proxy::{LinkStats, Rules};
-use crate::resp::Client;
+use crate::resp::{Client, Value};
 
 /// How long a node may take to start, freeze or end.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -128,12 +128,16 @@ impl Supervisor {
     /// Does what `onetrip bootstrap` does, one request at a time.
     fn bootstrap_if_due(&self) {
         let due = self.dir.join(BOOTSTRAP_DUE);
-        let ask = || {
+        let ask = |options: &[&str]| {
             let mut client = Client::connect(&self.cluster().nodes[0].resp)?;
             client.set_timeout(Duration::from_secs(2))?;
-            client.call(&["ONETRIP", "BOOTSTRAP"])
+            client.call(&[&["ONETRIP", "BOOTSTRAP"], options].concat())
         };
-        if due.exists() && ask().is_ok_and(|reply| reply.is_ok()) {
+        let confirm = |reply: Value| match cluster::id_to_confirm(&reply.to_string()) {
+            Some(id) => ask(&["CONFIRM", id]),
+            None => Ok(reply),
+        };
+        if due.exists() && ask(&[]).and_then(confirm).is_ok_and(|reply| reply.is_ok()) {
             _ = fs::remove_file(due);
         }
     }
@@ -332,9 +336,6 @@ fn plan_bootstrap_if_nothing_is_left(dir: &Path, members: &[Member]) -> Result<(
         fs::read_dir(&member.node.data).is_ok_and(|mut files| files.next().is_some())
     };
     if members.iter().all(|member| member.node.pid.is_none() && !has_data(member)) {
-        for member in members {
-            _ = fs::remove_file(member.node.config.with_added_extension("grown"));
-        }
         fs::write(dir.join(BOOTSTRAP_DUE), "")?;
     }
     Ok(())

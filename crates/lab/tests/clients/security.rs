@@ -10,6 +10,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use onetrip_client::{Client, Error, Options, Reply, Secret};
+use onetrip_lab::cluster::id_to_confirm;
 use onetrip_lab::process::{binary, spawn_tied, wait_for};
 use onetrip_lab::{Fault, UpOptions};
 
@@ -58,7 +59,7 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     };
     let init = |dir| {
         format!(
-            "init --dir {dir} --shards 2 --data-dir data --node a={} --node b={} --node c={}",
+            "init --dir {dir} --shards 2 --data-dir data --bootstrap-within 0 --node a={} --node b={} --node c={}",
             host(1),
             host(2),
             host(3)
@@ -79,11 +80,10 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
             ),
         )
     };
-    assert!(
-        !tool("bootstrap", "default", "ca.pem").status.success(),
-        "only an admin may create it"
-    );
-    assert!(tool("bootstrap", "admin", "ca.pem").status.success());
+    let refusal = String::from_utf8(tool("bootstrap", "admin", "ca.pem").stderr).unwrap();
+    let bootstrap = format!("bootstrap --confirm {}", id_to_confirm(&refusal).unwrap());
+    assert!(!tool(&bootstrap, "default", "ca.pem").status.success(), "only an admin may create it");
+    assert!(tool(&bootstrap, "admin", "ca.pem").status.success());
     let serves = || Ok(tool("verify", "admin", "ca.pem").status.success().then_some(()));
     wait_for(Duration::from_secs(60), serves).unwrap().expect("the cluster never served");
     assert!(tool("status", "reader", "ca.pem").status.success());

@@ -12,7 +12,7 @@ use onetrip_lab::cluster::last_lines;
 use onetrip_lab::process::{self, binary, spawn_tied};
 use tempfile::TempDir;
 
-use crate::harness::eventually;
+use crate::harness::{confirming, eventually};
 
 pub const FIRST_NODES: [&str; 3] = ["a-1", "b-1", "c-1"];
 
@@ -27,12 +27,21 @@ pub struct Deployment {
 impl Deployment {
     /// Writes the folder, and starts nothing.
     pub fn init() -> Deployment {
+        Deployment::init_for_bootstrap_within(0)
+    }
+
+    pub fn init_for_bootstrap_within(seconds: u32) -> Deployment {
         static MADE: AtomicU32 = AtomicU32::new(0);
         let (running, hosts) = Default::default();
         let first_host = 1 + 8 * MADE.fetch_add(1, Relaxed);
         let mut it = Deployment { running, hosts, first_host, root: TempDir::new().unwrap() };
         let nodes = FIRST_NODES.map(|name| format!("--node {}", it.place(name))).join(" ");
-        succeeds(it.offline(&format!("init --dir . --shards 2 --data-dir data {nodes}"), b""));
+        succeeds(it.offline(
+            &format!(
+                "init --dir . --shards 2 --data-dir data --bootstrap-within {seconds} {nodes}"
+            ),
+            b"",
+        ));
         FIRST_NODES.iter().for_each(|name| it.make_small(name));
         it
     }
@@ -45,7 +54,7 @@ impl Deployment {
 
     pub fn bootstrap(&mut self) {
         FIRST_NODES.iter().for_each(|name| self.serve(name));
-        succeeds(self.tool("a-1", "bootstrap"));
+        succeeds(self.create("a-1", "bootstrap"));
         self.wait_until_whole();
     }
 
@@ -127,6 +136,11 @@ impl Deployment {
     /// Runs `onetrip` in the folder, with this on its standard input.
     pub fn offline(&self, args: &str, input: &[u8]) -> Output {
         run_with_input(self.command(args), input)
+    }
+
+    /// As [`Deployment::tool`], for a command that creates the cluster.
+    pub fn create(&self, node: &str, args: &str) -> Output {
+        confirming(|more| self.tool(node, &[&[args], more].concat().join(" ")))
     }
 
     /// Runs the tool against a node as the admin.

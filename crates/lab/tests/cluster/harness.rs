@@ -2,10 +2,11 @@
 
 use std::ops::Deref;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use onetrip_lab::check::health::{self, Status, Verdict};
+use onetrip_lab::cluster::id_to_confirm;
 use onetrip_lab::process::{binary, wait_for};
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, Lab, Node, UpOptions};
@@ -63,6 +64,13 @@ impl TestCluster {
         command
     }
 
+    /// Has empty nodes create a cluster.
+    pub fn bootstrap(&self, node: &str) {
+        let output =
+            confirming(|more| self.onetrip(node, &[&["bootstrap"], more].concat()).unwrap());
+        assert!(output.status.success(), "{output:?}");
+    }
+
     /// Sends a read, or a write under ONCE, until it gets an answer.
     pub fn insist(&self, node: &str, command: &[&str]) -> Value {
         eventually(&format!("{node} answers {command:?}"), || {
@@ -118,6 +126,14 @@ pub fn preload(name: &str, dir: &Path) -> String {
     let built = Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status();
     assert!(built.unwrap().success());
     format!("LD_PRELOAD={}", library.display())
+}
+
+/// Runs a command that creates a cluster, and again with the confirmation if it asks for one. `run`
+/// adds the words that it is given.
+pub fn confirming(run: impl Fn(&[&str]) -> Output) -> Output {
+    let first = run(&[]);
+    let id = id_to_confirm(str::from_utf8(&first.stderr).unwrap());
+    id.map(|id| run(&["--confirm", id])).unwrap_or(first)
 }
 
 pub fn is_unsettled(reply: &Value) -> bool {

@@ -4,8 +4,8 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
-use onetrip_lab::{Fault, UpOptions};
 
 use crate::failures::with_unordered_writes;
 use crate::harness::{TestCluster, eventually};
@@ -109,20 +109,32 @@ fn start_second(cluster: &TestCluster, region: &str) -> (String, String) {
     (node.name, node.peer)
 }
 
-/// Empties the bootstrap nodes while the added nodes are paused. The first bootstrap node must
-/// still be a member.
+/// Builds the bootstrap nodes anew while the added nodes are paused, and repeats the request that
+/// created the cluster. The first bootstrap node must still be a member.
 fn assert_bootstrap_nodes_wait(cluster: &TestCluster, bootstrap_nodes: &[&str], added: &[&str]) {
+    let status = cluster.status(added[0]).unwrap();
     cluster.apply(Fault::pause(added.iter().copied()));
     cluster.apply(Fault::wipe(bootstrap_nodes.iter().copied()));
+    for node in bootstrap_nodes {
+        // Nothing but the config is left of each machine.
+        let prefix = format!("{node}.toml.");
+        let files = fs::read_dir(cluster.dir()).unwrap().map(Result::unwrap);
+        let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+        notes.for_each(|note| fs::remove_file(note.path()).unwrap());
+    }
     cluster.apply(Fault::start(bootstrap_nodes.iter().copied()));
     for node in bootstrap_nodes {
         let reply =
             eventually("it replies", || cluster.connect(node).ok()?.call(&["GET", "gold"]).ok());
         assert!(reply.is_error("TRYAGAIN"), "{node} answered {reply}");
     }
-    let again = cluster.onetrip(bootstrap_nodes[0], &["bootstrap"]).unwrap();
-    let said = String::from_utf8_lossy(&again.stderr);
-    assert!(!again.status.success() && said.contains("no cluster was created"), "{said}");
+    for args in
+        [&["bootstrap"][..], &["bootstrap", "--confirm", status["cluster"].as_str().unwrap()]]
+    {
+        let again = cluster.onetrip(bootstrap_nodes[0], args).unwrap();
+        let said = String::from_utf8_lossy(&again.stderr);
+        assert!(!again.status.success() && said.contains("no cluster was created"), "{said}");
+    }
     cluster.apply(Fault::resume(added.iter().copied()));
     assert_eq!(cluster.insist(bootstrap_nodes[0], &["INCRBY", "gold", "0"]).int(), Some(7));
 }
@@ -163,29 +175,6 @@ fn emptied_bootstrap_nodes_start_no_second_cluster_while_the_members_are_paused(
         &["us-east-1", "us-west-1", "eu-1"],
         &["us-west-2", "eu-2"],
     );
-}
-
-#[test]
-fn the_operator_starts_no_second_cluster_on_a_machine_that_was_built_anew() {
-    let cluster = TestCluster::with(|options| UpOptions {
-        topology: Some("single-node".into()),
-        password: Some("secret".into()),
-        ..options
-    });
-    let password = cluster.dir().join("operator.password");
-    fs::write(&password, "secret").unwrap();
-    let login = format!("--password-file={}", password.display());
-    let tool = |args: &[&str]| cluster.onetrip("local-1", &[args, &[&login]].concat()).unwrap();
-    let (new, peer) = start_second(&cluster, "local");
-    assert!(tool(&["node", "add", &new, "--region", "local", "--peer", &peer]).status.success());
-    assert!(tool(&["bootstrap"]).status.success());
-
-    cluster.apply(Fault::pause([&new]));
-    cluster.apply(Fault::wipe(["local-1"]));
-    fs::remove_file(cluster.node("local-1").config.with_added_extension("grown")).unwrap();
-    cluster.apply(Fault::start(["local-1"]));
-    let said = String::from_utf8(tool(&["bootstrap"]).stderr).unwrap();
-    assert!(said.contains("operator.password.grown says"), "{said}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use onetrip_lab::cluster::id_to_confirm;
 use onetrip_lab::process::spawn_tied;
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
@@ -148,7 +149,7 @@ fn a_cluster_that_a_restore_creates_is_never_ready_without_its_data() {
         || probes.each_ref().map(|address| try_get(address, "/readyz").unwrap_or_default());
     eventually("the nodes run", || readiness().iter().all(|it| it.contains("empty")).then_some(()));
     std::thread::scope(|scope| {
-        let tool = scope.spawn(|| succeeds(new.tool("b-1", &restore)));
+        let tool = scope.spawn(|| succeeds(new.create("b-1", &restore)));
         while !tool.is_finished() && !readiness().iter().any(|it| is_ready(it)) {}
         // A backup is refused while a gate is shut, and one that is not shows what users find.
         let taken = new.tool("b-1", "backup --to seen");
@@ -170,10 +171,17 @@ fn a_cluster_that_was_created_for_a_restore_waits_for_it_through_restarts() {
     assert!(call(&cluster, "SET {ana}:gold 100").is_ok());
     run(&cluster, "backup --to backup").unwrap();
     cluster.apply(Fault::wipe(&names));
+    // One file keeps the lab from creating the cluster itself.
+    std::fs::create_dir(cluster.node(&names[0]).data.join("lost+found")).unwrap();
     cluster.apply(Fault::start(&names));
     eventually("the cluster exists", || {
-        let reply = cluster.connect(&names[1]).ok()?.call(&["ONETRIP", "BOOTSTRAP", "RESTORE"]);
-        reply.ok()?.is_ok().then_some(())
+        let ask = |more: &[&str]| {
+            let words = [&["ONETRIP", "BOOTSTRAP", "RESTORE"], more].concat();
+            cluster.connect(&names[1]).ok()?.call(&words).ok()
+        };
+        let reply = ask(&[])?;
+        let confirmed = id_to_confirm(&reply.to_string()).and_then(|id| ask(&["CONFIRM", id]));
+        confirmed.unwrap_or(reply).is_ok().then_some(())
     });
     assert_closed(&cluster);
     assert!(run(&cluster, "bootstrap --wait 1").unwrap_err().contains("restore"));

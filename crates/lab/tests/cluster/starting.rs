@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::process::{Command, Output, Stdio};
+use std::time::UNIX_EPOCH;
 
-use onetrip_lab::check::health::PATIENCE;
-use onetrip_lab::process::{binary, spawn_tied, wait_for};
+use onetrip_lab::process::{binary, spawn_tied};
 use onetrip_lab::resp::Client;
-use onetrip_lab::{Fault, Node, UpOptions};
+use onetrip_lab::{Fault, UpOptions};
 
+use crate::deployment::{Deployment, FIRST_NODES, fails, succeeds};
 use crate::harness::{TestCluster, eventually};
 
 fn text(output: Output) -> String {
@@ -89,7 +90,7 @@ fn empty_nodes_create_a_cluster_only_when_asked() {
         waited.contains("onetrip bootstrap").then_some(())
     });
 
-    assert!(cluster.onetrip("eu-1", &["bootstrap"]).unwrap().status.success());
+    cluster.bootstrap("eu-1");
     assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
 }
 
@@ -112,7 +113,7 @@ fn a_bootstrap_fails_while_bootstrap_nodes_are_stranded_and_its_advice_works() {
     cluster.apply(Fault::wipe(&names));
     fs::create_dir(cluster.node("eu-1").data.join("lost+found")).unwrap();
     cluster.apply(Fault::start(&names));
-    assert!(cluster.onetrip("eu-1", &["bootstrap"]).unwrap().status.success());
+    cluster.bootstrap("eu-1");
     assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
 }
 
@@ -141,48 +142,35 @@ fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
     assert!(is_ok && add.contains("lists no `nodes`"), "{set}, {add}");
 }
 
+/// The whole life of the line `bootstrap_before`, which `onetrip init` writes.
 #[test]
-fn empty_machines_at_the_addresses_that_a_cluster_has_left_start_no_second_one() {
-    let cluster = TestCluster::on("three-regions");
-    let nodes = cluster.cluster().unwrap().nodes;
-    let configs = Vec::from_iter(nodes.iter().map(|it| fs::read_to_string(&it.config).unwrap()));
-    let setting = |config: &str, key| {
-        config.parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
-    };
-    // The lab holds the nodes' ports, so the same ones on other loopback addresses are free.
-    let at = |host, address: &str| address.replace("127.0.0.1", host);
-    cluster.apply(Fault::kill(cluster.names()));
-    for (node, config) in nodes.iter().zip(&configs) {
-        let moved = nodes.iter().zip(&configs).fold(config.clone(), |moved, (peer, its)| {
-            let listen = setting(its, "peer_listen");
-            let new = at("127.0.0.2", &listen);
-            moved
-                .replace(&format!("{listen}\""), &format!("{new}\""))
-                .replace(&format!("{}\"", peer.peer), &format!("{new}\""))
-        });
-        fs::write(&node.config, moved).unwrap();
-    }
-    cluster.apply(Fault::start(cluster.names()));
-    assert!(cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]).is_ok());
+fn configs_create_a_cluster_unconfirmed_only_for_as_long_as_it_cannot_grow() {
+    let mut cluster = Deployment::init_for_bootstrap_within(3600);
+    FIRST_NODES.iter().for_each(|name| cluster.serve(name));
+    succeeds(cluster.tool("a-1", "bootstrap"));
+    cluster.wait_until_whole();
+    let add = "node add a-2 --region a --peer 127.0.0.1:1 --no-wait";
+    fails(cluster.tool("a-1", add), "gains no node until `bootstrap_before` has passed");
 
-    let folder = tempfile::tempdir().unwrap();
-    let start_empty = |(node, config): (&Node, &String)| {
-        let mut config: toml::Table = config.parse().unwrap();
-        config["data_dir"] = folder.path().join(&node.name).to_str().unwrap().into();
-        config["resp_listen"] = at("127.0.0.3", &node.resp).into();
-        config["http_listen"] = at("127.0.0.3", &node.http).into();
-        let path = folder.path().join(format!("{}.toml", node.name));
-        fs::write(&path, config.to_string()).unwrap();
-        let mut command = Command::new(binary("onetrip").unwrap());
-        command.args(["serve", "--config"]).arg(path).stderr(Stdio::null());
-        spawn_tied(command).unwrap()
+    // The hour is nearly over.
+    let deadline_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let shorten = |line: &str| match line.starts_with("bootstrap_before") {
+        true => format!("bootstrap_before = {deadline_s}\n"),
+        false => format!("{line}\n"),
     };
-    let ask =
-        |words: &[&str]| Client::connect(&at("127.0.0.3", &nodes[0].resp)).ok()?.call(words).ok();
-    let mut empty = Vec::from_iter(nodes.iter().zip(&configs).map(start_empty));
-    let has_heard = || ask(&["GET", "gold"]).filter(|it| it.to_string().contains("have moved"));
-    let heard = wait_for(PATIENCE, || Ok(has_heard())).unwrap();
-    let reply = ask(&["ONETRIP", "BOOTSTRAP"]);
-    empty.iter_mut().for_each(|node| _ = (node.kill(), node.wait()));
-    assert!(heard.is_some() && reply.as_ref().is_some_and(|it| it.is_error("ERR")), "{reply:?}");
+    for name in FIRST_NODES {
+        cluster.kill(name);
+        cluster.edit(name, |config| config.lines().map(shorten).collect());
+        cluster.serve(name);
+    }
+    cluster.wait_until_whole();
+    succeeds(cluster.tool("a-1", add));
+    assert!(UNIX_EPOCH.elapsed().unwrap().as_secs() >= deadline_s);
+
+    FIRST_NODES.iter().for_each(|name| cluster.kill(name));
+    for name in FIRST_NODES {
+        fs::remove_dir_all(cluster.path(&format!("{name}/data"))).unwrap();
+        cluster.serve(name);
+    }
+    fails(cluster.tool("a-1", "bootstrap"), "repeat the command with --confirm");
 }

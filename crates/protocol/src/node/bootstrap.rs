@@ -2,8 +2,14 @@
 //!
 //! Both look like an empty folder, and no node can tell which it is: its cluster may live on in
 //! nodes that are silent. So a cluster is created only when the operator asks for it, by
-//! [`super::Node::request_bootstrap`]. The request is kept in memory alone, and lapses, so nothing
-//! is left that could create a second cluster later.
+//! [`super::Node::request_bootstrap`]. The request is kept in memory alone, and lapses.
+//!
+//! But machines that are built anew get the same configs, and a script may ask them the same again.
+//! So a request must also hold something that cannot be presented twice:
+//!
+//! - the id of the cluster that it would create, which the deciding process has drawn;
+//! - or the date, if that is before a deadline in every bootstrap node's config. The cluster gains
+//!   and moves no node until then, so that empty bootstrap nodes do prove that it is gone.
 //!
 //! The first bootstrap node then waits until *every* bootstrap node has told this very process that
 //! it knows of no cluster; it saves a [`BootstrapRecord`] that lists their disks, and spreads it.
@@ -11,8 +17,7 @@
 //! has a new disk id, and so joins like any other new node.
 //!
 //! In case the operator is mistaken, a bootstrap node listens for a while before it says that it
-//! knows of no cluster, and does not say so while a peer speaks of one, or while it has a note
-//! that its cluster gained other nodes.
+//! knows of no cluster, and does not say so while a peer speaks of one.
 
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +68,8 @@ impl BootstrapConfig {
 pub struct BootstrapRequest {
     /// Its shards begin with their gates shut, so that users never find it empty.
     pub awaits_restore: bool,
+    /// From an earlier [`Bootstrap::Unconfirmed`](super::Bootstrap::Unconfirmed).
+    pub confirmed: Option<ClusterId>,
 }
 
 /// Which disks a cluster was created on. Every node keeps it for good.

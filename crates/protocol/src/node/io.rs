@@ -25,9 +25,8 @@ pub struct NodeSettings {
     /// It has set data aside, so a cluster exists. Even if every node did that at once, they must
     /// not create an empty one and answer from it.
     pub has_lost_data: bool,
-    /// The name of a file which says that its cluster gained other nodes. The cluster may live on
-    /// in those, however empty the bootstrap nodes are.
-    pub grown_note: Option<String>,
+    /// Until this date, a request for a new cluster need not be confirmed.
+    pub bootstrap_before_ms: u64,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
     /// What the disk held of [a clean stop](super::Node::stop_note) when the process started.
@@ -59,7 +58,7 @@ impl NodeSettings {
             bootstrap_config,
             first_config: ConfigText::default(),
             has_lost_data: false,
-            grown_note: None,
+            bootstrap_before_ms: 0,
             shards_on_disk: Vec::new(),
             stop_note: None,
             heartbeat_us: 500_000,
@@ -84,8 +83,6 @@ pub struct Record {
     pub(super) marks: Marks,
     /// The shards that it was a voter of when it last ran.
     pub(super) voter_of: Vec<ShardId>,
-    /// Each list of the bootstrap nodes' addresses that its config has had.
-    pub(super) listed_addresses: Vec<Vec<String>>,
 }
 
 impl Record {
@@ -216,6 +213,8 @@ pub struct Heartbeat {
     pub(super) phase: Phase,
     /// For all it knows, there has never been a cluster.
     pub(super) may_bootstrap: bool,
+    /// By its clock, [`NodeSettings::bootstrap_before_ms`] has yet to come.
+    pub(super) is_before_deadline: bool,
     /// The operator is asking it for a new cluster.
     pub(super) wants_bootstrap: Option<BootstrapRequest>,
     /// How far its log is synced.

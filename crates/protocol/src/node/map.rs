@@ -183,15 +183,6 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
     }
 
-    /// The present nodes, and the first bootstrap node once all `bootstrap_nodes` have been
-    /// removed. Their machines may come back empty, and nothing else would tell them that the
-    /// cluster lives on.
-    pub fn dialled(&self, bootstrap_nodes: usize) -> impl Iterator<Item = &Member> {
-        let is_outlived = self.present().all(|node| usize::from(node.id) >= bootstrap_nodes);
-        let first = self.nodes.first().filter(|node| node.state == MemberState::Removed);
-        first.filter(|_| is_outlived).into_iter().chain(self.present())
-    }
-
     /// The region with this name.
     pub fn region_named(&self, name: &str) -> Option<Region> {
         self.regions.iter().position(|region| region == name).map(|position| position as Region)

@@ -17,7 +17,7 @@ pub struct RecordV4 {
     has_bootstrapped: bool,
     marks: Marks,
     voter_of: Vec<ShardId>,
-    listed_addresses: Vec<Vec<String>>,
+    _listed_addresses: Vec<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -45,7 +45,7 @@ impl ClusterMap {
 
 impl From<RecordV4> for Record {
     fn from(old: RecordV4) -> Record {
-        let RecordV4 { disk, formed, has_bootstrapped, marks, voter_of, listed_addresses } = old;
+        let RecordV4 { disk, formed, has_bootstrapped, marks, voter_of, .. } = old;
         let formed = formed.map(|FormedV4 { first_disks, first_map, map }| Formed {
             bootstrap_record: BootstrapRecord {
                 disks: first_disks,
@@ -54,6 +54,6 @@ impl From<RecordV4> for Record {
             },
             map: map.into(),
         });
-        Record { disk, formed, has_bootstrapped, marks, voter_of, listed_addresses }
+        Record { disk, formed, has_bootstrapped, marks, voter_of }
     }
 }

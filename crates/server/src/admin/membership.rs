@@ -3,13 +3,39 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use onetrip_protocol::node::{ClusterMap, MapChange, Member};
 
 use super::ClusterStatus;
 use crate::node::Server;
 
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a node cannot be added just yet.
+pub const TOO_EARLY: &str = "the cluster gains no node until `bootstrap_before` has passed";
+/// More than a right clock can be behind the cluster's date.
+const CLOCK_ERROR_MS: u64 = 3000;
+const WORTH_WAITING_MS: u64 = 120_000;
+
+/// Until `bootstrap_before`, empty bootstrap nodes must prove that the cluster is gone, so it must
+/// have no others. Fails if that is far off.
+pub fn is_too_early(server: &Server, change: &MapChange) -> anyhow::Result<bool> {
+    let deadline_ms = server.config.bootstrap_before_ms();
+    if deadline_ms == 0 || !matches!(change, MapChange::Add { .. } | MapChange::Replace { .. }) {
+        return Ok(false);
+    }
+    let clock = server.shards.clock();
+    let date_ms = clock.calendar().date_ms(clock.read());
+    let date_ms = date_ms.context("this node does not know the date yet; try again")?;
+    let left_ms = deadline_ms.saturating_add(CLOCK_ERROR_MS).saturating_sub(date_ms);
+    ensure!(
+        left_ms <= WORTH_WAITING_MS,
+        "{TOO_EARLY}, in {} s. To grow sooner, delete that line from every config and from all \
+         copies of them, and restart the nodes",
+        left_ms / 1000
+    );
+    Ok(left_ms > 0)
+}
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
 pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u64> {

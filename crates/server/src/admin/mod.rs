@@ -5,6 +5,7 @@
 //! | `STATUS` | Describes the whole cluster, as JSON. |
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
 //! | `BOOTSTRAP RESTORE` | The same, but a cluster that it creates awaits a restore. |
+//! | `BOOTSTRAP [RESTORE] CONFIRM id` | The same, with the id that a refusal has named. |
 //! | `TRUST-DISKS [DATE ms] [name...]` | Ends the wait for peers, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
 //! | `HASHING id` | A number that changes while any node is getting on with those hashes. |
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 pub use cluster_config::{Change, change_for_node, seed_if_lacking};
+pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
@@ -116,7 +118,11 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
             json(&cluster_config::change(server, change).await?)
         }
         ("NODE", [action, rest @ ..]) => {
-            let version = membership::change_map(server, parse_change(action, rest)?).await?;
+            let change = parse_change(action, rest)?;
+            if membership::is_too_early(server, &change)? {
+                return Ok(Reply::error(format!("TRYAGAIN {TOO_EARLY}")));
+            }
+            let version = membership::change_map(server, change).await?;
             Ok(Reply::Int(version as i64))
         }
         _ => bail!("unknown ONETRIP subcommand, or wrong arguments; try STATUS, DIGESTS or NODE"),

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_gateway::{Starting, Users};
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId};
 use onetrip_transport::BoxFuture;
 
 use crate::node::{Answer, Question, Server, ask_each};
@@ -41,6 +41,12 @@ impl Starting for Unformed {
             match server.request_bootstrap(request).await {
                 Bootstrap::Done => Reply::OK,
                 Bootstrap::Waiting(why) => Reply::error(format!("TRYAGAIN {why}")),
+                Bootstrap::Unconfirmed(id) => Reply::error(format!(
+                    "ERR no cluster was created yet. All its nodes are empty, but so are machines \
+                     that were built anew while their cluster lives on elsewhere. If it is new, or \
+                     every node of the old one has been stopped for good, repeat the command with \
+                     --confirm {id:016x}"
+                )),
                 Bootstrap::Refused(why) => {
                     Reply::error(format!("ERR no cluster was created: {why}"))
                 }
@@ -51,13 +57,17 @@ impl Starting for Unformed {
 
 /// `options` are the words after `ONETRIP BOOTSTRAP`.
 pub fn parse_bootstrap(options: &[Bytes]) -> anyhow::Result<BootstrapRequest> {
-    match options {
-        [] => Ok(BootstrapRequest::default()),
-        [word] if word.eq_ignore_ascii_case(b"RESTORE") => {
-            Ok(BootstrapRequest { awaits_restore: true })
+    let is = |word: &Bytes, name: &str| word.eq_ignore_ascii_case(name.as_bytes());
+    let awaits_restore = options.first().is_some_and(|word| is(word, "RESTORE"));
+    let confirmed = match &options[usize::from(awaits_restore)..] {
+        [] => None,
+        [word, id] if is(word, "CONFIRM") => {
+            let id = str::from_utf8(id).ok().and_then(|id| ClusterId::from_str_radix(id, 16).ok());
+            Some(id.context("that is no id to confirm; run the command without one to get it")?)
         }
-        _ => anyhow::bail!("expected BOOTSTRAP or BOOTSTRAP RESTORE"),
-    }
+        _ => anyhow::bail!("expected BOOTSTRAP [RESTORE] [CONFIRM id]"),
+    };
+    Ok(BootstrapRequest { awaits_restore, confirmed })
 }
 
 /// Tells those nodes, or all that are up, that their disks are current. Returns the names of those

@@ -99,12 +99,6 @@ impl Target {
         Ok(connection)
     }
 
-    /// Where the operator's side notes that this cluster has gained nodes. A machine that is built
-    /// anew has lost its own note, but the admin's password is needed for as long as the cluster.
-    pub fn grown_note(&self) -> Option<PathBuf> {
-        self.password_file.as_deref().map(crate::serve::grown::beside)
-    }
-
     /// Never a flag, since anyone on the machine can read those.
     fn password(&self) -> anyhow::Result<Option<String>> {
         let Some(path) = &self.password_file else {

@@ -6,6 +6,7 @@ use std::fs::{self, DirBuilder, File};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use onetrip_storage::durable::{folder_of, replace_file};
@@ -57,6 +58,9 @@ pub struct Args {
     /// Leaves all traffic unencrypted, passwords included
     #[arg(long, conflicts_with = "add")]
     no_tls: bool,
+    /// For this long, `onetrip bootstrap` needs no confirmation, and the cluster gains no node
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, conflicts_with = "add")]
+    bootstrap_within: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +73,9 @@ struct Plan {
     /// How many of `nodes` the cluster began with.
     #[serde(rename = "founders")]
     bootstrap_nodes: usize,
+    /// See [`Config::bootstrap_before`].
+    #[serde(default)]
+    bootstrap_before: u64,
     nodes: Vec<Machine>,
     users: Vec<User>,
 }
@@ -114,6 +121,10 @@ fn create(args: &Args) -> anyhow::Result<()> {
         port: args.port,
         cluster_secret: args.no_tls.then(Secret::random),
         bootstrap_nodes: args.node.len(),
+        bootstrap_before: match args.bootstrap_within {
+            0 => 0,
+            seconds => UNIX_EPOCH.elapsed()?.as_secs() + u64::from(seconds),
+        },
         nodes: Vec::new(),
         users: passwords.iter().map(user).collect(),
     };
@@ -290,6 +301,9 @@ impl Plan {
         if !join.is_empty() {
             settings.push(("join", join.join(",").into()));
         }
+        if self.bootstrap_before > 0 {
+            settings.push(("bootstrap_before", Value::try_from(self.bootstrap_before)?));
+        }
         match &self.cluster_secret {
             Some(secret) => settings.push(("cluster_secret", Value::try_from(secret)?)),
             None => settings.extend([
@@ -348,6 +362,7 @@ mod tests {
             data_dir,
             port: 1,
             no_tls: true,
+            bootstrap_within: 0,
         };
         create(&args).unwrap();
         let (old, plan) = (root.path().join("old"), fs::read(dir.join(PLAN_FILE)).unwrap());

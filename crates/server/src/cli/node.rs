@@ -9,9 +9,8 @@ use indicatif::HumanBytes;
 
 use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
-use super::progress::progress_bar;
-use crate::admin::ClusterStatus;
-use crate::serve::grown;
+use super::progress::{Notice, progress_bar};
+use crate::admin::{ClusterStatus, TOO_EARLY};
 
 const POLL_EVERY: Duration = Duration::from_millis(300);
 /// Between lines of progress when there is no terminal for a bar.
@@ -65,16 +64,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (&["REPLACE", old, with, peer], Some(with), Some(old))
         }
     };
-    let version = target.ask(|node| node.change_map(request))?;
-    if let Some(note) = coming.and(args.target.grown_note())
-        && let Err(error) = grown::write(&note)
-    {
-        eprintln!(
-            "cannot write {}, which would keep `onetrip bootstrap` from creating a second cluster: \
-             {error}",
-            note.display()
-        );
-    }
+    let mut notice = Notice::default();
+    let version = loop {
+        match target.ask(|node| node.change_map(request)) {
+            Err(error) if error.to_string().ends_with(TOO_EARLY) => notice.show(&error),
+            outcome => break outcome?,
+        }
+        std::thread::sleep(POLL_EVERY);
+    };
     if args.no_wait {
         println!("the shards are moving; `onetrip status` shows how far they have got");
         return Ok(());

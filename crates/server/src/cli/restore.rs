@@ -46,9 +46,11 @@ pub struct Args {
     /// meanwhile
     #[arg(long, conflicts_with = "check")]
     replace: bool,
+    #[command(flatten)]
+    confirmation: starting::Confirmation,
 }
 
-pub fn run(Args { target, from, check, replace }: Args) -> Result<()> {
+pub fn run(Args { target, from, check, replace, confirmation }: Args) -> Result<()> {
     ensure!(from != Path::new("-"), "a backup is read twice, so save it in a file first");
     let (plan, file) = survey(&from).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
@@ -65,7 +67,7 @@ pub fn run(Args { target, from, check, replace }: Args) -> Result<()> {
 
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
-    starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"])?;
+    starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
     let ready: Readiness =
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
     load(&target, &ready, replace, file.checksum, |wave| {

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::ids::majority;
 use onetrip_protocol::node::StopNote;
@@ -11,15 +11,24 @@ use onetrip_protocol::node::StopNote;
 use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
 use crate::admin::{NodeStatus, ShardStatus};
-use crate::serve::grown;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Time for a node to find out whether the peers that saw it stop have ended.
 const OBEY_WITHIN: Duration = Duration::from_secs(10);
 const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
 
+/// What shows that a request for a new cluster is no repeat of an earlier one.
+#[derive(clap::Args)]
+pub struct Confirmation {
+    /// The id that the command has asked you to confirm, in order to create a cluster
+    #[arg(long, value_name = "ID")]
+    confirm: Option<String>,
+}
+
 #[derive(clap::Args)]
 pub struct BootstrapArgs {
+    #[command(flatten)]
+    confirmation: Confirmation,
     #[command(flatten)]
     target: Target,
     /// How long to wait for the nodes to start, and the cluster to serve
@@ -41,16 +50,10 @@ pub(super) fn create(
     target: &Target,
     may_wait: impl Fn() -> bool,
     options: &[&str],
+    confirmation: &Confirmation,
 ) -> anyhow::Result<bool> {
-    if let Some(note) = target.grown_note().filter(|note| grown::exists(note)) {
-        return target.status().map(|_| false).with_context(|| {
-            format!(
-                "no cluster was created: {} says that this one gained other nodes, and it may live \
-                 on in them. Delete that file only if all of them have been stopped and emptied",
-                note.display()
-            )
-        });
-    }
+    let confirm = confirmation.confirm.iter().flat_map(|id| ["CONFIRM", id]);
+    let options = &Vec::from_iter(options.iter().copied().chain(confirm));
     let mut was_empty = false;
     target
         .keep_asking(may_wait, |node| node.bootstrap(options).inspect_err(|_| was_empty = true))?;
@@ -59,7 +62,7 @@ pub(super) fn create(
 
 pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
     let may_wait = for_up_to(Duration::from_secs(args.wait));
-    if !create(&args.target, may_wait, &[])? {
+    if !create(&args.target, may_wait, &[], &args.confirmation)? {
         println!("{EXISTS}");
     }
     let status = keep_trying(may_wait, || {

@@ -25,6 +25,8 @@ pub struct Config {
     pub nodes: Vec<BootstrapNode>,
     pub(super) shards: Option<u16>,
     pub join: String,
+    /// In seconds since 1970.
+    pub bootstrap_before: u64,
 
     /// This and the five settings that are the cluster's are only its first values. What is in
     /// force comes from `Server::cluster_config`.
@@ -99,6 +101,7 @@ impl Default for Config {
             nodes: Vec::new(),
             shards: None,
             join: String::new(),
+            bootstrap_before: 0,
             users: Vec::new(),
             tls_ca: None,
             tls_cert: None,
@@ -202,6 +205,22 @@ impl Config {
             .zip(&self.nodes)
             .for_each(|(member, listed)| member.address.clone_from(&listed.peer));
         map
+    }
+
+    pub fn bootstrap_before_ms(&self) -> u64 {
+        self.bootstrap_before.saturating_mul(1000)
+    }
+
+    /// Until `bootstrap_before`, empty nodes at the first addresses must prove the cluster gone.
+    pub fn check_unmoved(&self, map: &ClusterMap, wall_ms: u64) -> anyhow::Result<()> {
+        let Some(id) = self.bootstrap_id().map(usize::from) else { return Ok(()) };
+        let (first, listed) = (&map.nodes[id].address, &self.nodes[id].peer);
+        anyhow::ensure!(
+            first == listed || wall_ms >= self.bootstrap_before_ms(),
+            "the cluster was created with this node at {first}, and it may not move to {listed} \
+             until `bootstrap_before` has passed; put the address back, or wait"
+        );
+        Ok(())
     }
 
     /// Where cluster clients are told to find this node, whose peers dial `peer_address`.

@@ -21,6 +21,7 @@ impl Config {
         NodeSettings {
             first_config: self.seed().encode(),
             moves_at_once: self.moves_at_once,
+            bootstrap_before_ms: self.bootstrap_before_ms(),
             listen_us: if self.is_standalone { 0 } else { defaults.listen_us },
             ..defaults
         }

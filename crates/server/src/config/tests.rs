@@ -103,3 +103,17 @@ fn cluster_clients_are_told_an_address_that_others_can_reach() {
     assert_eq!(advertised("resp_listen = '0.0.0.0:7002'"), ("fd00::7".into(), 7002));
     assert_eq!(advertised("resp_advertise = 'a.example:6379'"), ("a.example".into(), 6379));
 }
+
+#[test]
+fn a_bootstrap_node_moves_only_once_the_deadline_has_passed() {
+    let at = |port: u16| {
+        let text = format!(
+            "name = 'a'\ndata_dir = 'd'\nregions = ['r']\nbootstrap_before = 5\n\
+             nodes = [{{ name = 'a', region = 'r', peer = '127.0.0.1:{port}' }}]"
+        );
+        Config::parse(&text).unwrap()
+    };
+    let map = at(1).bootstrap_config().map(7);
+    let may_run = |port, wall_ms| at(port).check_unmoved(&map, wall_ms).is_ok();
+    assert_eq!([may_run(1, 4999), may_run(2, 4999), may_run(2, 5000)], [true, false, true]);
+}

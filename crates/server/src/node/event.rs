@@ -11,8 +11,6 @@ pub enum Event {
     Connected(NodeId),
     /// A node of another cluster is at this peer's address.
     OtherCluster(NodeId),
-    /// See [`super::NodeCall::Moved`].
-    MovedCluster(u64),
     Map(ClusterMap),
     Bootstrap(BootstrapRequest, mpsc::Sender<Bootstrap>),
     /// Answers whether the node was waiting.

@@ -30,8 +30,6 @@ pub enum NodeCall {
     Map,
     ReadPage(ReadPage),
     ReadFeed(PageRequest),
-    /// The cluster whose config has this hash lives on, though its first nodes have moved away.
-    Moved(u64),
     /// From `onetrip config apply`, which means the node of this name.
     ChangeConfig {
         node: String,

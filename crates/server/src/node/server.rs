@@ -170,7 +170,7 @@ impl Server {
     }
 
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
-        self.endpoint.set_map(map, self.config.nodes.len());
+        self.endpoint.set_map(map);
         self.take_cluster_config(map);
         let embed = || {
             Client::embedded(

@@ -65,10 +65,6 @@ impl Handler for Dispatcher {
                 Ok(NodeCall::Map) => codec::encode(&server.node_state().map),
                 Ok(NodeCall::ReadPage(page)) => server.shards.read_backup(page).await,
                 Ok(NodeCall::ReadFeed(request)) => request.answer(&feed).await.encode(),
-                Ok(NodeCall::Moved(config_hash)) => {
-                    server.notify(Event::MovedCluster(config_hash));
-                    Bytes::new()
-                }
                 Ok(NodeCall::ChangeConfig { node, change }) => {
                     let outcome = crate::admin::change_for_node(server, &node, &change).await;
                     codec::encode(&outcome.map_err(|error| format!("{error:#}")))

@@ -9,9 +9,10 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
-use onetrip_protocol::codec;
 use onetrip_protocol::ids::Now;
-use onetrip_protocol::node::{Action, Holding, Member, Node, Phase, Sample, Told};
+use onetrip_protocol::node::{
+    Action, BootstrapRequest, Holding, Member, Node, Phase, Sample, Told,
+};
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
 use parking_lot::Mutex;
@@ -20,15 +21,12 @@ use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
-use crate::node::{Event, NodeCall, NodeMessage, NodeState, Server, clock_problem};
+use crate::node::{Event, NodeMessage, NodeState, Server, clock_problem};
 use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
 const TICK: Duration = Duration::from_millis(20);
 const HOLDINGS_EVERY: Duration = Duration::from_micros(Sample::EVERY_US);
-/// Well within the time for which an empty node listens before it takes part in a bootstrap.
-const CALL_EVERY: Duration = Duration::from_millis(250);
-const CALL_WITHIN: Duration = Duration::from_secs(3);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Driver {
@@ -49,7 +47,6 @@ impl Driver {
         self.publish();
         self.act();
         let (mut next_tick, mut next_holdings) = (Instant::now(), Instant::now());
-        let mut next_call = Instant::now();
         let mut next_complaint = Instant::now() + COMPLAIN_EVERY;
         let mut has_copies_to_prune =
             self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
@@ -63,7 +60,9 @@ impl Driver {
                 self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
                 if self.server.config.is_standalone {
-                    self.node.request_bootstrap(now_us, Default::default());
+                    let confirmed = Some(self.node.boot().id);
+                    let request = BootstrapRequest { confirmed, ..Default::default() };
+                    self.node.request_bootstrap(now_us, request);
                 }
                 self.server.endpoint.receipts().set(self.node.receipts());
                 self.node.tick(now_us, self.server.disk.lsn(), &mut self.actions);
@@ -75,10 +74,6 @@ impl Driver {
                     self.node.handle_sample(now_us, sampler.sample(&self.server, &statuses));
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);
                     has_copies_to_prune = has_copies_to_prune && !self.prune_if_caught_up();
-                }
-                if now >= next_call {
-                    next_call = now + CALL_EVERY;
-                    self.call_abandoned_addresses();
                 }
                 if now >= next_complaint {
                     next_complaint = now + COMPLAIN_EVERY;
@@ -107,16 +102,6 @@ impl Driver {
         }
     }
 
-    fn call_abandoned_addresses(&self) {
-        for (address, config_hash) in self.node.abandoned_addresses() {
-            let dialer = self.server.endpoint.dialer();
-            let request = codec::encode(&NodeCall::Moved(config_hash));
-            self.server.endpoint.pool().spawn(async move {
-                _ = tokio::time::timeout(CALL_WITHIN, dialer.call(&address, &request)).await;
-            });
-        }
-    }
-
     fn micros(&self, time: Instant) -> u64 {
         time.duration_since(self.started).as_micros() as u64
     }
@@ -141,7 +126,6 @@ impl Driver {
             }
             Event::Connected(peer) => self.node.handle_connected(now_us, peer, &mut self.actions),
             Event::OtherCluster(peer) => self.node.handle_stranger(peer, &mut self.actions),
-            Event::MovedCluster(config_hash) => self.node.handle_moved_cluster(config_hash),
             Event::Map(map) => self.node.handle_map(now_us, map, &mut self.actions),
             Event::Bootstrap(request, answer) => {
                 _ = answer.try_send(self.node.request_bootstrap(now_us, request))
@@ -290,6 +274,13 @@ impl Driver {
         let now_us = self.micros(Instant::now());
         let map_is_new =
             old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
+        if map_is_new && let Some(map) = node.map() {
+            let wall_ms = server.shards.clock().read().wall_ms;
+            server
+                .config
+                .check_unmoved(map, wall_ms)
+                .unwrap_or_else(|why| self.fail_stop.fail(why));
+        }
         let new = NodeState {
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
@@ -312,7 +303,6 @@ impl Driver {
                     version = map.version,
                     "cluster map"
                 );
-                super::grown::note(&server.config, map);
                 server.take_map(map);
             }
             let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();

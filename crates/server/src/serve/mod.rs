@@ -13,7 +13,6 @@ mod dispatcher;
 mod driver;
 mod fail_stop;
 mod folder;
-pub(crate) mod grown;
 pub(crate) mod heap;
 pub mod joining;
 mod node_file;
@@ -164,7 +163,6 @@ async fn start_node(
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         has_lost_data: !folder.copies_aside()?.is_empty(),
-        grown_note: grown::find(&config).map(|note| note.display().to_string()),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         stop_note: folder.load_stop_note()?,
         ..config.node_settings(id)
@@ -185,7 +183,7 @@ async fn start_node(
     let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
-        endpoint.set_map(&map, config.nodes.len());
+        endpoint.set_map(&map);
         node.handle_map(0, map, &mut actions);
     }
     let shards =

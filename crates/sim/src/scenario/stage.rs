@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use onetrip_commands::late;
 use onetrip_protocol::ids::{NodeId, Regions};
-use onetrip_protocol::node::{MapChange, MemberState};
+use onetrip_protocol::node::{MapChange, MemberState, Node};
 use onetrip_protocol::settings::WritePath;
 
 use super::calls::Calls;
@@ -228,6 +228,13 @@ impl<'a> Stage<'a> {
             "pause" => world.pause(node),
             "resume" => world.resume(node),
             "trust-disk" => world.trust_disk(node),
+            "bootstrap-again" => {
+                let request = world.env.bootstrap_request;
+                let ask = |node: &mut Node, now_us, _: &mut _| {
+                    _ = node.request_bootstrap(now_us, request)
+                };
+                machine.drive_node(&mut world.env, ask);
+            }
             "stop" => world.ask_to_stop(node),
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,

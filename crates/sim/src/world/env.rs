@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use onetrip_commands::Executor;
 use onetrip_protocol::client::{Completion, Failure};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
+use onetrip_protocol::node::BootstrapRequest;
 
 use super::agenda::Agenda;
 use super::machine::Local;
@@ -80,6 +81,8 @@ pub struct Env<'a> {
     pub executed_by: Vec<NodeId>,
     /// Some shard has had a leader.
     pub has_had_leader: bool,
+    /// The operator's last request for a cluster.
+    pub bootstrap_request: BootstrapRequest,
     pub notices: Vec<Notice>,
     pub replays: Replays,
     pub coverage: Coverage,
@@ -95,6 +98,7 @@ impl<'a> Env<'a> {
             setup,
             weather: setup.weather,
             has_had_leader: false,
+            bootstrap_request: BootstrapRequest::default(),
             load: 0.0,
             share_across_shards: 0.0,
             now_us: 0,

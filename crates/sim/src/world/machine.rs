@@ -129,6 +129,10 @@ impl Machine {
             ..env.setup.node_settings(self.id, self.region)
         };
         let random = [self.next_disk_id.take().unwrap_or(env.dice.bits()), env.dice.bits()];
+        // The operator confirms whatever id is asked for, until there is a cluster.
+        if self.id == 0 && !env.has_had_leader {
+            env.bootstrap_request.confirmed = Some(random[1]);
+        }
         self.process = Some(Process {
             node: Node::open(
                 settings,
@@ -320,9 +324,8 @@ impl Machine {
         }
         // The operator's `onetrip bootstrap`, which runs until the cluster serves.
         if !env.has_had_leader && usize::from(self.id) + 1 == env.setup.bootstrap_nodes.len() {
-            self.drive_node(env, |node, now_us, _| {
-                _ = node.request_bootstrap(now_us, Default::default())
-            });
+            let request = env.bootstrap_request;
+            self.drive_node(env, |node, now_us, _| _ = node.request_bootstrap(now_us, request));
         }
         self.drive_node(env, |node, now_us, out| node.tick(now_us, lsn, out));
         self.look_around(env.now_us);

@@ -67,7 +67,7 @@ impl TestNode {
         let endpoint = Endpoint::new(identity, security, pool, 64 << 20);
         let (sender, heard) = unbounded_channel();
         endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
-        endpoint.set_map(&map(&address), 1);
+        endpoint.set_map(&map(&address));
         TestNode { endpoint, address, heard }
     }
 

@@ -7,14 +7,14 @@
 
 use super::Node;
 use crate::ids::NodeId;
-use crate::node::map::{ClusterMap, Member, MemberState};
+use crate::node::map::{ClusterMap, Member};
 
 impl Node {
     /// The nodes that the host must be able to send to. This one may be among them.
     pub fn contacts(&self) -> Vec<&Member> {
         let bootstrap_nodes = &self.settings.bootstrap_config.bootstrap_nodes;
         if let Some(map) = self.map() {
-            return map.dialled(bootstrap_nodes.len()).collect();
+            return map.present().collect();
         }
         let heard_of = self.hearsay.iter().flat_map(ClusterMap::present);
         bootstrap_nodes
@@ -23,17 +23,8 @@ impl Node {
             .collect()
     }
 
-    /// The peers that should answer.
+    /// The peers that get heartbeats unasked, and should answer.
     pub(super) fn targets(&self) -> Vec<NodeId> {
-        self.hearers().into_iter().filter(|&id| !self.is_removed(id)).collect()
-    }
-
-    pub(super) fn is_removed(&self, id: NodeId) -> bool {
-        self.map().and_then(|map| map.node(id)).is_some_and(|it| it.state == MemberState::Removed)
-    }
-
-    /// The peers that get heartbeats unasked.
-    pub(super) fn hearers(&self) -> Vec<NodeId> {
         self.contacts()
             .into_iter()
             .map(|node| node.id)

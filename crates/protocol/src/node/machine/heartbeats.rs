@@ -99,7 +99,7 @@ impl Node {
     ///
     /// It goes by when we sent the heartbeats that they answered, as answers can be held up.
     pub fn map_confirmed_us(&self, now_us: u64) -> Option<u64> {
-        let map = self.map().filter(|_| !self.is_removed(self.settings.id))?;
+        let map = self.map().filter(|map| map.present().any(|node| node.id == self.settings.id))?;
         let mut by_region = vec![None; self.regions()];
         for node in map.present() {
             let is_no_newer = |peer: &&Peer| peer.map_version.is_some_and(|it| it <= map.version);
@@ -147,7 +147,7 @@ impl Node {
         self.judge_health(now_us);
         self.has_news = false;
         self.distances.hear_own(now_us, self.settings.region);
-        for node in self.hearers() {
+        for node in self.targets() {
             self.send(now_us, node, out);
         }
     }
@@ -157,9 +157,7 @@ impl Node {
             return;
         }
         let peer = self.peers.get(&to);
-        // A removed node is only to hear that there is a cluster, and not to join it again.
-        let is_needed =
-            |formed: &&Formed| !self.is_removed(to) && self.may_need(now_us, to, &formed.map);
+        let is_needed = |formed: &&Formed| self.may_need(now_us, to, &formed.map);
         let starts_or_stops = |peer: &Peer| {
             peer.phase == Phase::Checking || peer.health.condition == Condition::Leaving
         };
@@ -170,6 +168,7 @@ impl Node {
             boot: self.boot,
             phase: self.phase,
             may_bootstrap: self.may_bootstrap(now_us),
+            is_before_deadline: self.is_before_deadline,
             wants_bootstrap: self.own_bootstrap_request(now_us),
             lsn: self.lsn,
             health: self.own_health.clone(),

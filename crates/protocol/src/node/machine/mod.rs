@@ -54,8 +54,8 @@ pub struct Node {
     has_resumed: bool,
     /// When it began to leave.
     left_us: Option<u64>,
-    /// A cluster with this configuration has said that its first nodes have left their addresses.
-    has_heard_of_move: bool,
+    /// By the wall clock at the last tick, [`NodeSettings::bootstrap_before_ms`] has yet to come.
+    is_before_deadline: bool,
     /// Until then, the operator's request for a new cluster stands.
     bootstrap_until_us: u64,
     /// What the operator last asked for. It stands until that time.
@@ -105,7 +105,6 @@ impl Node {
             has_bootstrapped: false,
             marks: Marks::default(),
             voter_of: Vec::new(),
-            listed_addresses: Vec::new(),
         });
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
@@ -124,7 +123,7 @@ impl Node {
             is_disk_trusted: false,
             is_trust_put_off: false,
             left_us: None,
-            has_heard_of_move: false,
+            is_before_deadline: false,
             bootstrap_until_us: 0,
             bootstrap_request: BootstrapRequest::default(),
             lsn,
@@ -205,6 +204,7 @@ impl Node {
 
     /// Takes a reading of the machine's own clocks. Call this before each tick.
     pub fn handle_clocks(&mut self, clocks: Now) {
+        self.is_before_deadline = clocks.wall_ms < self.settings.bootstrap_before_ms;
         // A node runs once the voters of its own shards have answered, and those may be few.
         self.dates.expected = self.active_peers();
         let (map, is_running) = (self.record.map(), self.phase == Phase::Running);

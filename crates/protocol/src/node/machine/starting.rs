@@ -1,12 +1,10 @@
 //! From `Unformed` through `Checking` to `Running`.
 
-use std::collections::BTreeSet;
-
 use super::Node;
 use crate::ids::NodeId;
 use crate::node::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use crate::node::io::{Action, Formed, Phase};
-use crate::node::map::Member;
+use crate::node::map::ClusterId;
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 
@@ -20,6 +18,9 @@ pub enum Bootstrap {
     Done,
     /// Ask again. The text says what is missing.
     Waiting(String),
+    /// Nothing speaks against it, but the request may be a repeat of the one that created a cluster
+    /// which is silent now. A request that confirms this id will do, for this one start.
+    Unconfirmed(ClusterId),
     /// There is or was a cluster, so none is created. The text says who knows of it.
     Refused(String),
 }
@@ -37,39 +38,31 @@ impl Node {
         }
         self.bootstrap_until_us = now_us + BOOTSTRAP_REQUEST_US;
         self.bootstrap_request = request;
-        Bootstrap::Waiting(self.obstacle_to_bootstrap().unwrap_or("the nodes are agreeing".into()))
-    }
-
-    /// A member of a cluster whose first nodes have all moved has called at this node's address.
-    pub fn handle_moved_cluster(&mut self, config_hash: u64) {
-        self.has_heard_of_move |= config_hash == self.config_hash;
-    }
-
-    /// The map has only the first addresses, and the cluster may move again. This waits until the
-    /// node runs, since a folder of another cluster must be left as it is.
-    fn note_listed_addresses(&mut self) {
-        let listed = addresses_of(&self.settings.bootstrap_config.bootstrap_nodes);
-        if !self.record.listed_addresses.contains(&listed) {
-            self.record.listed_addresses.push(listed);
-            self.marks_unsaved = true;
+        match (self.obstacle_to_bootstrap(), self.next_cluster()) {
+            (None, Some(id)) if self.may_bootstrap(now_us) && !self.is_no_repeat(request) => {
+                Bootstrap::Unconfirmed(id)
+            }
+            (obstacle, _) => {
+                Bootstrap::Waiting(obstacle.unwrap_or("the nodes are agreeing".into()))
+            }
         }
     }
 
-    /// Each former address of the bootstrap node that decides, with what to tell it, if no
-    /// bootstrap node is left where it was then and some have moved. Machines that came back empty
-    /// at those addresses would hear of this cluster in no other way.
-    pub fn abandoned_addresses(&self) -> BTreeSet<(String, u64)> {
-        let Some(map) = self.map() else { return BTreeSet::new() };
-        let (listed, first) =
-            (&self.settings.bootstrap_config.bootstrap_nodes, addresses_of(&map.nodes));
-        let is_abandoned = |former: &&Vec<String>| {
-            let nodes = || listed.iter().zip(*former);
-            nodes().any(|(node, was)| node.address != *was)
-                && nodes().all(|(node, was)| node.address != *was || self.is_removed(node.id))
-        };
-        let abandoned = self.record.listed_addresses.iter().chain([&first]).filter(is_abandoned);
-        let deciding = usize::from(BootstrapConfig::FIRST);
-        abandoned.map(|former| (former[deciding].clone(), self.config_hash)).collect()
+    /// The id that a cluster would get now. It is the deciding process's, which makes one at most.
+    fn next_cluster(&self) -> Option<ClusterId> {
+        match self.settings.id {
+            BootstrapConfig::FIRST => Some(self.boot.id),
+            _ => Some(self.peers.get(&BootstrapConfig::FIRST)?.boot.id),
+        }
+    }
+
+    /// Whether the same request cannot have created a cluster that lives on elsewhere. Every node
+    /// must be before the deadline, since a minority's clocks may be wrong.
+    fn is_no_repeat(&self, request: BootstrapRequest) -> bool {
+        let is_in_time = |id| self.peers.get(id).is_some_and(|peer| peer.is_before_deadline);
+        request.confirmed.is_some_and(|id| Some(id) == self.next_cluster())
+            || self.is_before_deadline && self.targets().iter().all(is_in_time)
+            || broken(Break::BootstrapRepeated)
     }
 
     /// Why the node or some of its replicas take no part yet, for the operator.
@@ -106,18 +99,6 @@ impl Node {
                 "there is a cluster, which this node joins if it is a member and `regions`, \
                  `shards` and `[[nodes]]` agree; it is known to: {}",
                 members.unwrap_or("a node that was added to it".into())
-            ))
-        } else if self.has_heard_of_move {
-            Some(
-                "there is a cluster, whose nodes have moved to other addresses than those in \
-                 this config's `nodes`"
-                    .into(),
-            )
-        } else if let Some(note) = &self.settings.grown_note {
-            Some(format!(
-                "{note} says that this node's cluster gained other nodes, and it may live on in \
-                 them. If all of them have been stopped and emptied, delete that file for each \
-                 node in `nodes`, and start the nodes again"
             ))
         } else {
             let why = "data has been set aside, so there was a cluster, yet no node that knows it \
@@ -186,8 +167,6 @@ impl Node {
     pub(super) fn may_bootstrap(&self, now_us: u64) -> bool {
         self.phase == Phase::Unformed
             && now_us >= self.started_us + self.settings.listen_us
-            && self.settings.grown_note.is_none()
-            && !self.has_heard_of_move
             && !(self.settings.has_lost_data || self.has_heard_of_cluster(now_us))
     }
 
@@ -203,6 +182,7 @@ impl Node {
         };
         let requests = self.peers.iter().filter_map(asks).chain(self.own_bootstrap_request(now_us));
         let unasked = broken(Break::BootstrapUnasked).then(BootstrapRequest::default);
+        let requests = requests.filter(|&request| self.is_no_repeat(request));
         requests.chain(unasked).max_by_key(|request| request.awaits_restore)
     }
 
@@ -215,7 +195,7 @@ impl Node {
     pub(super) fn advance(&mut self, now_us: u64, out: &mut Vec<Action>) {
         if self.may_bootstrap(now_us)
             && self.settings.id == BootstrapConfig::FIRST
-            && let Some(BootstrapRequest { awaits_restore }) = self.wanted_bootstrap(now_us)
+            && let Some(BootstrapRequest { awaits_restore, .. }) = self.wanted_bootstrap(now_us)
         {
             let ready = |peer: &&Peer| {
                 peer.has_answered
@@ -263,7 +243,6 @@ impl Node {
         self.phase = Phase::Running;
         self.has_resumed = self.is_disk_as_left();
         out.push(Action::Run);
-        self.note_listed_addresses();
         let bootstrap_record =
             &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;
         // A log that has ever held the initial replicas has an LSN, even if they have all
@@ -279,8 +258,4 @@ impl Node {
             }
         }
     }
-}
-
-fn addresses_of(nodes: &[Member]) -> Vec<String> {
-    nodes.iter().map(|node| node.address.clone()).collect()
 }

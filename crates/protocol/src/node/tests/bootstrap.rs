@@ -32,6 +32,24 @@ fn nothing_is_created_unasked_nor_by_a_request_that_was_given_up() {
 }
 
 #[test]
+fn a_request_needs_no_confirmation_only_while_every_clock_is_before_the_deadline() {
+    for (walls_ms, is_created) in
+        [([5, 5, 9], true), ([10, 5, 5], false), ([5, 10, 5], false), ([5, 5, 10], false)]
+    {
+        let mut world = World::new(bootstrap_config(3, 1), 1);
+        (world.bootstrap_at, world.confirms, world.bootstrap_before_ms) = (Some(1), false, 10);
+        for (id, wall_ms) in walls_ms.into_iter().enumerate() {
+            world.start(id);
+            world.step(id, |node, mono_us, _| {
+                node.handle_clocks(crate::ids::Now { mono_us, wall_ms })
+            });
+        }
+        world.run_ms(3000);
+        assert_eq!(world.node(0).map().is_some(), is_created, "{walls_ms:?}");
+    }
+}
+
+#[test]
 fn a_bootstrap_is_refused_while_a_peer_knows_of_a_cluster() {
     let mut world = World::running(3, 1, 1);
     world.bootstrap_config.shards += 1;

@@ -157,11 +157,11 @@ fn a_removed_node_does_not_believe_an_old_map_that_lists_it() {
 }
 
 #[test]
-fn rebuilt_bootstrap_nodes_start_no_second_cluster_after_all_were_removed() {
+fn the_same_request_starts_no_second_cluster_on_rebuilt_nodes_that_were_all_removed() {
     let mut world = World::running(3, 1, 1);
     world.replace(&[0, 1, 2]);
     world.run_ms(1000);
-    world.bootstrap_listen = true;
+    world.confirms = false;
     (0..3).for_each(|id| world.rebuild(id));
     world.run_ms(20_000);
     assert!((0..3).all(|id| world.node(id).phase() == Phase::Unformed));
@@ -177,21 +177,4 @@ fn a_stranger_at_a_removed_nodes_address_proves_nothing() {
     assert_eq!(world.node(2).phase(), Phase::Checking);
     world.step(2, |node, _, out| node.handle_stranger(0, out));
     assert!(!world.hosts[2].refused);
-}
-
-#[test]
-fn a_cluster_calls_at_every_place_that_it_has_left() {
-    let mut world = World::running(3, 1, 0);
-    let mut move_to = |hosts: [&str; 3]| {
-        for (node, host) in world.bootstrap_config.bootstrap_nodes.iter_mut().zip(hosts) {
-            node.address = format!("{host}{}:1", node.id);
-        }
-        (0..3).for_each(|id| world.start(id));
-        world.run_ms(2000);
-        Vec::from_iter(world.node(1).abandoned_addresses().into_iter().map(|(address, _)| address))
-    };
-    assert!(move_to(["new", "new", "host"]).is_empty(), "one node is still there to object");
-    assert_eq!(move_to(["new"; 3]), ["host0:1"]);
-    assert_eq!(move_to(["newest"; 3]), ["host0:1", "new0:1"]);
-    assert_eq!(move_to(["host"; 3]), ["new0:1", "newest0:1"]);
 }

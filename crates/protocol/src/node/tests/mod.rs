@@ -63,6 +63,11 @@ struct World {
     repairs_at_once: usize,
     /// The node at which `onetrip bootstrap` is running.
     bootstrap_at: Option<usize>,
+    /// What it asks, and whether its operator gives any confirmation that is wanted.
+    request: BootstrapRequest,
+    confirms: bool,
+    /// For the nodes that start from now on.
+    bootstrap_before_ms: u64,
     /// Heartbeats from the first to the second are lost.
     cut: Vec<(usize, usize)>,
     /// No replica may ever be created twice.
@@ -86,6 +91,9 @@ impl World {
             bootstrap_listen: false,
             repairs_at_once: SHARDS.into(),
             bootstrap_at: Some(0),
+            request: BootstrapRequest::default(),
+            confirms: true,
+            bootstrap_before_ms: 0,
             cut: Vec::new(),
             bootstrapped: BTreeSet::new(),
         }
@@ -117,6 +125,7 @@ impl World {
         let listen_us = if self.bootstrap_listen { settings.listen_us } else { 0 };
         let settings = NodeSettings {
             listen_us,
+            bootstrap_before_ms: self.bootstrap_before_ms,
             repairs_at_once: self.repairs_at_once,
             has_lost_data: disk.has_lost_data,
             shards_on_disk: disk.holdings.iter().map(|holding| holding.shard).collect(),
@@ -215,9 +224,16 @@ impl World {
                 });
             }
             if let Some(id) = self.bootstrap_at {
+                let mut request = self.request;
+                let confirms = self.confirms;
                 self.step(id, |node, now_us, _| {
-                    _ = node.request_bootstrap(now_us, Default::default())
+                    if let Bootstrap::Unconfirmed(id) = node.request_bootstrap(now_us, request)
+                        && confirms
+                    {
+                        request.confirmed = Some(id);
+                    }
                 });
+                self.request = request;
             }
             for id in 0..self.hosts.len() {
                 let lsn = self.hosts[id].disk.lsn;
