@@ -267,12 +267,16 @@ async fn a_write_that_a_node_has_taken_is_unknown_and_one_that_none_has_is_not()
     let cluster = Cluster::start("single-node", |options| options);
     let mut options = Options::new([cluster.node(0).resp]);
     options.settings.give_up_after_us = 2_000_000;
-    let store = Client::connect(options).await.unwrap().pipeline();
-    insist(&store, "t", &["INCR", "n"]).await.unwrap();
+    let connect = async || Client::connect(options.clone()).await.ok();
+    let client = eventually("the seed answers", connect).await;
+    let increment = || client.pipeline().call(&["INCR", "n"]);
+    eventually("it is written", async || increment().await.ok()).await;
     cluster.fault(Fault::pause([cluster.node(0).name])).unwrap();
-    assert!(matches!(store.call(&["INCR", "n"]).await, Err(Error::Unknown(_))));
+    assert!(matches!(increment().await, Err(Error::Unknown(_))));
     cluster.fault(Fault::kill([cluster.node(0).name])).unwrap();
-    assert!(matches!(store.call(&["INCR", "other"]).await, Err(Error::TryAgain(_))));
+    // This one may be written to the connection before the client has seen that end.
+    assert!(increment().await.is_err());
+    assert!(matches!(increment().await, Err(Error::TryAgain(_))));
 }
 
 #[tokio::test]
