@@ -65,6 +65,7 @@ repository.
 - [data-layout](data-layout.md): how keys are stored. Its way of running scripts was **replaced**.
 - [script-sandbox](script-sandbox.md): why Lua runs inside WebAssembly.
 - [collections](collections.md): sets and sorted sets as counted trees.
+- [lists](lists.md): a cell for each element, and runs of ids in the header.
 - [built-keys](built-keys.md): scripts that use keys which their request does not name.
 - [more-commands](more-commands.md): floats, bits, HSCAN and counting keys.
 - [flushdb](flushdb.md): a write that names no keys and has no bound.

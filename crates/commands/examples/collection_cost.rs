@@ -1,5 +1,5 @@
-//! What one command on a sorted set of a million members reads, logs and takes, with its cells in a
-//! map.
+//! What one command on a sorted set or a list of a million reads, logs and takes, with its cells in
+//! a map.
 //!
 //! `cargo run --release --example collection_cost`
 
@@ -27,7 +27,7 @@ impl Cells for Map {
     }
 
     fn scan(&self, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        unreachable!("a collection reads its cells by name");
+        unreachable!("these commands read their cells by name");
     }
 }
 
@@ -78,5 +78,13 @@ fn main() {
     measure(map, "SADD, up to 200 members", RUNS, |run| {
         format!("SADD friends:{} player:{:07}", run / 200, any())
     });
+    let job = "x".repeat(16);
+    measure(map, "RPUSH, up to 10", RUNS, |run| format!("RPUSH mail:{} {job}", run / 10));
+    measure(map, "LPOP, down from 10", RUNS, |run| format!("LPOP mail:{}", run / 10));
+    measure(map, "RPUSH, up to a million", MEMBERS, |_| format!("RPUSH queue {job}"));
+    measure(map, "LINDEX, anywhere", RUNS, |_| format!("LINDEX queue {}", any()));
+    measure(map, "LSET, anywhere", RUNS, |_| format!("LSET queue {} {job}", any()));
+    measure(map, "LPOP of a million", RUNS, |_| "LPOP queue".into());
+    measure(map, "LTRIM of 90,000", 10, |_| "LTRIM queue 90000 -1".into());
     println!("The sorted set took {} bytes a member, before compression.", stored / MEMBERS);
 }
