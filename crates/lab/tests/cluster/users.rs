@@ -1,8 +1,10 @@
 //! Users belong to the cluster, and a password that is revoked serves no data on any node.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
+use std::net::TcpStream;
 use std::process::Output;
+use std::time::Instant;
 
 use onetrip_lab::resp::Client;
 use onetrip_lab::{Fault, UpOptions};
@@ -115,9 +117,8 @@ fn a_node_that_missed_a_revocation_serves_nothing_to_that_password() {
         _ = thief.flush();
         cluster.apply(cure);
         // Sent before any reply, so that it may be there before the node has heard its peers.
-        let mut late = std::net::TcpStream::connect(cluster.node(away).resp).unwrap();
-        std::io::Write::write_all(&mut late, b"AUTH game leaked\r\nSET stolen 1\r\nQUIT\r\n")
-            .unwrap();
+        let mut late = TcpStream::connect(cluster.node(away).resp).unwrap();
+        late.write_all(b"AUTH game leaked\r\nSET stolen 1\r\nQUIT\r\n").unwrap();
         _ = std::io::read_to_string(late);
         assert_ends(thief);
         eventually("it has heard", || log_in(&cluster, away, "leaked").is_none().then_some(()));
@@ -158,8 +159,13 @@ fn mistakes_are_refused_and_the_last_admin_stays() {
     fails(admin(&cluster, node, "user list", ""), "WRONGPASS");
     succeeds(tool(&cluster, node, "new", "user list", ""));
 
-    let mut guesser = cluster.client(node);
-    (0..30).for_each(|_| assert!(guesser.call(&["AUTH", "hunter2", "x"]).unwrap().is_error("")));
+    let began = Instant::now();
+    let mut guessers =
+        Vec::from_iter((0..100).map(|_| TcpStream::connect(cluster.node(node).resp).unwrap()));
+    guessers.iter_mut().for_each(|it| it.write_all(b"AUTH hunter2 x\r\n").unwrap());
+    guessers.iter().for_each(|it| _ = it.peek(&mut [0]));
     let log = fs::read_to_string(cluster.node(node).log).unwrap();
-    assert!(log.contains("failed login") && !log.contains("hunter2"), "{log}");
+    let lines = log.matches("failed login").count() as u64;
+    assert!((2..=20 * (2 + began.elapsed().as_secs() / 10)).contains(&lines), "{lines} warnings");
+    assert!(!log.contains("hunter2"), "a name that may be a password was logged");
 }

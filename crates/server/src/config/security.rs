@@ -50,7 +50,7 @@ impl Config {
 
 #[cfg(test)]
 mod tests {
-    use onetrip_transport::PasswordHash;
+    use onetrip_transport::{Access, PasswordHash, User};
 
     use super::*;
 
@@ -74,6 +74,25 @@ mod tests {
                 ""
             );
         }
+    }
+
+    #[test]
+    fn a_start_is_judged_by_the_clusters_users_and_not_the_files() {
+        let parse = |lines: &str| Config::parse(&format!("name = 'a'\ndata_dir = 'd'\n{lines}"));
+        let exposed = parse("resp_listen = '0.0.0.0:1'\ncluster_secret = '0123456789abcdef'");
+        let (exposed, trusting) = (exposed.unwrap(), parse("").unwrap());
+        let mut cluster = trusting.seed();
+        let map_of = |cluster: &ClusterConfig| {
+            trusting.bootstrap_config().map(1).with_config(cluster.encode())
+        };
+        assert!(exposed.check_users(None).is_err());
+        assert!(exposed.check_users(Some(&map_of(&cluster))).is_err());
+
+        let password_hash = PasswordHash::of(b"password");
+        cluster.users.push(User { name: "u".into(), access: Access::Admin, password_hash });
+        exposed.check_users(Some(&map_of(&cluster))).unwrap();
+        let complaint = trusting.check_users(Some(&map_of(&cluster))).unwrap_err();
+        assert!(complaint.to_string().contains("cluster_secret"));
     }
 
     #[test]
