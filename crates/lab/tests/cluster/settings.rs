@@ -57,15 +57,15 @@ fn no_change_of_once_ttl_s_cuts_a_promise_short() {
     let said = succeeds(config(&cluster, node, "set once_ttl_s 1"));
     assert!(said.contains("still kept for 3600 s"), "{said}");
     // This could be the repeat of a send that was lost before the change.
-    pay("{a}repeated");
+    pay("{c}repeated");
     assert_eq!(succeeds(config(&cluster, node, "get once_ttl_s")), "1\n");
 
-    // The tag is in another shard, where its token waits behind none that is kept for longer.
+    // Each tag is in a shard of its own, so no token waits behind one that is kept for longer.
     succeeds(config(&cluster, node, "set once_ttl_s 1 --now"));
     let began = Instant::now();
     eventually("a short-lived token goes", || (pay("{b}short") > 1).then_some(()));
     assert!(began.elapsed() > Duration::from_secs(1));
-    assert_eq!([pay("{a}raised"), pay("{a}repeated")], [1, 1]);
+    assert_eq!([pay("{a}raised"), pay("{c}repeated")], [1, 1]);
 }
 
 #[test]
