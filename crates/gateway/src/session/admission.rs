@@ -49,7 +49,8 @@ impl Session {
         // In this order: the node takes up new users before it renews its lease.
         self.has_lease = self.shared.lease.holds();
         if self.is_revoked() {
-            self.closing = true;
+            // Nor may this command set off what a batch has gathered.
+            (self.closing, self.has_lease) = (true, false);
             return Ok(());
         }
         self.is_changing_users = false;
