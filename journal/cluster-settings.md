@@ -44,6 +44,9 @@ form.
    regions answered with no newer map, and a change waits out the leases of silent nodes. A command
    that was taken is then always from before the change returned. This was chosen.
 
+With the lease switched off, all 17 writes that the test sends under a revoked password were
+applied.
+
 The lease holds in clusters without users too, since a node with an old `once_ttl_s` is as wrong as
 one with an old password. It costs one reading of the clock and two loads for each command, which
 was not measured. A change takes about 6 s while a node is down. A node that is cut off from the
@@ -76,8 +79,8 @@ apply` is a command, which proves itself with a node's key. The lab uses it when
 Moving users out of the files made a new hazard: a cluster that is created again after a disaster
 begins with whatever the old files say. So a backup records the users and settings, and a restore
 lengthens the promised times to match. Taking over the backup's users was rejected, since it may be
-older than a revocation too, and would end the admin's own connection half way. The restore names the
-differences instead, which still leaves the mending to the operator.
+older than a revocation too, and would end the admin's own connection half way. The restore names
+the differences instead, which still leaves the mending to the operator.
 
 ## The first values of an old cluster
 
