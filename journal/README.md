@@ -14,6 +14,7 @@ repository.
 - [write-paths](write-paths.md): Raft, the paper's CURP and named witnesses, compared on one build.
 - [sessions-and-following](sessions-and-following.md): why a session's own writes never conflict.
 - [order-within-a-tag](order-within-a-tag.md): keeping a connection's commands on a tag in order.
+- [deadlines](deadlines.md): why a write that was held up cannot overwrite a later one.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.

@@ -136,6 +136,13 @@ impl Client {
         pending
     }
 
+    /// As [`Client::submit`], for a command whose time counts from `sent`.
+    pub fn submit_sent_at(&self, command: Command, sent: Instant) -> Pending {
+        let (pending, recipient) = Pending::new(&self.shards);
+        self.submit_to((self.fresh_stream)(), command, sent, recipient, 0);
+        pending
+    }
+
     /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
     /// passes through here. `sent` is the earliest time at which the application may have sent it.
     pub fn submit_to(

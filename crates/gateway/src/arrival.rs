@@ -1,6 +1,6 @@
 //! How long ago a connection's commands may have arrived.
 //!
-//! A send under ONCE is [stamped](onetrip_commands::late) as of its arrival, not as of when it is
+//! A write's [deadline](onetrip_protocol::deadline) counts from its arrival, not from when it is
 //! read. It may have lain in its socket for any length of time, while the process was paused or the
 //! connection waited for earlier replies. The kernel does not say for how long, so we keep the
 //! latest time at which it is known not to have been there.
@@ -8,14 +8,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onetrip_driver::Client;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
-const BEAT: Duration = Duration::from_millis(100);
+/// What is not known of an arrival comes off the write's time, so it must be a small part of that.
+const BEATS_IN_A_TIMEOUT: u32 = 100;
+const LONGEST_BEAT: Duration = Duration::from_millis(100);
 /// A thread looks at its sockets before each beat, but sees only so many of them at a look.
 const BEATS_TO_SEE_ALL: usize = 4;
-/// How old the bound on a busy connection's input may get before the kernel is asked for a better.
-const MARK_AFTER: Duration = Duration::from_secs(1);
+/// The kernel is asked for a better bound on a busy connection's input once the last is older
+/// than this fraction of a long wait.
+const MARKS_IN_A_LONG_WAIT: u32 = 20;
 /// So little input has not filled a socket, so none was held back on the sender's side.
 const SURELY_FITS_BYTES: u64 = 8 << 10;
 
@@ -23,12 +27,13 @@ const SURELY_FITS_BYTES: u64 = 8 << 10;
 pub struct Pulse(Mutex<[Instant; BEATS_TO_SEE_ALL]>);
 
 impl Pulse {
-    pub fn start(thread: &IoThread) -> Arc<Pulse> {
+    pub fn start(thread: &IoThread, client: Client) -> Arc<Pulse> {
         let pulse = Arc::new(Pulse(Mutex::new([Instant::now(); _])));
         let weak = Arc::downgrade(&pulse);
         thread.spawn(async move {
             while let Some(pulse) = weak.upgrade() {
-                tokio::time::sleep(BEAT).await;
+                let timeout = client.request_timeout();
+                tokio::time::sleep(LONGEST_BEAT.min(timeout / BEATS_IN_A_TIMEOUT)).await;
                 let mut beats = pulse.0.lock();
                 beats[0] = Instant::now();
                 beats.rotate_left(1);
@@ -106,7 +111,7 @@ impl Arrival {
             self.stale_bytes = 0;
         }
         (self.parsed_bytes, self.is_starved) = (parsed_bytes, is_starved);
-        if !is_starved && now > self.after + MARK_AFTER {
+        if !is_starved && now > self.after + self.long_wait / MARKS_IN_A_LONG_WAIT {
             // An earlier bound may have been loose, and would take a slow connection long to reach.
             let end = read_bytes + unread_bytes();
             if self.mark.is_none_or(|(earlier_end, _)| end <= earlier_end) {

@@ -87,7 +87,8 @@ impl Connection {
         limiters: Limiters,
     ) -> Connection {
         let session = Session::new(shared.clone(), address, limiters.thread.clone());
-        let long_wait = Duration::from_millis(shared.client.grace_ms() / 2);
+        let long_wait = Duration::from_millis(shared.client.grace_ms() / 2)
+            .min(shared.client.request_timeout());
         Connection {
             arrival: Arrival::new(connected, Instant::now(), long_wait),
             arrived_after: None,

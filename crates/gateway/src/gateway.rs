@@ -122,7 +122,8 @@ impl Gateway {
 
 async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: IoPool) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let limiters: Vec<_> = pool.threads().iter().map(Limiters::start).collect();
+    let limiters: Vec<_> =
+        pool.threads().iter().map(|it| Limiters::start(it, &shared.client)).collect();
     let sockets = SocketLimits::of_this_process();
     let max_connections = shared.limits.places();
     if max_connections < shared.limits.max_connections {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use onetrip_driver::Client;
 use onetrip_transport::{FairnessLimiter, IoThread};
 use parking_lot::Mutex;
 
@@ -19,9 +20,10 @@ pub struct Limiters {
 }
 
 impl Limiters {
-    pub fn start(thread: &IoThread) -> Limiters {
+    pub fn start(thread: &IoThread, client: &Client) -> Limiters {
         let start = || {
-            let (pulse, turns) = (Pulse::start(thread), FairnessLimiter::start(thread));
+            let (pulse, turns) =
+                (Pulse::start(thread, client.clone()), FairnessLimiter::start(thread));
             Arc::new(Limiter { turns, pulse, shedder: Mutex::default() })
         };
         Limiters { thread: thread.clone(), users: start(), strangers: start() }

@@ -6,6 +6,7 @@
 //! results.
 
 pub mod check;
+pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
 pub mod shard;
@@ -16,6 +17,7 @@ pub fn all_checks() -> Vec<check::Check> {
     [
         shard::checks(),
         direct_acks::checks(),
+        deadline::checks(),
         forwarding::checks(),
         tokens::checks(),
         transaction::checks(),

@@ -1,7 +1,7 @@
 //! The quick checks. `cargo run --release -p onetrip-model` runs the large ones too.
 
 use onetrip_model::check::{Check, Size};
-use onetrip_model::{direct_acks, forwarding, shard, tokens, transaction};
+use onetrip_model::{deadline, direct_acks, forwarding, shard, tokens, transaction};
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
     for check in checks.into_iter().filter(|check| check.size == Size::Quick) {
@@ -29,6 +29,11 @@ fn transactions_are_safe_and_need_each_of_their_rules() {
 #[test]
 fn tokens_expire_safely_and_need_each_of_their_rules() {
     assert_quick_ones_pass(tokens::checks());
+}
+
+#[test]
+fn deadlines_hold_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(deadline::checks());
 }
 
 #[test]

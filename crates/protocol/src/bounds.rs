@@ -50,6 +50,9 @@ pub struct Bounds {
     pub readers_sessions: usize,
     /// A learner that is silent for this many election timeouts is dropped.
     pub learner_timeouts: u64,
+    /// An idle shard logs a [cutoff](crate::deadline) no more often than this. If its cutoff
+    /// lapses, the next read renews it.
+    pub idle_cutoff_gap_ms: u64,
     /// If set, keys have only this many different hashes in the indexes of witnesses and of
     /// recovery.
     pub key_hashes: Option<u32>,
@@ -73,6 +76,7 @@ impl Default for Bounds {
             read_bytes_per_ms: 256_000,
             readers_sessions: MAX_SESSIONS / 2,
             learner_timeouts: 16,
+            idle_cutoff_gap_ms: 250,
             key_hashes: None,
         }
     }

@@ -71,6 +71,15 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Decodes the last field of a stored value, which an earlier release wrote without that field. If
+/// the field is there and malformed, bytes are left over, or else it was cut short, which the
+/// storage's checksums rule out.
+pub(crate) fn appended<'de, T: Deserialize<'de> + Default, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
 /// Appends a number as the messages have it: seven bits to a byte, the lowest first.
 #[inline]
 pub fn put_varint(buffer: &mut Vec<u8>, mut number: u64) {

@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, put_varint, take_varint};
+use crate::deadline::RequestSet;
 use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
 use crate::inline_bytes::InlineBytes;
 use crate::replica::raft;
@@ -112,6 +113,17 @@ pub enum Op {
     /// The entry's effects change the shard's gate. They go to the store at once, since that is
     /// where a node looks to say whether it is ready.
     GateChanged,
+    /// Moves the [cutoff](crate::deadline::Replayable::cutoff). The times are by its term's clock.
+    Cutoff {
+        /// When it was logged.
+        now_ms: u64,
+        /// The new cutoff.
+        until_ms: u64,
+    },
+    /// Until the next barrier, no writes but these are replayed.
+    Backlog(RequestSet),
+    /// Takes a write that cannot have completed out of that backlog.
+    DropFromBacklog(RequestId),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

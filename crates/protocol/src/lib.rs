@@ -39,6 +39,7 @@ mod by_seq;
 pub mod calendar;
 pub mod client;
 pub mod codec;
+pub mod deadline;
 pub mod entry;
 pub mod forwarding;
 pub mod geography;

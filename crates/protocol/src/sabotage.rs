@@ -38,6 +38,28 @@ breaks! {
     NewWitnessesAlone,
     /// A repeat may take the fast path.
     RepeatIsFast,
+    /// The leader runs a write after its deadline.
+    OverdueWriteRuns,
+    /// A new leader replays a write whose deadline the log's cutoff has reached.
+    ReplayIgnoresCutoff,
+    /// A write takes the fast path though the cutoff has reached its deadline.
+    FastBehindCutoff,
+    /// A read takes the fast path though no committed cutoff lies ahead.
+    ReadWithoutCutoff,
+    /// A new leader replays a write that an earlier one, which served its keys, had done without.
+    BacklogGrows,
+    /// A new leader replays two conflicting writes, neither of which had completed.
+    RivalIsReplayedToo,
+    /// A transaction's decision is sent without a deadline.
+    DecisionHasNoDeadline,
+    /// An owner gives a forwarded write a new deadline.
+    OwnerRenewsDeadline,
+    /// A transferee counts on from the time in the handoff entry, however long that was on its way.
+    HandoffSetsClockBack,
+    /// A witness records a write whose deadline is of another term.
+    RecordAnyDeadline,
+    /// A write takes the fast path with a later deadline than its records have.
+    ExtendedDeadlineIsFast,
     /// A send under ONCE runs, however long after its token was dropped.
     LateSendRuns,
     /// The drop of a loose token makes no send late.

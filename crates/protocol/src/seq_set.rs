@@ -35,6 +35,14 @@ impl SeqSet {
         self.0.insert(first, last);
     }
 
+    pub fn remove(&mut self, seq: Seq) {
+        let run = self.0.range(..=seq).next_back().filter(|&(_, &last)| last >= seq);
+        let Some((&first, &last)) = run else { return };
+        self.0.remove(&first);
+        self.0.extend((first < seq).then(|| (first, seq - 1)));
+        self.0.extend((seq < last).then(|| (seq + 1, last)));
+    }
+
     /// Takes out the first run, or as much of it as is no later than `limit`.
     pub fn pop_through(&mut self, limit: Seq) -> Option<RangeInclusive<Seq>> {
         let (first, last) = self.0.first_entry().filter(|run| *run.key() <= limit)?.remove_entry();
@@ -56,5 +64,8 @@ mod tests {
         assert_eq!((set.runs(), set.contains(4), set.contains(6)), (3, true, false));
         assert_eq!([4, 4, 8].map(|limit| set.pop_through(limit)), [Some(3..=4), None, Some(5..=5)]);
         assert!(!set.contains(5) && set.contains(9));
+        [7, 8, 10].into_iter().for_each(|seq| set.insert(seq));
+        [8, 10, 11].into_iter().for_each(|seq| set.remove(seq));
+        assert!((6..12).filter(|&seq| set.contains(seq)).eq([7, 9]));
     }
 }

@@ -43,6 +43,9 @@ pub struct LiveSettings {
 /// The host calls `tick` on replicas and clients this often.
 pub const TICK_US: u64 = 50_000;
 
+/// How long a request may take, by default.
+const REQUEST_TIMEOUT_US: u64 = 10_000_000;
+
 /// For how long an application may repeat a send under ONCE, by default.
 const ONCE_TTL_MS: u64 = 600_000;
 
@@ -89,6 +92,9 @@ pub struct ReplicaSettings {
     pub retained_log_bytes: u64,
     /// The most log that is kept for a member that is away, while the disk has room.
     pub outage_log_bytes: u64,
+    /// How long clients give a write. It decides how far ahead [cutoffs](crate::deadline) lie,
+    /// and so only which requests may take the fast path.
+    pub request_timeout_us: u64,
     /// A record this old is offered to the leader.
     pub orphan_after_us: u64,
     /// A write that waits this long for one that it follows has its session closed.
@@ -104,6 +110,7 @@ pub struct ReplicaSettings {
 impl ReplicaSettings {
     /// Takes up the cluster's settings.
     pub fn follow(&mut self, live: &LiveSettings) {
+        self.request_timeout_us = live.request_timeout_us;
         self.write_path = live.write_path;
         self.leader_regions = live.leader_regions;
         self.token_life_ms = late::kept_ms(live.longest_once_ttl_ms);
@@ -142,6 +149,7 @@ impl ReplicaSettings {
             token_life_ms: late::kept_ms(ONCE_TTL_MS),
             retained_log_bytes: 32 << 20,
             outage_log_bytes: 0,
+            request_timeout_us: REQUEST_TIMEOUT_US,
             orphan_after_us: 2_000_000,
             hold_timeout_us: 5_000_000,
             session_ttl_ms: 600_000,
@@ -158,7 +166,7 @@ pub struct ClientSettings {
     pub write_path: WritePath,
     /// A request with no answer from the leader is sent again after this, then ever more slowly.
     pub retry_after_us: u64,
-    /// The caller is told of failure after this. A write is still seen through.
+    /// The caller is told of failure after this. By then a write has taken effect or never will.
     pub give_up_after_us: u64,
     /// The most requests that may be incomplete. Any more are refused unsent.
     pub max_pending: usize,
@@ -186,6 +194,12 @@ impl ClientSettings {
         self.once_ttl_ms = live.longest_once_ttl_ms;
     }
 
+    /// The [deadline](crate::deadline) of a command that arrived no earlier than `sent_us`. That
+    /// time is negative if the command is older than this client.
+    pub fn deadline_us(&self, sent_us: i64) -> u64 {
+        self.give_up_after_us.saturating_add_signed(sent_us)
+    }
+
     /// The [grace](late) of a token with the usual life.
     pub fn grace_ms(&self) -> u64 {
         late::grace_ms(late::kept_ms(self.once_ttl_ms))
@@ -197,7 +211,7 @@ impl Default for ClientSettings {
         ClientSettings {
             write_path: WritePath::Best,
             retry_after_us: 700_000,
-            give_up_after_us: 10_000_000,
+            give_up_after_us: REQUEST_TIMEOUT_US,
             max_pending: 32_768,
             max_pending_bytes: 16 << 20,
             rotate_idle_us: 60_000_000,

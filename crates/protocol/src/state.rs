@@ -16,6 +16,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::by_seq::BySeq;
+use crate::deadline::{Replayable, TermTime};
 use crate::entry::Op;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::inline_bytes::InlineBytes;
@@ -73,6 +74,9 @@ pub struct State {
     reply_bytes: usize,
     /// The runs in all the sessions' `stored`.
     stored_runs: usize,
+    /// Which of the witnesses' records a new leader may replay.
+    #[serde(deserialize_with = "crate::codec::appended")]
+    pub replayable: Replayable,
 }
 
 /// The replica that is about to replace its region's voter. Clients send it all that they send the
@@ -178,7 +182,12 @@ impl State {
                     }
                 }
             }
-            Op::Barrier => self.barrier_term = term,
+            Op::Barrier => (self.barrier_term, self.replayable.backlog) = (term, None),
+            Op::Cutoff { until_ms, .. } => self.replayable.cutoff = TermTime { term, ms: until_ms },
+            Op::Backlog(ids) => self.replayable.backlog = Some(ids),
+            Op::DropFromBacklog(id) => {
+                self.replayable.backlog.iter_mut().for_each(|backlog| backlog.remove(id))
+            }
             Op::NameVoters { voters, incoming } => {
                 (self.voters, self.incoming) = (voters, incoming)
             }

@@ -84,7 +84,9 @@ impl Coverage {
         let reply = match answer {
             ClientBody::Executed { result, position, .. } => {
                 self.add(Stat::CopiesNotRun, (*result == WriteResult::NotRun).into());
-                let is_late = |reply: &[u8]| reply.ends_with(late::REFUSAL.as_bytes());
+                let refusals = [late::REFUSAL, onetrip_protocol::deadline::REFUSAL];
+                let is_late =
+                    |reply: &[u8]| refusals.iter().any(|it| reply.ends_with(it.as_bytes()));
                 let is_late = matches!(result, WriteResult::Reply(reply) if is_late(reply));
                 self.add(Stat::LateSendsRefused, is_late.into());
                 self.add(Stat::ServedDuringReplay, position.view.is_recovering().into());

@@ -96,6 +96,9 @@ pub struct Send {
     /// Names a connection. Its sends on one tag must take effect in order.
     pub stream: u64,
     pub at: Moment,
+    /// From the true time of the send until its deadline, in microseconds. That is never, unless
+    /// monotonic clocks run at the right speed.
+    pub valid_us: RangeInclusive<u64>,
     pub answer: Option<Answer>,
 }
 
@@ -137,10 +140,15 @@ impl History {
         self.now
     }
 
-    pub fn record_send(&mut self, operation: OpId, stream: u64) -> usize {
+    pub fn record_send(
+        &mut self,
+        operation: OpId,
+        stream: u64,
+        valid_us: RangeInclusive<u64>,
+    ) -> usize {
         let at = self.next_moment();
         self.operations[operation].sends.push(self.sends.len());
-        self.sends.push(Send { operation, stream, at, answer: None });
+        self.sends.push(Send { operation, stream, at, valid_us, answer: None });
         self.sends.len() - 1
     }
 
@@ -162,6 +170,15 @@ impl History {
     /// When it could first have taken effect: never, if every send was told to try again.
     pub fn began(&self, operation: OpId) -> Option<Moment> {
         self.sends_of(operation).find(|send| !send.was_refused()).map(|send| send.at)
+    }
+
+    /// If it writes: the last moment before the first send that came after all its deadlines.
+    pub fn deadline(&self, operation: OpId) -> Option<Moment> {
+        let writes = self.operations[operation].steps.iter().any(|step| step.action.writes());
+        let sends = self.sends_of(operation).filter(|send| writes && !send.was_refused());
+        let deadline_us = sends.map(|send| send.valid_us.end()).max()?;
+        let next = self.sends.partition_point(|send| send.valid_us.start() <= deadline_us);
+        Some(self.sends.get(next)?.at - 1)
     }
 
     /// Its first acknowledgement, and what that said.

@@ -98,9 +98,12 @@ impl Recorder {
         *shared_token = command.keys.last().filter(|_| *token == Some(Token::Shared)).cloned();
         // A connection does not outlive its gateway.
         let life = u64::from(world.gateways[caller.gateway].life);
-        let send = self
-            .history
-            .record_send(operation, life << 48 | (caller.gateway as u64) << 32 | caller.stream);
+        let stream = life << 48 | (caller.gateway as u64) << 32 | caller.stream;
+        let deadline_us = match world.env.setup.clock_drift {
+            0 => world.env.now_us + world.gateways[caller.gateway].timeout_us,
+            _ => u64::MAX,
+        };
+        let send = self.history.record_send(operation, stream, world.env.now_us..=deadline_us);
         let Caller { gateway, stream } = caller;
         world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
         world.env.coverage.add(Stat::Flushes, matches!(form, Form::Flush { .. }).into());

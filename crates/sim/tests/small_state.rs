@@ -21,6 +21,7 @@ fn send(world: &mut World, writes: impl Iterator<Item = (u64, u64)>, words: &[&s
             follows: Default::default(),
             region: 0,
             origin: None,
+            deadline: Default::default(),
             command: Command::parse(words, Moment::default()).unwrap(),
         };
         let execute = Some(Execute { view: Default::default(), witnesses: Regions::NONE });

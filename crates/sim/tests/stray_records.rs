@@ -24,6 +24,7 @@ fn send_to_all(world: &mut World, seq: u64, command: Command, execute: bool) {
         follows: Default::default(),
         region: 0,
         origin: None,
+        deadline: Default::default(),
         command,
     };
     let execute = execute.then_some(Execute { view: Default::default(), witnesses: Regions::NONE });
@@ -86,7 +87,15 @@ fn record(world: &mut World, nodes: &[NodeId], (client, seq): (u64, u64), comman
     let shard = command.keys[0].shard(world.env.setup.shards);
     let id = RequestId { session: SessionId { client, born_ms: EPOCH_MS }, seq };
     let follows = (2..seq).collect();
-    let request = Request { id, completed_below: 0, follows, region: 0, origin: None, command };
+    let request = Request {
+        id,
+        completed_below: 0,
+        follows,
+        region: 0,
+        origin: None,
+        command,
+        deadline: Default::default(),
+    };
     let write = ToReplica::Write { request: request.encode(), record: true, execute: None };
     for &node in nodes {
         let message = Message::Request(shard, client, write.clone());

@@ -199,7 +199,8 @@ impl Shards {
         };
         match shard.filter(|_| !was_held && is_ready()) {
             Some(shard) => self.step(shard, now, &mut done, |machine, now, out| {
-                machine.submit(now, stream, command, Token::Caller(waiter), out);
+                let deadline_us = machine.deadline_us(sent_us);
+                machine.submit(now, stream, (command, deadline_us), Token::Caller(waiter), out);
             }),
             None => self.coordinate(now, &mut done, |coordinator, now, host| {
                 coordinator.submit_sent_at(now, (sent_us, taken_us), stream, command, waiter, host);
@@ -343,7 +344,13 @@ impl Host<Waiter> for Driver<'_> {
         self.shards.shards[usize::from(shard)].lock().machine.stamp_ms(sent_us, grace_ms)
     }
 
-    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Waiter>) {
+    fn submit(
+        &mut self,
+        shard: ShardId,
+        stream: u64,
+        command: (Command, u64),
+        token: Token<Waiter>,
+    ) {
         self.shards.step(shard, self.now, self.done, |machine, now, out| {
             machine.submit(now, stream, command, token, out)
         });

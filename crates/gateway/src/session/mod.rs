@@ -205,7 +205,8 @@ impl Session {
             }
             Verb::FlushDb | Verb::FlushAll if let Some(reply) = self.instead_of_flush() => reply,
             Verb::FlushDb | Verb::FlushAll => {
-                return self.answer_in_turn(flush::flush(self.shared.clone(), args));
+                let sent = self.arrival_of_write();
+                return self.answer_in_turn(flush::flush(self.shared.clone(), args, sent));
             }
             Verb::Info if self.block.is_none() => return self.info(args),
             Verb::Ping => handshake::ping(args),

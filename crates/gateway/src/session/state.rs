@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Op, Reply, late, limits};
+use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_driver::{Client, Recipient, StreamId, moment};
+use onetrip_protocol::deadline;
 use onetrip_transport::{Access, BoxFuture, IoThread};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -180,15 +181,21 @@ impl Session {
             self.shared.client.note_refused();
             return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(OUT_OF_TOUCH)));
         }
-        if self.arrived_after.is_none() && command.stamp_ms().is_some() {
-            // The same would hold for every later send, so the repeat needs a new connection.
-            self.closing = true;
-            return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(late::REFUSAL)));
-        }
-        let sent = self.arrived_after.unwrap_or_else(Instant::now);
+        let sent = if command.read_only { Some(Instant::now()) } else { self.arrival_of_write() };
+        let Some(sent) = sent else {
+            let why = onetrip_driver::Error::TryAgain(deadline::REFUSAL);
+            return recipient.complete(ticket, Err(why));
+        };
         let fresh = self.fresh_stream();
         let stream = *self.stream.get_or_insert_with(fresh);
         self.shared.client.submit_to(stream, command, sent, recipient, ticket);
+    }
+
+    /// A time before which the write that is being handled had not arrived. If none is known, none
+    /// would be for any later write, so the connection is closed.
+    pub(super) fn arrival_of_write(&mut self) -> Option<Instant> {
+        self.closing |= self.arrived_after.is_none();
+        self.arrived_after
     }
 
     pub(super) fn may_write(&self) -> bool {

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use crate::cluster::{Node, NodeState};
 use crate::local::Lab;
 use crate::process::{self, wait_for};
+use crate::resp::Client;
 
 /// Far longer than anything should take, even on a small and busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -105,4 +106,17 @@ pub fn verify(lab: &Lab) -> Result<Verdict> {
         Some(1) => Verdict::Differ(report),
         _ => Verdict::NotCompared(report),
     })
+}
+
+/// The cluster's `request_timeout_ms`.
+pub fn request_timeout(lab: &Lab) -> Result<Duration> {
+    let ask = |node: &Node| {
+        let info = Client::connect(&node.resp).ok()?.call(&["INFO", "onetrip"]).ok()?;
+        str::from_utf8(info.bytes()?)
+            .ok()?
+            .lines()
+            .find_map(|line| line.strip_prefix("request_timeout_ms:")?.parse().ok())
+    };
+    let timeout_ms = running(lab)?.iter().find_map(ask).context("no node tells its timeout")?;
+    Ok(Duration::from_millis(timeout_ms))
 }

@@ -1,4 +1,5 @@
-//! Holds sends under ONCE until their tokens have gone, while their repeats run elsewhere.
+//! Holds sends under ONCE until their tokens have gone, while their repeats run elsewhere. Plain
+//! writes are held beside them until their deadlines have passed, and are then overwritten.
 //!
 //! The rounds cannot do this: their clients repeat for longer than such a token lives.
 
@@ -23,6 +24,10 @@ const TRADE: &str = "redis.call('INCR', KEYS[2]) return redis.call('INCR', KEYS[
 
 fn wallet(number: usize) -> String {
     format!("wallet{number}")
+}
+
+fn save(number: usize) -> String {
+    format!("save{number}")
 }
 
 /// Adds one to a wallet, whose tag has the token. Every other one is mostly across shards.
@@ -55,6 +60,7 @@ pub fn check(options: UpOptions) -> Result<Option<Violation>> {
         .try_for_each(|at| insist(holder, &["ONCE", "early", "DEL", &wallet(at)]).map(drop))?;
     let mut lines: Vec<_> =
         (0..SENDS).map(|_| Client::connect(&holder.resp)).collect::<Result<_, _>>()?;
+    let timeout = health::request_timeout(&lab)?;
     lab.fault(Fault::cut([&holder.region], false))?;
     let began = Instant::now();
     for (number, line) in lines.iter_mut().enumerate() {
@@ -63,8 +69,10 @@ pub fn check(options: UpOptions) -> Result<Option<Violation>> {
             lab.fault(Fault::pause([&holder.name]))?;
         }
         line.send(&command(number));
+        line.send(&["SET", &save(number), "old"]);
         line.flush()?;
     }
+    let overdue = Instant::now() + timeout;
     // A repeat that took longer than the token's life may have been applied twice by rights.
     let mut judged = Vec::new();
     for number in 0..SENDS {
@@ -81,14 +89,22 @@ pub fn check(options: UpOptions) -> Result<Option<Violation>> {
         controls.retain(|key| runs(key).is_none_or(|runs| runs < 2));
         Ok(controls.is_empty().then_some(()))
     })?;
+    std::thread::sleep(overdue.saturating_duration_since(Instant::now()));
+    (0..SENDS).try_for_each(|at| insist(other, &["SET", &save(at), "new"]).map(drop))?;
     lab.fault(Fault::Heal)?;
     lab.fault(Fault::resume([&holder.name]))?;
     for line in &mut lines {
         line.set_timeout(PATIENCE)?;
-        _ = line.receive();
+        _ = line.receive().and_then(|_| line.receive());
     }
     health::wait_until(&lab, "the witnesses are empty", Status::is_idle, || Ok(()))?;
 
+    for number in 0..SENDS {
+        if insist(other, &["GET", &save(number)])?.bytes() != Some(b"new") {
+            let what = format!("a SET was held in {}, and overwrote a later one", holder.name);
+            return Ok(Some(Violation::new(Promise::Deadline, what)));
+        }
+    }
     for &number in &judged {
         let gold = insist(other, &["INCRBY", &wallet(number), "0"])?;
         if gold.int() != Some(1) {

@@ -61,6 +61,8 @@ pub struct Attempt {
     pub region: String,
     /// From before the first byte was written until after the last was read.
     pub span: Span,
+    /// By this time, `request_timeout_ms` had passed since the last byte was written.
+    pub deadline: Time,
     pub outcome: Outcome,
 }
 
@@ -100,7 +102,12 @@ impl Request {
         self.attempts.iter().all(|attempt| matches!(attempt.outcome, Outcome::Refused(_)))
     }
 
-    /// Whether it is a write that may take effect at any time from now on, or never.
+    /// It has taken effect by this time, or never does.
+    pub fn deadline(&self) -> Time {
+        self.attempts.last().expect("it has been sent").deadline
+    }
+
+    /// Whether it is a write that may have taken effect or not.
     pub fn is_in_doubt(&self) -> bool {
         !self.op.is_read() && self.answer().is_none() && !self.is_refused()
     }

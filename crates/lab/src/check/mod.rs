@@ -190,7 +190,9 @@ impl Check {
     /// Returns the history, and what went wrong with the cluster itself.
     fn play_round(&mut self, until: Time) -> Result<(History, Option<Violation>)> {
         let Check { lab, clock, all_clients, schedule, rng } = self;
-        let world = World::new(*clock, lab.cluster()?.topology.regions, schedule.members(lab)?);
+        let timeout = health::request_timeout(lab)?.as_micros() as u64;
+        let world =
+            World::new(*clock, timeout, lab.cluster()?.topology.regions, schedule.members(lab)?);
         let mut history = History::default();
         history.timeline.began = clock.now();
         let mut nemesis = Nemesis::new(lab, &world, schedule, &mut history.timeline)?;

@@ -7,6 +7,7 @@ mod collections;
 #[path = "../common/mod.rs"]
 mod common;
 mod dates;
+mod deadlines;
 mod deployment;
 mod disks;
 mod everyday;

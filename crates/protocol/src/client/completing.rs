@@ -37,7 +37,12 @@ impl<T> ShardClient<T> {
             self.leader_heard_us = now.mono_us;
         }
         match message.body {
-            ClientBody::View(view) => self.adopt(now, view, out),
+            ClientBody::View(view) => {
+                if view.version.term >= self.term() {
+                    self.leader_clock.hear(now, view.version.term, view.clock_ms);
+                }
+                self.adopt(now, view, out)
+            }
             ClientBody::Executed { id, result, position, advice } => {
                 let Some(Kind::Write { session, keys, .. }) =
                     self.pending.get(Id::Write(id.seq)).map(|p| &p.kind)
@@ -53,7 +58,7 @@ impl<T> ShardClient<T> {
                     }
                 }
             }
-            ClientBody::ReadValue { ticket, result, position, logged_up_to } => {
+            ClientBody::ReadValue { ticket, result, position, logged_up_to, should_be_logged } => {
                 let Some(Kind::Read { read, logged_as, .. }) =
                     self.pending.get(Id::Read(ticket)).map(|p| &p.kind)
                 else {
@@ -66,6 +71,9 @@ impl<T> ShardClient<T> {
                 }) {
                     self.take_answer(now, Id::Read(ticket), result, position, out);
                     self.confirm(Id::Read(ticket), from, position.view.term, out);
+                }
+                if should_be_logged {
+                    self.have_logged(now, ticket, out);
                 }
             }
             ClientBody::Recorded { id, count, term } => {
@@ -96,6 +104,21 @@ impl<T> ShardClient<T> {
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
             ClientBody::Age(age_ms) => self.age.hear(now, age_ms),
+        }
+    }
+
+    /// Sends a logged copy of a read that has none, or has its gateway send one.
+    fn have_logged(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
+        let Some(read) = self.pending.get(Id::Read(ticket)) else { return };
+        match (&read.kind, &read.waiter) {
+            (Kind::Read { logged_as: None, .. }, Waiter::Caller(_)) => {
+                self.log_read(now, ticket, out)
+            }
+            (_, &Waiter::Gateway(gateway, id)) => {
+                self.remove(Id::Read(ticket));
+                self.end_forwarded(gateway, id, Ending::ShouldBeLogged, out);
+            }
+            _ => {}
         }
     }
 

@@ -7,8 +7,8 @@
 //! Witnesses refuse a write whose key another session has pending, but accept any number from one
 //! session. That is safe because of this invariant: a session's writes to one key take effect in
 //! the order of their sequence numbers. Each write names the newest incomplete one before it on
-//! each of its keys (`following`), and the leader runs it only after those. None is ever abandoned,
-//! even after its caller has been told that the outcome is unknown.
+//! each of its keys (`following`), and the leader runs it only after those. None is ever abandoned:
+//! once its deadline has passed (`deadlines`), it is sent again until the leader logs a refusal.
 //!
 //! A write that any witness has seen may be replayed, so it can never be reported as not applied.
 //! Load is therefore shed only before sending (`admission`).
@@ -20,6 +20,7 @@ mod admission;
 mod age;
 mod answers;
 mod completing;
+mod deadlines;
 mod following;
 mod hints;
 mod outcome;
@@ -46,6 +47,7 @@ use self::admission::Admission;
 use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
+use self::deadlines::WriteDeadline;
 use self::hints::Hints;
 pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
@@ -58,6 +60,7 @@ use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 use self::voters::ByVoter;
+use crate::deadline::{NEVER_US, RemoteClock};
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
 use crate::line::Line;
@@ -100,6 +103,8 @@ pub struct ShardClient<T> {
     /// The newest view heard of. Nothing is sent until there is one.
     view: Option<Arc<View>>,
     ask_for_view_at_us: u64,
+    /// Invariant: it is the clock of the view's term.
+    leader_clock: RemoteClock,
     /// A read's value overtook the view that it belongs to. The read is sent again once a newer
     /// view has come, or it would wait for its timer.
     has_dropped_read_value: bool,
@@ -152,6 +157,7 @@ impl<T> ShardClient<T> {
             owners,
             view: None,
             ask_for_view_at_us: 0,
+            leader_clock: RemoteClock::default(),
             has_dropped_read_value: false,
             session: Session::new(client, role),
             next_seq: 1,
@@ -173,6 +179,10 @@ impl<T> ShardClient<T> {
             forwarded: HashSet::default(),
             gateways: 1,
         }
+    }
+
+    pub(crate) fn settings(&self) -> &ClientSettings {
+        &self.settings
     }
 
     /// Its settings, of which the cluster changes some.
@@ -207,18 +217,19 @@ impl<T> ShardClient<T> {
     }
 
     /// Sends a command, or refuses it at once if the shard is overloaded. Commands of one `stream`
-    /// that share a tag take effect in the order in which they are submitted.
+    /// that share a tag take effect in the order in which they are submitted. A write takes effect
+    /// before `deadline_us` or never.
     pub fn submit(
         &mut self,
         now: Now,
         stream: u64,
-        command: Command,
+        (command, deadline_us): (Command, u64),
         token: T,
         out: &mut Outbox<T>,
     ) {
         match self.refusal(now, stream) {
             Some(why) => out.done.push((token, Err(why.into()))),
-            None => self.submit_unrefused(now, stream, command, token, out),
+            None => self.submit_unrefused(now, stream, (command, deadline_us), token, out),
         }
     }
 
@@ -234,7 +245,7 @@ impl<T> ShardClient<T> {
         &mut self,
         now: Now,
         stream: u64,
-        command: Command,
+        (command, deadline_us): (Command, u64),
         token: T,
         out: &mut Outbox<T>,
     ) {
@@ -242,7 +253,7 @@ impl<T> ShardClient<T> {
         if command.read_only {
             self.begin_read(now, (stream, command), None, Waiter::Caller(token), out);
         } else {
-            self.begin_write(now, (stream, command), None, Waiter::Caller(token), out);
+            self.begin_write(now, (stream, command, deadline_us), None, Waiter::Caller(token), out);
         }
     }
 
@@ -271,7 +282,7 @@ impl<T> ShardClient<T> {
             self.open_reads.remove(&line);
         }
         let (stream, command) = (*stream, read.command.clone());
-        self.begin_write(now, (stream, command), None, Waiter::Read(ticket), out);
+        self.begin_write(now, (stream, command, NEVER_US), None, Waiter::Read(ticket), out);
     }
 
     fn begin_read(
@@ -300,7 +311,7 @@ impl<T> ShardClient<T> {
     fn begin_write(
         &mut self,
         now: Now,
-        (stream, command): (u64, Command),
+        (stream, command, deadline_us): (u64, Command, u64),
         origin: Option<Origin>,
         waiter: Waiter<T>,
         out: &mut Outbox<T>,
@@ -315,13 +326,31 @@ impl<T> ShardClient<T> {
         self.line_ends.extend(self.session.lines(stream, &command.keys).map(|line| (line, seq)));
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
         let needs_other_shards = Step::needs_other_shards(&command);
-        let request =
-            Request { id, completed_below, follows, region: self.region, origin, command };
+        let deadline_us = if command.read_only { NEVER_US } else { deadline_us };
+        let (deadline, region) =
+            (WriteDeadline::new(now, deadline_us, &self.leader_clock), self.region);
+        let request = Request {
+            id,
+            completed_below,
+            follows,
+            region,
+            origin,
+            command,
+            deadline: deadline.sent,
+        };
         let encoded = request.encode();
         let (bytes, is_read) = (encoded.len(), request.command.read_only);
         let is_unwitnessed = Step::is_unwitnessed(&request.command);
         let keys = request.command.keys;
-        let kind = Kind::Write { session, stream, keys, request: encoded, is_read, is_unwitnessed };
+        let kind = Kind::Write {
+            session,
+            stream,
+            keys,
+            request: encoded,
+            deadline,
+            is_read,
+            is_unwitnessed,
+        };
         self.begin(
             now,
             Id::Write(seq),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use onetrip_commands::{Reply, late};
 use serde::{Deserialize, Serialize};
 
+use crate::deadline;
 use crate::sabotage::{Break, broken};
 
 /// Why a leader has logged a refusal in place of a read's reply.
@@ -25,7 +26,10 @@ impl Completion {
             self.reply.ends_with(why.as_bytes())
                 && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
         };
-        match [late::REFUSAL, TOO_MANY_LONG_READS].into_iter().find(|why| is_refusal(why)) {
+        match [deadline::REFUSAL, late::REFUSAL, TOO_MANY_LONG_READS]
+            .into_iter()
+            .find(|why| is_refusal(why))
+        {
             Some(why) => Err(Failure::TryAgain(why)),
             None => Ok(self),
         }
@@ -46,7 +50,7 @@ pub enum Path {
 pub enum Failure {
     /// Not applied, and it never will be.
     TryAgain(&'static str),
-    /// Applied or not, now or later.
+    /// Applied by its deadline, or else never.
     Unknown(&'static str),
 }
 
@@ -55,6 +59,8 @@ impl Failure {
     pub const DATE_UNKNOWN: Failure = Failure::TryAgain(
         "the date is unknown: too few nodes can be reached, or their clocks disagree",
     );
+    /// For a write whose deadline passed before it could run.
+    pub const OVERDUE: Failure = Failure::TryAgain(deadline::REFUSAL);
     pub(crate) const FORGOTTEN: Failure =
         Failure::Unknown("the shard has forgotten this client's session");
     pub(crate) const READ_SESSION_ENDED: Failure = Failure::TryAgain("the client's session ended");

@@ -10,8 +10,9 @@ use foldhash::quality::FixedState;
 use super::pending::Waiter;
 use super::readers::{FIRST_READERS_STREAM, is_readers};
 use super::{Outbox, ShardClient};
-use crate::forwarding::{Ending, Forward, ForwardId, ToGateway, ToOwner};
+use crate::forwarding::{Ending, Forward, ForwardId, OwnersTime, ToGateway, ToOwner};
 use crate::ids::{ClientId, Now};
+use crate::sabotage::{Break, broken};
 
 impl<T> ShardClient<T> {
     /// Says how many gateways share this session. Each may have as much pending as one alone could.
@@ -34,7 +35,8 @@ impl<T> ShardClient<T> {
             ToOwner::Check(..) if !self.hears_leader(now) => {}
             ToOwner::Check(gateway, mut missing) => {
                 missing.retain(|&id| !self.forwarded.contains(&(gateway, id)));
-                out.to_gateways.push((gateway, ToGateway::Working { missing }));
+                let now = OwnersTime { owner: self.session.id().client, us: now.mono_us };
+                out.to_gateways.push((gateway, ToGateway::Working { missing, now }));
             }
         }
     }
@@ -45,10 +47,20 @@ impl<T> ShardClient<T> {
         &mut self,
         now: Now,
         gateway: ClientId,
-        Forward { id, stream, origin, command }: Forward,
+        Forward { id, stream, origin, command, deadline }: Forward,
         may_refuse: bool,
         out: &mut Outbox<T>,
     ) {
+        let own = self.session.id().client;
+        let deadline_us = match broken(Break::OwnerRenewsDeadline) {
+            true => self.settings.deadline_us(now.mono_us as i64),
+            false => deadline.us,
+        };
+        // It was meant for an earlier process, or was long on its way. Its gateway knows better
+        // how much time it has left.
+        if gateway != own && (deadline.owner != own || deadline_us <= now.mono_us) {
+            return self.end_forwarded(gateway, id, Ending::NotRun, out);
+        }
         if may_refuse && let Some(why) = self.refusal(now, stream) {
             return out.to_gateways.push((gateway, ToGateway::Ended(id, Ending::Refused(why))));
         }
@@ -56,7 +68,7 @@ impl<T> ShardClient<T> {
         self.log_open_reads(now, stream, &command, out);
         let waiter = Waiter::Gateway(gateway, id);
         if id.is_logged {
-            self.begin_write(now, (stream, command), origin, waiter, out);
+            self.begin_write(now, (stream, command, deadline_us), origin, waiter, out);
         } else {
             self.begin_read(now, (stream, command), origin, waiter, out);
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
+use super::deadlines::WriteDeadline;
 use super::voters::ByVoter;
 use crate::forwarding::ForwardId;
 use crate::ids::{ClientId, Regions, Seq, SessionId};
@@ -65,6 +66,7 @@ pub enum Kind {
         keys: Vec<Key>,
         /// An encoded `Request`.
         request: Bytes,
+        deadline: WriteDeadline,
         /// It is the logged copy of a read.
         is_read: bool,
         /// It is a step of a transaction that the leader never lets complete by the fast path.

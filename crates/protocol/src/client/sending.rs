@@ -1,7 +1,7 @@
 //! Sends requests to the leader and the witnesses, and sends them again when they may have been
 //! lost.
 //!
-//! A repeat is always safe, because a write's bytes never change and the leader runs each id once.
+//! A repeat is always safe, because the leader runs each id once.
 //! But timeouts often mean overload, which repeats make worse. So a request is sent again only if
 //! the leader's other answers do not explain the delay, and only within a budget for each tick.
 
@@ -9,6 +9,7 @@ use super::hints::Hint;
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::readers::is_readers;
 use super::{Failure, Outbox, ShardClient};
+use crate::deadline::is_ahead;
 use crate::ids::{NodeId, Now, Regions};
 use crate::message::{Class, CommitRule, Execute, ToReplica, View};
 use crate::settings::WritePath;
@@ -18,6 +19,7 @@ const MAX_RETRY_DOUBLINGS: u32 = 1;
 impl<T> ShardClient<T> {
     /// Sends whatever the request still needs. With no view it waits for one.
     pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
+        self.update_deadline(now, id);
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         pending.sent_us = now.mono_us;
@@ -25,10 +27,12 @@ impl<T> ShardClient<T> {
         match &pending.kind {
             // The leader has it. Asking for the view also tells us how far the log has committed.
             Kind::Write { .. } if pending.answer.is_some() => {}
-            Kind::Write { keys, request, is_unwitnessed, .. } => {
+            Kind::Write { keys, request, deadline, is_unwitnessed, .. } => {
                 let everyone = Regions::all(view.voters.len());
                 let witnesses = match (self.settings.write_path, self.hints.get(keys)) {
-                    _ if *is_unwitnessed => Regions::NONE,
+                    _ if *is_unwitnessed || !deadline.sent.allows_fast_path(view.version.term) => {
+                        Regions::NONE
+                    }
                     (WritePath::Raft | WritePath::Direct, _) | (WritePath::Best, Hint::Hot) => {
                         Regions::NONE
                     }
@@ -193,8 +197,13 @@ impl<T> ShardClient<T> {
                     self.fail(read.waiter, Failure::READ_TIMED_OUT, out);
                     continue;
                 }
+                let may_yet_run = match &pending.kind {
+                    Kind::Write { deadline, .. } => is_ahead(deadline.at_us, now),
+                    Kind::Read { .. } => false,
+                };
                 // A gateway gives up by itself, and still needs to hear of the write's end.
                 if matches!(pending.waiter, Waiter::Caller(_))
+                    && !may_yet_run
                     && let Waiter::Caller(token) =
                         std::mem::replace(&mut pending.waiter, Waiter::Nobody)
                 {

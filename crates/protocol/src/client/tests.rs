@@ -28,7 +28,7 @@ impl Reader {
             Reader(ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default()));
         reader.hear_view(version(1, 1));
         let get = Command::parse(&["GET", "gold"], Moment { now_ms: 0, seed: 0 }).unwrap();
-        reader.0.submit(NOW, 0, get, (), &mut Outbox::default());
+        reader.0.submit(NOW, 0, (get, NEVER_US), (), &mut Outbox::default());
         reader
     }
 
@@ -41,7 +41,8 @@ impl Reader {
     /// Says whether the read was sent again.
     fn hear_view(&mut self, version: ViewVersion) -> bool {
         let (voters, witnesses) = ((0..3).map(voter).collect(), vec![Regions::all(2); 3]);
-        let view = View { version, leader: voter(0), voters, incoming: None, witnesses };
+        let view =
+            View { version, leader: voter(0), voters, incoming: None, witnesses, clock_ms: 0 };
         let sent = self.hear(0, ClientBody::View(view.into())).to_nodes;
         sent.iter().any(|(_, message)| matches!(message, ToReplica::Read { .. }))
     }
@@ -51,7 +52,13 @@ impl Reader {
         let commit_rule = CommitRule::Fast(Quorum { named: Regions::NONE, at_least: 2 });
         let position = Position { view, index: None, commit_rule };
         let result = WriteResult::Reply(Reply::Nil.encode());
-        let value = ClientBody::ReadValue { ticket: 1, result, position, logged_up_to: 0 };
+        let value = ClientBody::ReadValue {
+            ticket: 1,
+            result,
+            position,
+            logged_up_to: 0,
+            should_be_logged: false,
+        };
         !self.hear(0, value).done.is_empty()
     }
 
@@ -85,8 +92,23 @@ fn the_leader_is_told_which_requests_are_a_readers() {
     let (Reader(mut client), mut out) = (Reader::new(), Outbox::default());
     let get = Command::parse(&["GET", "gold"], Moment { now_ms: 0, seed: 0 }).unwrap();
     // The second has the first logged.
-    (0..2).for_each(|_| client.submit(NOW, FIRST_READERS_STREAM, get.clone(), (), &mut out));
+    (0..2).for_each(|_| {
+        client.submit(NOW, FIRST_READERS_STREAM, (get.clone(), NEVER_US), (), &mut out)
+    });
     let sent = || out.to_nodes.iter().map(|(_, message)| message);
     assert!(sent().any(|it| matches!(it, ToReplica::ReadersRead { .. })));
     assert!(sent().any(|it| matches!(it, ToReplica::ReadersWrite { .. })));
+}
+
+#[test]
+fn a_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
+    let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default());
+    let (set, mut out) =
+        (Command::parse(&["SET", "gold", "1"], Moment::default()), Outbox::default());
+    client.submit(NOW, 0, (set.unwrap(), NOW.mono_us + 10_000_000), (), &mut out);
+    client.settings_mut().give_up_after_us = 1_000_000;
+    for (waited_us, answers) in [(9_999_999, 0), (10_000_000, 1)] {
+        client.tick(Now { mono_us: NOW.mono_us + waited_us, ..NOW }, &mut out);
+        assert_eq!(out.done.len(), answers);
+    }
 }

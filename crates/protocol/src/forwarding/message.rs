@@ -32,6 +32,17 @@ pub struct Forward {
     pub origin: Option<Origin>,
     /// What to run.
     pub command: Command,
+    /// A write must not take effect after this.
+    pub deadline: OwnersTime,
+}
+
+/// A time on an owner's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnersTime {
+    /// Names the owner's process, since the clock starts again with each.
+    pub owner: ClientId,
+    /// The time.
+    pub us: u64,
 }
 
 /// From a gateway to the owner. Each names the gateway.
@@ -52,6 +63,8 @@ pub enum ToGateway {
     Working {
         /// Those of the checked requests that the owner does not have.
         missing: Vec<ForwardId>,
+        /// When it answered. The gateway sets its deadlines by this.
+        now: OwnersTime,
     },
 }
 
@@ -69,6 +82,8 @@ pub enum Ending {
     Refused(Refusal),
     /// It has no reply, and the gateway should send the request again.
     NotRun,
+    /// It is a read that would have to wait for the log, where a logged copy need not.
+    ShouldBeLogged,
     /// The shard has forgotten the origin's session. It takes new ones born at `horizon_ms` or
     /// later.
     OriginExpired {

@@ -13,6 +13,9 @@
 //!
 //! Invariant: a write is sent to an owner at most once, as its first copy. So if the owner refuses
 //! it before it has been taken back, it will never run.
+//!
+//! A copy carries its [deadline](crate::deadline) by the owner's clock, so nothing is forwarded
+//! until the owner has shown that clock.
 
 mod message;
 mod table;
@@ -23,10 +26,11 @@ use std::collections::BTreeSet;
 use onetrip_commands::Command;
 use smallvec::SmallVec;
 
-pub use self::message::{Ending, Forward, ForwardId, Forwarding, ToGateway, ToOwner};
+pub use self::message::{Ending, Forward, ForwardId, Forwarding, OwnersTime, ToGateway, ToOwner};
 use self::table::{Entry, Table};
 use self::watch::OwnerWatch;
 use crate::client::{Completion, Failure, Outbox, Refusal, Role, Session};
+use crate::deadline::{RemoteClock, is_ahead};
 use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
 use crate::line::Line;
 use crate::message::Origin;
@@ -42,6 +46,7 @@ pub struct Forwarder<T> {
     client: ClientId,
     settings: ClientSettings,
     owner: OwnerWatch,
+    owners_clock: RemoteClock,
     session: Session,
     next_number: Seq,
     table: Table<T>,
@@ -76,6 +81,7 @@ impl<T> Forwarder<T> {
             client,
             settings,
             owner: OwnerWatch::new(shard),
+            owners_clock: RemoteClock::default(),
             // Origins share the shard's table of sessions with the gateway's own, so they need
             // another name.
             session: Session::new(!client, Role::Plain),
@@ -99,6 +105,7 @@ impl<T> Forwarder<T> {
     pub fn set_owner(&mut self, now: Now, node: Option<NodeId>, out: &mut Outbox<T>) {
         if node != self.owner.node() {
             self.owner.set_node(node);
+            self.owners_clock = RemoteClock::default();
             self.take_all_back();
             self.send_again(now, out);
         }
@@ -106,7 +113,7 @@ impl<T> Forwarder<T> {
 
     /// Whether there is an owner, and it has been answering.
     pub fn has_owner(&self) -> bool {
-        self.owner.trusted().is_some()
+        self.owner.trusted().is_some() && self.owners_clock.is_known()
     }
 
     /// How many requests are incomplete.
@@ -130,7 +137,7 @@ impl<T> Forwarder<T> {
     pub fn submit(
         &mut self,
         now: Now,
-        (stream, command): (u64, Command),
+        (stream, command, deadline_us): (u64, Command, u64),
         token: T,
         stays_local: bool,
         out: &mut Outbox<T>,
@@ -149,10 +156,7 @@ impl<T> Forwarder<T> {
             // A read leaves no trace, so if it had to be sent again it could see this command's
             // effects.
             if entry.session.is_none() && !broken(Break::ForwardedReadNotLogged) {
-                self.log(now, earlier);
-                if !self.unsent.contains(&earlier) {
-                    self.send(now, earlier, true, out);
-                }
+                self.log_read(now, earlier, out);
             }
         }
         let is_write = !command.read_only;
@@ -164,6 +168,7 @@ impl<T> Forwarder<T> {
             is_local,
             sent_as: 0,
             began_us: now.mono_us,
+            deadline_us,
             checked_us: 0,
         };
         self.table.insert(number, entry);
@@ -180,6 +185,14 @@ impl<T> Forwarder<T> {
         let entry = self.table.get_mut(number).expect("it is pending");
         assert!(entry.session.replace(session).is_none(), "a request has one origin for good");
         self.logged += 1;
+    }
+
+    /// Has a logged copy of a read take the place of the one that is under way.
+    fn log_read(&mut self, now: Now, number: Seq, out: &mut Outbox<T>) {
+        self.log(now, number);
+        if !self.unsent.contains(&number) {
+            self.send(now, number, true, out);
+        }
     }
 
     /// Sends one copy of the request, to the owner or to the gateway's own session.
@@ -200,7 +213,14 @@ impl<T> Forwarder<T> {
             completed_below,
             follows,
         });
-        let forward = Forward { id, stream: entry.stream, origin, command: entry.command.clone() };
+        let deadline = match self.owners_clock.reached_by(entry.deadline_us) {
+            Some((owner, ms)) if !entry.is_local => {
+                OwnersTime { owner, us: ms.saturating_mul(1000) }
+            }
+            _ => OwnersTime { owner: self.client, us: entry.deadline_us },
+        };
+        let (stream, command) = (entry.stream, entry.command.clone());
+        let forward = Forward { id, stream, origin, command, deadline };
         if entry.is_local {
             self.local.push(LocalCopy { forward, may_refuse });
         } else {
@@ -266,7 +286,7 @@ impl<T> Forwarder<T> {
     }
 
     /// Takes a message from the node `from`, which is or was the owner.
-    pub fn handle(&mut self, from: NodeId, message: ToGateway, out: &mut Outbox<T>) {
+    pub fn handle(&mut self, now: Now, from: NodeId, message: ToGateway, out: &mut Outbox<T>) {
         // An owner that is cut off from the shard refuses everything, so a refusal is no sign of
         // health.
         let is_progress =
@@ -275,24 +295,36 @@ impl<T> Forwarder<T> {
             self.owner.note_working();
         }
         match message {
-            ToGateway::Ended(id, ending) => self.end_copy(id, false, ending, out),
-            ToGateway::Working { missing } => {
-                missing.into_iter().for_each(|id| self.end_copy(id, false, Ending::NotRun, out));
+            ToGateway::Ended(id, ending) => self.end_copy(now, id, false, ending, out),
+            ToGateway::Working { missing, now: OwnersTime { owner, us } } => {
+                if self.owner.node() == Some(from) {
+                    self.owners_clock.hear(now, owner, us / 1000);
+                }
+                for id in missing {
+                    self.end_copy(now, id, false, Ending::NotRun, out);
+                }
             }
         }
     }
 
     /// Takes the ending of a [`LocalCopy`].
-    pub fn handle_local(&mut self, id: ForwardId, ending: Ending, out: &mut Outbox<T>) {
+    pub fn handle_local(&mut self, now: Now, id: ForwardId, ending: Ending, out: &mut Outbox<T>) {
         self.resend_window = match ending {
             Ending::NotRun => (self.resend_window.min(self.local_under_way()) / 2).max(1),
             _ if self.unsent.is_empty() && self.local_under_way() <= 1 => usize::MAX,
             _ => self.resend_window.saturating_add(1),
         };
-        self.end_copy(id, true, ending, out);
+        self.end_copy(now, id, true, ending, out);
     }
 
-    fn end_copy(&mut self, id: ForwardId, is_local: bool, ending: Ending, out: &mut Outbox<T>) {
+    fn end_copy(
+        &mut self,
+        now: Now,
+        id: ForwardId,
+        is_local: bool,
+        ending: Ending,
+        out: &mut Outbox<T>,
+    ) {
         // Once a read is logged, its first copy may have seen what was pipelined behind it.
         let Some(entry) =
             self.table.get(id.number).filter(|entry| entry.session.is_some() == id.is_logged)
@@ -306,7 +338,8 @@ impl<T> Forwarder<T> {
                 Err(why.into())
             }
             Ending::NotRun if is_newest_copy => return self.take_back(id.number),
-            Ending::Refused(_) | Ending::NotRun => return,
+            Ending::ShouldBeLogged if is_newest_copy => return self.log_read(now, id.number, out),
+            Ending::Refused(_) | Ending::NotRun | Ending::ShouldBeLogged => return,
             Ending::OriginExpired { horizon_ms } => {
                 entry.session.inspect(|&session| _ = self.session.end(session, Some(horizon_ms)));
                 Err(if entry.command.read_only {
@@ -348,7 +381,9 @@ impl<T> Forwarder<T> {
         let mut overdue = Vec::new();
         for number in old.map(|(number, _)| number).collect::<Vec<_>>() {
             let entry = self.table.get_mut(number).expect("just listed");
-            if now.mono_us >= entry.began_us + self.settings.give_up_after_us {
+            if now.mono_us >= entry.began_us + self.settings.give_up_after_us
+                && !is_ahead(entry.deadline_us, now)
+            {
                 if entry.session.is_none() {
                     self.finish(number, Err(Failure::READ_TIMED_OUT), out);
                     continue;
@@ -369,7 +404,10 @@ impl<T> Forwarder<T> {
                 overdue.push(ForwardId { number, is_logged: entry.session.is_some() });
             }
         }
-        if let Some(owner) = self.owner.node().filter(|_| is_silent || !overdue.is_empty()) {
+        let wants_clock = self.owners_clock.take_turn_to_ask(now);
+        if let Some(owner) = self.owner.node()
+            && (is_silent || wants_clock || !overdue.is_empty())
+        {
             out.to_owners.push((owner, ToOwner::Check(self.client, overdue)));
         }
     }

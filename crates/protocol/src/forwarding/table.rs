@@ -23,6 +23,7 @@ pub struct Entry<T> {
     /// How many copies of any request the gateway had sent with this one's newest.
     pub sent_as: u64,
     pub began_us: u64,
+    pub deadline_us: u64,
     /// When it was sent, or the owner was last asked about it.
     pub checked_us: u64,
 }

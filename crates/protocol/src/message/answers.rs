@@ -42,6 +42,9 @@ pub enum ClientBody {
         /// The session's highest logged write when the value was taken. It tells the client whether
         /// the read may have seen a write that was pipelined behind it.
         logged_up_to: Seq,
+        /// The reply waits only for a [cutoff](crate::deadline), and the log is held up. A logged
+        /// copy of the read needs none, and may take the fast path.
+        should_be_logged: bool,
     },
     /// From a witness: these records are on its disk. A refusal is silence; the ordered path needs
     /// no hint.

@@ -34,10 +34,11 @@ pub use self::peers::{
 };
 use crate::client::Role;
 use crate::codec;
+use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::state::IncomingVoter;
 
-/// A write. Its bytes never change on a retry.
+/// A write. Only its deadline ever changes on a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<C = Command> {
     /// Names the write for good, so that a repeat is recognised.
@@ -52,6 +53,9 @@ pub struct Request<C = Command> {
     pub origin: Option<Origin>,
     /// What to run. Its keys are sorted, and are all that a witness looks at.
     pub command: C,
+    /// It must stay last, so that it can be replaced in the encoded request.
+    #[serde(deserialize_with = "codec::appended")]
+    pub deadline: Deadline,
 }
 
 /// A forwarded request's identity at its gateway, which outlives the session that carries it.
@@ -86,12 +90,18 @@ impl Request {
         buffer.shrink_to(buffer.len() + USUAL_OTHER_BYTES);
         buffer.into()
     }
+
+    /// The `encoded` request, which has the deadline `old`, with `new` in its place.
+    pub fn with_deadline(encoded: &[u8], old: Deadline, new: Deadline) -> Bytes {
+        let rest = &encoded[..encoded.len() - codec::encode(&old).len()];
+        [rest, &codec::encode(&new)].concat().into()
+    }
 }
 
 impl From<Request<CommandRef<'_>>> for Request {
     fn from(request: Request<CommandRef>) -> Request {
-        let Request { id, completed_below, follows, region, origin, command } = request;
-        Request { id, completed_below, follows, region, origin, command: command.into() }
+        let Request { id, completed_below, follows, region, origin, command, deadline } = request;
+        Request { id, completed_below, follows, region, origin, command: command.into(), deadline }
     }
 }
 
@@ -162,6 +172,9 @@ pub struct View {
     pub incoming: Option<IncomingVoter>,
     /// By home region: the majority that witnesses the tags at home there.
     pub witnesses: Vec<Regions>,
+    /// A time that the leader's clock had reached when it sent this. Clients set their
+    /// [deadlines](crate::deadline) by it. It is no part of the version.
+    pub clock_ms: u64,
 }
 
 /// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.

@@ -163,6 +163,9 @@ impl Replica {
                 Op::Handoff { .. }
                 | Op::Age(_)
                 | Op::Nonce(_)
+                | Op::Cutoff { .. }
+                | Op::Backlog(_)
+                | Op::DropFromBacklog(_)
                 | Op::DateLead(_)
                 | Op::Expiring(_)
                 | Op::StoreReplies { .. }

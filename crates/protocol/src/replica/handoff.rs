@@ -10,13 +10,25 @@
 //! entry, whatever becomes of it. The transferee begins only in the process that saved the handoff
 //! entry, and only once that is synced. After a restart it finds the entry on disk and does not
 //! begin again, since it may have sent others entries that its own disk has lost.
+//!
+//! The transferee also takes over the clock by which [deadlines](crate::deadline) go. That clock
+//! may leap ahead but must lose no time, however long the handoff entry was on its way. So the
+//! transferee counts from a moment at which the entry cannot have been made yet.
+
+use std::collections::VecDeque;
 
 use super::raft::{Entry, Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
-use crate::ids::{ClientId, Index, ReplicaId, Term};
+use crate::ids::{ClientId, Index, Now, ReplicaId, Term};
 use crate::message::{Class, ClientBody, PeerBody, ToReplica};
 use crate::sabotage::{Break, broken};
+
+/// How many ticks' worth of the log's growth a replica remembers.
+const LOG_ENDS_KEPT: usize = 64;
+/// If it cannot tell how old a handoff entry is, the clock leaps by this: 35 years. Clients then
+/// send their writes again with new deadlines.
+const LONGER_THAN_ANY_DELAY_MS: i64 = 1 << 40;
 
 /// What a replica remembers of handoffs to and from it. None of it survives a restart.
 #[derive(Default)]
@@ -25,6 +37,8 @@ pub struct Handoff {
     incoming: Option<IncomingHandoff>,
     /// Our last handoff to another, until we next accept one.
     outgoing: Option<OutgoingHandoff>,
+    /// Where our log has ended lately, each with the last time that we saw it end there.
+    log_ends: VecDeque<(Index, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +51,8 @@ struct IncomingHandoff {
     term: Term,
     index: Index,
     streaming: Vec<(ReplicaId, Index)>,
+    /// The old leader's clock when it made the entry.
+    clock_ms: u64,
 }
 
 impl Handoff {
@@ -52,13 +68,41 @@ impl Handoff {
     /// Call with the last of any new entries, on their way to the disk.
     pub fn note_saving(&mut self, core: &Core, last: Option<&Entry>) {
         let Some(last) = last else { return };
-        // A handoff is the only operation in its entry.
-        self.incoming = entry::ops(entry::data_of(last)).next().and_then(|op| match op {
-            Op::Handoff { transferee, streaming } if transferee == core.id => {
-                Some(IncomingHandoff { term: last.term, index: last.index, streaming })
+        // A handoff entry has these two operations and no others.
+        let (mut ops, Entry { term, index, .. }) = (entry::ops(entry::data_of(last)), last);
+        self.incoming = match (ops.next(), ops.next()) {
+            (Some(Op::Cutoff { now_ms, .. }), Some(Op::Handoff { transferee, streaming }))
+                if transferee == core.id =>
+            {
+                Some(IncomingHandoff { term: *term, index: *index, streaming, clock_ms: now_ms })
             }
             _ => None,
-        });
+        };
+    }
+
+    /// Notes where the log ends now.
+    pub fn tick(&mut self, core: &Core, now: Now) {
+        let last = core.raft.last_index();
+        self.log_ends.pop_back_if(|(index, _)| *index == last);
+        self.log_ends.push_back((last, now.mono_us));
+        if self.log_ends.len() > LOG_ENDS_KEPT {
+            self.log_ends.pop_front();
+        }
+    }
+
+    /// The offset of a clock that is nowhere behind the old leader's. That leader had our word on
+    /// some entry when it handed off, so it did so after our log last ended before that entry.
+    fn clock_offset_ms(&self, core: &Core, handoff: &IncomingHandoff) -> i64 {
+        let own = handoff.streaming.iter().find(|(id, _)| *id == core.id);
+        let confirmed = own.map_or(0, |&(_, index)| index);
+        let is_before =
+            |(index, _): &&(Index, u64)| *index < confirmed || broken(Break::HandoffSetsClockBack);
+        // The old leader's clock was read in whole milliseconds.
+        let clock_ms = handoff.clock_ms as i64 + 1;
+        match self.log_ends.iter().rfind(is_before) {
+            Some((_, at_us)) => clock_ms - (at_us / 1000) as i64,
+            None => clock_ms + LONGER_THAN_ANY_DELAY_MS,
+        }
     }
 
     /// Makes us Raft's leader if a handoff entry that names us has been synced.
@@ -68,11 +112,10 @@ impl Handoff {
             return;
         }
         let is_due = |it: &mut IncomingHandoff| core.raft.can_accept_handoff(it.term, it.index);
-        let Some(IncomingHandoff { term, index, streaming }) = self.incoming.take_if(is_due) else {
-            return;
-        };
+        let Some(handoff) = self.incoming.take_if(is_due) else { return };
         self.outgoing = None;
-        core.raft.accept_handoff(term, index, &streaming);
+        core.clock_offset_ms = self.clock_offset_ms(core, &handoff);
+        core.raft.accept_handoff(handoff.term, handoff.index, &handoff.streaming);
         core.counters.handoffs_accepted += 1;
     }
 }

@@ -56,6 +56,7 @@ use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
 use crate::calendar::is_too_old_to_record;
 use crate::codec;
+use crate::deadline::TermTime;
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
 use crate::message::{
@@ -103,11 +104,19 @@ struct Core {
     counters: Counters,
     /// See [`Surroundings::cache_bytes`]. It is as of the last tick.
     cache_bytes: Option<usize>,
+    /// How far [`Core::clock`] is ahead of the monotonic clock. It changes only with a handoff.
+    clock_offset_ms: i64,
 }
 
 impl Core {
     fn term(&self) -> Term {
         self.raft.term()
+    }
+
+    /// While this replica leads: the time by which its term's deadlines go.
+    fn clock(&self, now: Now) -> TermTime {
+        let ms = (now.mono_us / 1000).saturating_add_signed(self.clock_offset_ms);
+        TermTime { term: self.term(), ms }
     }
 
     fn tell_client(&self, cx: &mut Context, client: ClientId, body: ClientBody) {
@@ -198,6 +207,7 @@ impl Replica {
             tokens,
             counters: Counters::default(),
             cache_bytes: None,
+            clock_offset_ms: 0,
         };
         Ok(Replica {
             election: Election::new(seed, now),
@@ -289,7 +299,7 @@ impl Replica {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
             }
             ToReplica::AskView => {
-                if let Some(leader) = &self.leader {
+                if let Some(leader) = &mut self.leader {
                     leader.handle_ask_view(core, cx, from);
                 }
             }
@@ -319,6 +329,11 @@ impl Replica {
         if is_too_old_to_record(&request.command, cx.now) {
             return;
         }
+        // Its client would count this record for the write with another deadline.
+        let is_term_ignored = broken(Break::RecordWithoutLeader) || broken(Break::MixTerms);
+        if !request.deadline.allows_fast_path(term) && !is_term_ignored {
+            return;
+        }
         if !core.witness.admits(id.session, &core.committed) {
             core.counters.witness_full += 1;
             return;
@@ -343,6 +358,7 @@ impl Replica {
     /// Runs the timers. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, cx: &mut Context) {
         self.core.cache_bytes = cx.surroundings.cache_bytes;
+        self.handoff.tick(&self.core, cx.now);
         self.election.tick(&mut self.core, cx);
         self.send_ballots(None);
         self.follow_raft_role(cx);

@@ -47,6 +47,7 @@ use self::passed_on::PassedOn;
 use self::queue::{JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
+use crate::deadline::{NEVER_US, is_ahead};
 use crate::ids::{ClientId, Now, ShardId};
 use crate::settings::{ClientSettings, LiveSettings};
 
@@ -61,7 +62,7 @@ pub trait Host<T> {
     fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64>;
     /// Calls [`Sessions::submit`] for that shard. The outcome of a step must be given to
     /// [`Coordinator::handle`].
-    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<T>);
+    fn submit(&mut self, shard: ShardId, stream: u64, command: (Command, u64), token: Token<T>);
     /// Answers a caller.
     fn finish(&mut self, token: T, result: Result<Completion, Failure>);
 }
@@ -136,6 +137,11 @@ impl<T> Context<'_, T> {
 
     /// Steps on a key stay in order in any stream, which only says whose room they take.
     fn send_in(&mut self, stream: u64, purpose: Purpose, shard: ShardId, command: Command) {
+        self.send_by(stream, purpose, shard, (command, NEVER_US));
+    }
+
+    /// Only a step that makes a command take effect needs a deadline.
+    fn send_by(&mut self, stream: u64, purpose: Purpose, shard: ShardId, command: (Command, u64)) {
         self.host.submit(shard, stream, command, Token::Step(Ticket { purpose, shard }));
     }
 }
@@ -220,6 +226,7 @@ impl<T> Coordinator<T> {
         let is_stamped = stamp(&mut command, sent_us, self.shards, cx.host);
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
+        self.queue[job].deadline_us = self.settings.deadline_us(sent_us);
         self.woken.insert(job);
         self.correct_homes(cx, job);
         self.schedule(cx);
@@ -281,6 +288,7 @@ impl<T> Coordinator<T> {
         self.give_up_on_passed_on(cx, born_by_us);
         for id in self.queue.unanswered_since(born_by_us) {
             match self.queue[id].attempt {
+                _ if is_ahead(self.queue[id].deadline_us, cx.now) => {}
                 Some(serial) if self.attempts[&serial].is_deciding() => {
                     let failure = Failure::Unknown("the deciding shard did not answer in time");
                     self.answer_early(cx, id, failure);

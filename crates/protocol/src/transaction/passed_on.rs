@@ -10,12 +10,14 @@ use onetrip_commands::Command;
 use super::queue::JobId;
 use super::{Context, Coordinator, Host, Purpose, Ticket, Token};
 use crate::client::Failure;
+use crate::deadline::is_ahead;
 use crate::ids::{Now, ShardId};
 
 /// A caller that waits for such a command.
 pub struct PassedOn<T> {
     pub token: T,
     born_us: u64,
+    deadline_us: u64,
     read_only: bool,
 }
 
@@ -42,15 +44,17 @@ impl<T> Coordinator<T> {
         let job = self.queue.remove(id);
         let token = job.token.expect("a waiting job is unanswered");
         let (born_us, read_only) = (job.born.mono_us, job.command.read_only);
-        self.passed_on.insert(id, PassedOn { token, born_us, read_only });
+        self.passed_on
+            .insert(id, PassedOn { token, born_us, deadline_us: job.deadline_us, read_only });
         let ticket = Ticket { purpose: Purpose::Plain(id), shard };
-        cx.host.submit(shard, job.stream, job.command, Token::Step(ticket));
+        cx.host.submit(shard, job.stream, (job.command, job.deadline_us), Token::Step(ticket));
     }
 
     /// Answers the callers of those that arrived by that time. Their sessions go on with them.
     pub(super) fn give_up_on_passed_on(&mut self, cx: &mut Context<T>, born_by_us: u64) {
         while let Some(oldest) = self.passed_on.first_entry()
             && oldest.get().born_us <= born_by_us
+            && !is_ahead(oldest.get().deadline_us, cx.now)
         {
             let PassedOn { token, read_only, .. } = oldest.remove();
             let failure = if read_only { Failure::READ_TIMED_OUT } else { Failure::timed_out() };

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::Serial;
 use crate::client::ReadersPart;
+use crate::deadline::NEVER_US;
 use crate::ids::Now;
 use crate::line::{Line, LineIndex};
 
@@ -28,6 +29,8 @@ pub struct Job<T> {
     /// `None` once the caller has been told that the outcome is unknown.
     pub token: Option<T>,
     pub born: Now,
+    /// If it writes, it must not take effect after this.
+    pub deadline_us: u64,
     /// When it may have been sent, if it has a ONCE token and waits for its stamp.
     pub unstamped_since_us: Option<i64>,
     /// `None` while it waits. Set only through the queue.
@@ -62,6 +65,16 @@ pub struct Job<T> {
 }
 
 impl<T> Job<T> {
+    /// Its deadline, unless it only reads.
+    pub fn write_deadline_us(&self) -> Option<u64> {
+        (!self.command.read_only).then_some(self.deadline_us)
+    }
+
+    /// Whether that has passed.
+    pub fn is_overdue(&self, now: Now) -> bool {
+        self.write_deadline_us().is_some_and(|at_us| now.mono_us >= at_us)
+    }
+
     /// A key that keeps lacking fields, so that its shard should decide. That is only a guess,
     /// since the keys of the usual home must then travel.
     pub fn stubborn_key(&self) -> Option<&Key> {
@@ -141,6 +154,7 @@ impl<T> Queue<T> {
                 command,
                 token: Some(token),
                 born: now,
+                deadline_us: NEVER_US,
                 unstamped_since_us: None,
                 attempt: None,
                 has_started: false,

@@ -70,6 +70,9 @@ impl<T> Coordinator<T> {
 
     fn try_start(&mut self, cx: &mut Context<T>, id: JobId) {
         let job = &mut self.queue[id];
+        if job.is_overdue(cx.now) {
+            return self.finish(cx, id, Err(Failure::OVERDUE));
+        }
         if let Some(sent_us) = job.unstamped_since_us {
             if !stamp(&mut job.command, sent_us, self.shards, cx.host) {
                 return;
@@ -278,6 +281,7 @@ impl<T> Coordinator<T> {
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         can_run(&job.command)
+            && !job.is_overdue(cx.now)
             && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)

@@ -9,7 +9,8 @@
 use onetrip_commands::{Command, Key};
 
 use super::{Purpose, Ticket};
-use crate::client::{Outbox, Role, ShardClient};
+use crate::client::{Failure, Outbox, Role, ShardClient};
+use crate::deadline::NEVER_US;
 use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::line::Line;
@@ -106,13 +107,18 @@ impl<T> Sessions<T> {
         self.plain.stamp_ms(sent_us, grace_ms)
     }
 
+    /// Calls [`ClientSettings::deadline_us`].
+    pub fn deadline_us(&self, sent_us: i64) -> u64 {
+        self.plain.settings().deadline_us(sent_us)
+    }
+
     /// Sends a caller's command or a transaction's step. Its outcome will be in `out.done`, now or
-    /// after a later call.
+    /// after a later call. With the command comes its [deadline](crate::deadline).
     pub fn submit(
         &mut self,
         now: Now,
         stream: u64,
-        command: Command,
+        command: (Command, u64),
         token: Token<T>,
         out: &mut Outbox<Token<T>>,
     ) {
@@ -139,10 +145,15 @@ impl<T> Sessions<T> {
         &mut self,
         now: Now,
         stream: u64,
-        command: Command,
+        (command, deadline_us): (Command, u64),
         token: Token<T>,
         out: &mut Outbox<Token<T>>,
     ) {
+        if now.mono_us >= deadline_us && !command.read_only {
+            return out.done.push((token, Err(Failure::OVERDUE)));
+        }
+        // A read may be answered however late it is.
+        let deadline_us = if command.read_only { NEVER_US } else { deadline_us };
         let lines = || Line::all(stream, &command.keys);
         let stays_local = !self.forwarder.has_owner()
             || lines().any(|line| self.plain.is_busy(line))
@@ -152,9 +163,9 @@ impl<T> Sessions<T> {
         if stays_local
             && (self.forwarder.pending() == 0 || !lines().any(|line| self.forwarder.is_busy(line)))
         {
-            return self.plain.submit(now, stream, command, token, out);
+            return self.plain.submit(now, stream, (command, deadline_us), token, out);
         }
-        self.forwarder.submit(now, (stream, command), token, stays_local, out);
+        self.forwarder.submit(now, (stream, command, deadline_us), token, stays_local, out);
         self.run_local_copies(now, out);
     }
 
@@ -174,7 +185,7 @@ impl<T> Sessions<T> {
                 let ToGateway::Ended(id, ending) = message else {
                     unreachable!("we never check on ourselves")
                 };
-                self.forwarder.handle_local(id, ending, out);
+                self.forwarder.handle_local(now, id, ending, out);
             }
         }
     }
@@ -189,7 +200,7 @@ impl<T> Sessions<T> {
     ) {
         match message {
             Forwarding::ToOwner(message) => self.plain.handle_gateway(now, message, out),
-            Forwarding::ToGateway(message) => self.forwarder.handle(from, message, out),
+            Forwarding::ToGateway(message) => self.forwarder.handle(now, from, message, out),
         }
         self.run_local_copies(now, out);
     }
@@ -223,6 +234,7 @@ impl<T> Sessions<T> {
     pub fn tick(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         self.plain.tick(now, out);
         self.plain.ask_for_age(now, out);
+        self.plain.ask_for_leaders_clock(now, out);
         self.steps.tick(now, out);
         self.forwarder.tick(now, out);
         self.run_local_copies(now, out);

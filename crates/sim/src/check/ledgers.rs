@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use onetrip_commands::Key;
 
-use super::order::Order;
+use super::order::{Order, Reason};
 use super::{Promise, Violation};
-use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
+use crate::history::{Action, History, KeyKind, Moment, OpId, Seen, Step};
 
 const REAL_TIME: &str = "was answered before the sending of";
+const OVERDUE: &str = "was overdue before the sending of";
 
 pub fn check(history: &History) -> Result<(), Violation> {
     let mut checker = Checker {
@@ -27,13 +28,11 @@ pub fn check(history: &History) -> Result<(), Violation> {
         checker.check_atomic(operation)?;
         checker.check_watch(operation)?;
     }
-    checker.require_real_time();
+    checker.require_real_time(REAL_TIME, |it| Some(history.acknowledged(it)?.0.at));
     checker.require_pipelines();
-    let Some(cycle) = checker.order.contradiction() else { return Ok(()) };
-    let links = cycle.iter().filter(|(node, _)| *node < history.operations.len());
-    let links: Vec<_> =
-        links.map(|&(node, reason)| format!("{} {reason}", history.describe(node))).collect();
-    Err(Promise::Serializable.broken(format!("no order fits: {} the first", links.join(" "))))
+    checker.check_order(Promise::Serializable)?;
+    checker.require_real_time(OVERDUE, |it| history.deadline(it));
+    checker.check_order(Promise::Deadline)
 }
 
 /// By key: what the last read found.
@@ -171,27 +170,32 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// Each answer gets a node on a time line, which keeps the edges linear in number.
-    fn require_real_time(&mut self) {
+    fn check_order(&self, promise: Promise) -> Result<(), Violation> {
+        let Some(cycle) = self.order.contradiction() else { return Ok(()) };
+        let links = cycle.iter().filter(|(node, _)| *node < self.history.operations.len());
+        let describe = |&(node, reason): &_| format!("{} {reason}", self.history.describe(node));
+        let links: Vec<_> = links.map(describe).collect();
+        Err(promise.broken(format!("no order fits: {} the first", links.join(" "))))
+    }
+
+    /// Puts each operation before those that began after its `end`. Each end gets a node on a time
+    /// line, which keeps the edges linear in number.
+    fn require_real_time(&mut self, reason: Reason, end: impl Fn(OpId) -> Option<Moment>) {
         let mut moments = Vec::new();
         for operation in 0..self.history.operations.len() {
-            moments.extend(self.history.began(operation).map(|at| (at, operation, false)));
-            moments.extend(
-                self.history
-                    .acknowledged(operation)
-                    .map(|(answer, _)| (answer.at, operation, true)),
-            );
+            moments.extend(self.history.began(operation).map(|at| (at, false, operation)));
+            moments.extend(end(operation).map(|at| (at, true, operation)));
         }
         moments.sort_unstable();
         let mut latest = self.order.add_node();
-        for (_, operation, is_answer) in moments {
-            if is_answer {
+        for (_, is_end, operation) in moments {
+            if is_end {
                 let next = self.order.add_node();
-                self.order.require(latest, next, REAL_TIME);
-                self.order.require(operation, next, REAL_TIME);
+                self.order.require(latest, next, reason);
+                self.order.require(operation, next, reason);
                 latest = next;
             } else {
-                self.order.require(latest, operation, REAL_TIME);
+                self.order.require(latest, operation, reason);
             }
         }
     }

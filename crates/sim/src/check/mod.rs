@@ -21,6 +21,8 @@ pub enum Promise {
     AtMostOnce,
     /// TRYAGAIN means not applied, now or later.
     RefusalIsFinal,
+    /// A write takes effect before whatever is sent after its deadline, or never.
+    Deadline,
     ReplicasAgree,
     /// A write that could have been acknowledged is replayed with the same reply and effects.
     ReplayAgrees,

@@ -8,20 +8,22 @@ const X: usize = 0;
 const Y: usize = 1;
 const LEASE: usize = 2;
 
-struct Story(History);
+/// With the time that a write is given, in sends.
+struct Story(History, u64);
 
 impl Story {
     fn new() -> Story {
         let mut history = History::default();
         let kinds = [("x", KeyKind::Text), ("y", KeyKind::Text), ("lease", KeyKind::Lease)];
         history.keys = kinds.map(|(name, kind)| KeySpec { name: name.into(), kind }).into();
-        Story(history)
+        Story(history, u64::MAX)
     }
 
     fn send(&mut self, stream: u64, steps: &[(usize, Action)]) -> OpId {
         let steps = steps.iter().map(|&(key, action)| Step { key, action }).collect();
         let operation = self.0.add_operation(steps, None);
-        self.0.record_send(operation, stream);
+        let at_us = self.0.sends.len() as u64;
+        self.0.record_send(operation, stream, at_us..=at_us.saturating_add(self.1));
         operation
     }
 
@@ -61,6 +63,17 @@ fn only_an_unknown_write_may_turn_up() {
         let mut story = Story::new();
         let write = story.send(1, &[(X, Action::Append)]);
         story.answer(write, outcome);
+        assert_eq!(story.ends(&[write], &[]), broken);
+    }
+}
+
+#[test]
+fn an_unknown_write_may_turn_up_only_until_its_deadline() {
+    for (sends_in_time, broken) in [(1, None), (0, Some(Promise::Deadline))] {
+        let mut story = Story(Story::new().0, sends_in_time);
+        let write = story.send(1, &[(X, Action::Append)]);
+        story.answer(write, Outcome::Unknown);
+        story.call(X, Action::Read, Seen::Ledger(Vec::new()));
         assert_eq!(story.ends(&[write], &[]), broken);
     }
 }

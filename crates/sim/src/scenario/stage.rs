@@ -29,6 +29,8 @@ pub fn read_setup(mut words: Words) -> Setup {
             .find(|count| words.line.contains(&format!("regions={count}")))
             .unwrap_or(5),
     );
+    // A story has only the log entries that it tells of, unless it asks for these too.
+    let usual_gap_ms = std::mem::replace(&mut setup.replica.bounds.idle_cutoff_gap_ms, u64::MAX);
     setup.replica.leader_regions = Regions::NONE.with(0);
     setup.replica.placement_delay_us = 40_000_000;
     (setup.client.leaders_assist, setup.client.leaders_stage) = (false, false);
@@ -76,7 +78,11 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
             ("token_life", _) => setup.replica.token_life_ms = words.duration_us(value) / 1000,
             ("once_ttl", _) => setup.set_once_ttl(words.duration_us(value) / 1000),
-            ("give_up", _) => setup.client.give_up_after_us = words.duration_us(value),
+            ("idle_cutoffs", "yes") => setup.replica.bounds.idle_cutoff_gap_ms = usual_gap_ms,
+            ("give_up", _) => {
+                setup.client.give_up_after_us = words.duration_us(value);
+                setup.replica.request_timeout_us = setup.client.give_up_after_us;
+            }
             ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
             _ => words.reject(name),

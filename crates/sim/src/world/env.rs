@@ -5,7 +5,7 @@ use std::fmt::{self, Write};
 use foldhash::HashMap;
 use onetrip_commands::Executor;
 use onetrip_protocol::client::{Completion, Failure};
-use onetrip_protocol::ids::{Index, NodeId, ShardId};
+use onetrip_protocol::ids::{Index, NodeId, ShardId, Term};
 use onetrip_protocol::node::BootstrapRequest;
 
 use super::agenda::Agenda;
@@ -79,6 +79,9 @@ pub struct Env<'a> {
     pub awaited: Vec<Cue>,
     /// By shard: the node that last answered a write as its leader.
     pub executed_by: Vec<NodeId>,
+    /// By shard: the last entry saved, as its term and index, that has more in it than a cutoff.
+    /// Those never stop.
+    pub last_news: Vec<(Term, Index)>,
     /// Some shard has had a leader.
     pub has_had_leader: bool,
     /// The operator's last request for a cluster.
@@ -108,6 +111,7 @@ impl<'a> Env<'a> {
             network: Network::new(&setup.rtt_ms),
             executor,
             awaited: Vec::new(),
+            last_news: vec![(0, 0); setup.shards.into()],
             executed_by: vec![0; setup.shards.into()],
             notices: Vec::new(),
             replays: Replays::default(),

@@ -30,6 +30,8 @@ pub struct Gateway {
     calendar: Calendar,
     /// Counts the processes started. Each is a new client that knows nothing of the last.
     pub life: u32,
+    /// How long it gives a request.
+    pub timeout_us: u64,
     client: ClientId,
     shards: Vec<Sessions<Ticket>>,
     coordinator: Coordinator<Ticket>,
@@ -54,6 +56,7 @@ impl Gateway {
             clock,
             calendar: Calendar::UNSET,
             life: 0,
+            timeout_us: 0,
             client: 0,
             shards: Vec::new(),
             coordinator,
@@ -73,6 +76,7 @@ impl Gateway {
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
         let settings = env.setup.client_settings(&mut env.dice);
+        self.timeout_us = settings.give_up_after_us;
         let client = |shard| {
             Sessions::new(
                 self.client,
@@ -152,8 +156,9 @@ impl Gateway {
         });
         match command.placement(shards) {
             Placement::Shard(shard) if is_ready => {
+                let deadline_us = now.mono_us + self.timeout_us;
                 self.step(env, shard, |client, out| {
-                    client.submit(now, stream, command, Token::Caller(ticket), out)
+                    client.submit(now, stream, (command, deadline_us), Token::Caller(ticket), out)
                 });
             }
             _ => {
@@ -294,7 +299,13 @@ impl transaction::Host<Ticket> for Driver<'_, '_> {
         self.shards[usize::from(shard)].stamp_ms(sent_us, grace_ms)
     }
 
-    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<Ticket>) {
+    fn submit(
+        &mut self,
+        shard: ShardId,
+        stream: u64,
+        command: (Command, u64),
+        token: Token<Ticket>,
+    ) {
         let now = self.now;
         self.step(shard, |client, out| client.submit(now, stream, command, token, out));
     }

@@ -122,6 +122,7 @@ pub fn write(client: ClientId, command: Command) -> ToReplica {
         follows: Default::default(),
         region: 0,
         origin: None,
+        deadline: Default::default(),
         command,
     };
     ToReplica::Write { request: codec::encode(&request), record: true, execute: None }

@@ -155,7 +155,8 @@ impl<'a> Caller<'a> {
             lengths.push(commands.len());
         }
         let from: Time = self.world.clock.now();
-        let mut lost = client.set_timeout(patience).err();
+        let mut lost = client.set_timeout(patience).and_then(|()| client.flush()).err();
+        let deadline = self.world.clock.now() + self.world.request_timeout;
         let mut receive = || match &lost {
             Some(error) => Err(io::Error::from(error.kind())),
             None => client.receive().inspect_err(|error| lost = Some(error.kind().into())),
@@ -170,6 +171,7 @@ impl<'a> Caller<'a> {
                 gateway: node.name.clone(),
                 region: node.region.clone(),
                 span,
+                deadline,
                 outcome,
             });
         }

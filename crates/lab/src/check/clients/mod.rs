@@ -17,7 +17,7 @@ use rand::prelude::*;
 
 use self::caller::Caller;
 use self::roles::Team;
-use super::history::{Clock, Group, Request};
+use super::history::{Clock, Group, Request, Time};
 use super::op::Keys;
 use crate::cluster::Node;
 
@@ -27,6 +27,7 @@ const GROUP_DOUBTS: usize = 4;
 /// What the clients know of the cluster and of the round.
 pub struct World {
     pub clock: Clock,
+    request_timeout: Time,
     regions: Vec<String>,
     gateways: Mutex<Vec<Node>>,
     over: AtomicBool,
@@ -34,9 +35,15 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(clock: Clock, regions: Vec<String>, gateways: Vec<Node>) -> World {
+    pub fn new(
+        clock: Clock,
+        request_timeout: Time,
+        regions: Vec<String>,
+        gateways: Vec<Node>,
+    ) -> World {
         World {
             clock,
+            request_timeout,
             regions,
             gateways: gateways.into(),
             over: false.into(),

@@ -27,6 +27,7 @@ pub enum Promise {
     AtMostOnce,
     NeedsMajority,
     PipelineOrder,
+    Deadline,
     HonestErrors,
     Atomic,
     Progress,

@@ -19,11 +19,17 @@ use crate::check::op::{Keys, Op};
 const NEVER: Time = i64::MAX as Time;
 
 pub fn check(group: &Group, patience: Duration) -> Option<Violation> {
-    let search = |pipelines| check_operations_timeout(&operations(group, pipelines), patience);
-    let (promise, what) = match search(true) {
+    let search = |pipelines, deadlines| {
+        check_operations_timeout(&operations(group, pipelines, deadlines), patience)
+    };
+    let (promise, what) = match search(true, true) {
         CheckResult::Ok => return None,
         CheckResult::Unknown => (Promise::Conclusive, "the search for an order timed out"),
-        CheckResult::Illegal if search(false) == CheckResult::Ok => (
+        CheckResult::Illegal if search(true, false) == CheckResult::Ok => (
+            Promise::Deadline,
+            "the answers can be explained only if a write took effect after its deadline",
+        ),
+        CheckResult::Illegal if search(false, false) == CheckResult::Ok => (
             Promise::PipelineOrder,
             "the answers can be explained only if a command overtook an earlier one",
         ),
@@ -36,16 +42,18 @@ pub fn check(group: &Group, patience: Duration) -> Option<Violation> {
 
 /// Refused requests are left out: if one took effect after all, nothing explains what was seen
 /// next.
-fn operations(group: &Group, pipelines: bool) -> Vec<Operation<Specification>> {
+fn operations(group: &Group, pipelines: bool, deadlines: bool) -> Vec<Operation<Specification>> {
     let requests: Vec<&Request> =
         group.requests.iter().filter(|it| it.answer().is_some() || it.is_in_doubt()).collect();
     let operation = |(number, request): (usize, &&Request)| {
         let (answer, until) =
             request.answer().map_or((None, NEVER), |(answer, at)| (Some(answer.clone()), at));
         let span = Span { from: request.sent(), until };
-        let later = (0..requests.len())
-            .filter(|&other| pipelines && must_precede(&group.keys, request, requests[other]))
-            .collect();
+        let is_later = |other: &Request| {
+            pipelines && must_precede(&group.keys, request, other)
+                || deadlines && request.is_in_doubt() && other.sent() > request.deadline()
+        };
+        let later = (0..requests.len()).filter(|&other| is_later(requests[other])).collect();
         let op = Arc::new(Step { number, op: request.op.clone(), span, answer, later });
         Operation {
             client_id: None,
@@ -78,6 +86,7 @@ struct Step {
     /// `None` for a write in doubt.
     answer: Option<Answer>,
     /// The steps pipelined after this one on one of its tags.
+    /// For a write in doubt, also those that were sent after its deadline.
     later: Vec<usize>,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Promise::{self, *};
 use super::{Coverage, SEARCH_TIMEOUT, judge, order};
-use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, Span};
+use crate::check::history::{Answer, Attempt, Group, History, Outcome, Request, SECOND, Span};
 use crate::check::op::{Keys, Op, Slot};
 
 fn ms(from: u64, until: u64) -> Span {
@@ -13,7 +13,13 @@ fn ms(from: u64, until: u64) -> Span {
 }
 
 fn attempt(span: Span, outcome: Outcome) -> Attempt {
-    Attempt { gateway: "eu-1".into(), region: "eu".into(), span, outcome }
+    Attempt {
+        gateway: "eu-1".into(),
+        region: "eu".into(),
+        span,
+        deadline: span.from + SECOND,
+        outcome,
+    }
 }
 
 /// Requests sent at the same moment are one pipeline, in the order given.
@@ -77,6 +83,18 @@ fn a_write_in_doubt_may_take_effect_but_a_refused_one_may_not() {
     assert_eq!(append_then_read(REFUSED, NIL), []);
     assert_eq!(append_then_read(REFUSED, text("[a]")), [HonestErrors, Linearizable]);
     assert_eq!(append_then_read(Outcome::Failed("ERR".into()), NIL), [HonestErrors]);
+}
+
+#[test]
+fn a_write_in_doubt_may_take_effect_only_until_its_deadline() {
+    for (missed_at_ms, expected) in [(900, &[][..]), (1_100, &[Promise::Deadline])] {
+        let history = history([
+            (ms(0, 1), Op::Append("[a]".into()), UNKNOWN),
+            (ms(missed_at_ms, 1_200), Op::Get(Slot::Diary), NIL),
+            (ms(1_300, 1_400), Op::Get(Slot::Diary), text("[a]")),
+        ]);
+        assert_eq!(broken(&history), expected);
+    }
 }
 
 #[test]

@@ -60,6 +60,7 @@ use self::shard::{Flusher, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
+use crate::deadline::Deadline;
 use crate::entry::{Marker, Op};
 use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
 use crate::message::{
@@ -158,6 +159,14 @@ impl Leader {
             self.shard.parked.note_no_room(request.id, cx.now);
         }
         self.shard.views.update_client(core, cx, request.id.session.client, execute.view);
+        // Its client may only have misjudged our clock. It will send the write again, with a later
+        // deadline or to give it up.
+        if request.deadline != Deadline::Passed
+            && request.deadline.is_overdue(core.clock(cx.now))
+            && self.shard.tail.state().is_new(request.id)
+        {
+            return self.shard.views.tell(core, cx, request.id.session.client);
+        }
         let write = Write { class, ..Write::new(request, execute.witnesses) };
         self.pipeline(core, cx).admit(Work::Write(write));
     }
@@ -176,8 +185,8 @@ impl Leader {
     }
 
     /// Tells a client the view and the commit index.
-    pub fn handle_ask_view(&self, core: &Core, cx: &mut Context, client: ClientId) {
-        core.tell_client(cx, client, ClientBody::View(self.view().clone()));
+    pub fn handle_ask_view(&mut self, core: &Core, cx: &mut Context, client: ClientId) {
+        self.shard.views.tell(core, cx, client);
         tell_committed(core, cx, client);
     }
 
@@ -296,6 +305,9 @@ impl Leader {
         self.rebalancer.tick(core, cx);
         self.shard.tick(core, cx.now);
         self.shard.tail.tick(core, cx.now);
+        if self.phase.is_serving(core) {
+            self.shard.tail.keep_cutoff_ahead(core, cx.now);
+        }
         self.phase.tick(core, cx, &mut self.shard);
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);
@@ -311,7 +323,9 @@ impl Leader {
             recovery.list_own_records(core, cx, self.shard.tail.state());
             if recovery.is_done() {
                 core.report(cx, Milestone::Fetched);
-                self.phase = Phase::Replaying(Box::new(Replay::new(recovery.take_backlog(core))));
+                let backlog = recovery.take_backlog(core);
+                let replay = Replay::begin(core, cx.now, &mut self.shard.tail, backlog);
+                self.phase = Phase::Replaying(Box::new(replay));
             }
         }
         self.pipeline(core, cx).resume();

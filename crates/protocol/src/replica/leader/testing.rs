@@ -44,7 +44,15 @@ pub fn command(line: &str) -> Command {
 /// A write from region 0 that follows no other.
 pub fn request(id: RequestId, line: &str) -> Request {
     let (follows, command) = (Default::default(), command(line));
-    Request { id, completed_below: 0, follows, region: 0, origin: None, command }
+    Request {
+        id,
+        completed_below: 0,
+        follows,
+        region: 0,
+        origin: None,
+        command,
+        deadline: Default::default(),
+    }
 }
 
 /// A store and a log with nothing in them.
@@ -197,6 +205,7 @@ impl Leading {
     pub fn commit(&mut self) -> Index {
         self.leader.shard.tail.close(&mut self.host.core, self.host.now);
         self.host.commit();
+        self.host.core.committed.replayable = self.leader.shard.tail.state().replayable.clone();
         self.step(|leader, core, cx| leader.handle_committed(core, cx, Vec::new()));
         self.host.core.committed.index
     }

@@ -212,6 +212,7 @@ mod tests {
             follows: SmallVec::new(),
             region: 0,
             origin: None,
+            deadline: Default::default(),
             command,
         }
     }

@@ -21,6 +21,7 @@ use self::staged::{LockEnd, Staged};
 use super::queue::JobId;
 use super::{Context, Coordinator, Purpose, Serial};
 use crate::client::{Completion, FIRST_READERS_STREAM, Failure, Path, is_readers};
+use crate::deadline::NEVER_US;
 use crate::ids::{Now, ShardId};
 use crate::sabotage::{Break, broken};
 
@@ -245,7 +246,10 @@ impl<T> Coordinator<T> {
             keys.extend_from_slice(&attempt.part(home).keys);
             Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
         };
-        cx.send_in(attempt.stream, Purpose::Attempt(serial), home, step.on(keys, cx.now.wall_ms));
+        let deadlines = attempt.jobs.iter().filter_map(|&job| self.queue[job].write_deadline_us());
+        let deadline_us = deadlines.min().filter(|_| !broken(Break::DecisionHasNoDeadline));
+        let decision = (step.on(keys, cx.now.wall_ms), deadline_us.unwrap_or(NEVER_US));
+        cx.send_by(attempt.stream, Purpose::Attempt(serial), home, decision);
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };
         self.woken.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));
@@ -401,6 +405,8 @@ impl<T> Coordinator<T> {
                 }
                 self.withdraw(cx, serial);
             }
+            // Its other jobs may have time left.
+            Err(Failure::OVERDUE) => self.withdraw(cx, serial),
             Err(failure) => {
                 let jobs = match failure {
                     Failure::TryAgain(_) => self.release(cx, serial),

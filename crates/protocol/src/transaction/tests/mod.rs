@@ -12,6 +12,7 @@ use onetrip_commands::{
 
 use super::{Coordinator, Host, Purpose, Ticket, Token};
 use crate::client::{Completion, Failure, Path};
+use crate::deadline::NEVER_US;
 use crate::ids::{Now, ShardId};
 use crate::settings::ClientSettings;
 
@@ -42,7 +43,13 @@ impl Host<usize> for Wire {
         Some(grace_ms)
     }
 
-    fn submit(&mut self, shard: ShardId, stream: u64, command: Command, token: Token<usize>) {
+    fn submit(
+        &mut self,
+        shard: ShardId,
+        stream: u64,
+        (command, _): (Command, u64),
+        token: Token<usize>,
+    ) {
         match self.takes_keyless_for.filter(|_| command.keys.is_empty()) {
             Some(expected) => assert_eq!(shard, expected),
             None => assert_eq!(command.placement(SHARDS), Placement::Shard(shard)),
@@ -97,7 +104,7 @@ impl World {
         let (coordinator, wire) = self.gateways.entry(gateway).or_insert_with(start);
         match command.placement(SHARDS) {
             Placement::Shard(shard) if !coordinator.is_ahead_of(stream, &command) => {
-                wire.submit(shard, stream, command, Token::Caller(call));
+                wire.submit(shard, stream, (command, NEVER_US), Token::Caller(call));
             }
             _ => coordinator.submit(now, stream, command, call, wire),
         }

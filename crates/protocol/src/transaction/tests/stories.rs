@@ -2,6 +2,7 @@ use onetrip_commands::{Command, Moment, Once, Op, Reply, limits};
 
 use super::World;
 use crate::client::{Completion, Outbox, Path};
+use crate::deadline::NEVER_US;
 use crate::ids::{Now, ReplicaId};
 use crate::message::{ClientBody, Request, ToClient, ToReplica, View, ViewVersion};
 use crate::settings::ClientSettings;
@@ -399,7 +400,7 @@ fn a_full_leader_does_not_stop_the_lock_resolver() {
         [(Purpose::ScanLedger, 0), (Purpose::Resolve(1), 0), (Purpose::Attempt(1), 1)]
     {
         let token = Token::Step(Ticket { purpose, shard: 0 });
-        sessions.submit(Now::default(), 0, Step::scan_ledger(0, 2), token, &mut out);
+        sessions.submit(Now::default(), 0, (Step::scan_ledger(0, 2), NEVER_US), token, &mut out);
         assert_eq!(out.done.len(), refusals);
     }
 }
@@ -415,6 +416,7 @@ fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
         voters: vec![leader],
         incoming: None,
         witnesses: Vec::new(),
+        clock_ms: 0,
     };
     sessions.handle(now, ToClient { from: leader, body: ClientBody::View(view.into()) }, &mut out);
 
@@ -425,7 +427,13 @@ fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
     let id = AttemptId::new(b"home", 1, 1, 1);
     let release = Step::Release { id, changes: Vec::new() }.on(refusal.keys.clone(), 1);
     for (purpose, command) in [(Purpose::Refusal(0), refusal), (Purpose::Release(0), release)] {
-        sessions.submit(now, 0, command, Token::Step(Ticket { purpose, shard: 0 }), &mut out);
+        sessions.submit(
+            now,
+            0,
+            (command, NEVER_US),
+            Token::Step(Ticket { purpose, shard: 0 }),
+            &mut out,
+        );
     }
     let Some((_, ToReplica::Write { request, .. })) = out.to_nodes.last() else { panic!() };
     let release: Request = crate::codec::decode(request).unwrap();

@@ -2,13 +2,16 @@
 //!
 //! A read runs against the end of the log like a write, but is not logged. If it may have seen an
 //! uncommitted write of another session, its reply is final only once the log so far is committed.
-//! So it is if it has asked the time, which the log notes for the next leader.
+//! So it is if it has asked the time, which the log notes for the next leader, or if a write that
+//! it did not see might yet be replayed after its [deadline](crate::deadline).
 
 use onetrip_commands::{Command, Effects};
 
 use super::{ExecutionMode, Pipeline, commit_rule};
 use crate::message::{Class, ClientBody, Position, Read, WriteResult};
 use crate::replica::leader::parked::Blocker;
+use crate::replica::leader::tail::cutoff;
+use crate::sabotage::{Break, broken};
 
 impl Pipeline<'_, '_> {
     /// Runs a read and answers it, unless something is in its way.
@@ -41,7 +44,12 @@ impl Pipeline<'_, '_> {
         let is_open =
             self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);
         let commit_rule = commit_rule::for_read(self.core, self.shard, is_open, read);
-        let position = match commit_rule.filter(|_| told_time.is_empty()) {
+        let commit_rule = commit_rule.filter(|_| told_time.is_empty());
+        let awaits_cutoff = commit_rule.is_some()
+            && !cutoff::is_committed_ahead(self.core, self.cx.now)
+            && read.command.keys.iter().any(|key| key.user_name().is_some())
+            && !broken(Break::ReadWithoutCutoff);
+        let position = match commit_rule.filter(|_| !awaits_cutoff) {
             Some(commit_rule) => {
                 Position { view: self.shard.views.version(), index: None, commit_rule }
             }
@@ -57,7 +65,10 @@ impl Pipeline<'_, '_> {
 
         self.core.counters.reads += 1;
         let logged_up_to = self.shard.tail.state().logged_up_to(read.session);
-        let body = ClientBody::ReadValue { ticket: read.ticket, result, position, logged_up_to };
+        let should_be_logged = awaits_cutoff && self.shard.tail.is_lagging(self.core, self.cx.now);
+        let ticket = read.ticket;
+        let body =
+            ClientBody::ReadValue { ticket, result, position, logged_up_to, should_be_logged };
         self.core.tell_client(self.cx, client, body);
         Ok(())
     }

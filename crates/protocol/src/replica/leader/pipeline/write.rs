@@ -9,10 +9,11 @@ use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Step};
-use onetrip_commands::{Key, deletes_a_key, tag_of_cell, token};
+use onetrip_commands::{Key, Reply, deletes_a_key, tag_of_cell, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
+use crate::deadline;
 use crate::entry::Op;
 use crate::ids::{Index, RequestId};
 use crate::message::{Advice, Class, ClientBody, CommitRule, Position, Request, WriteResult};
@@ -77,7 +78,11 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let is_cut_short = self.is_cut_short(write);
+        let is_overdue = request.deadline.is_overdue(self.core.clock(self.cx.now));
         let mut output = match is_cut_short {
+            _ if is_overdue => {
+                Output::reply_only(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode())
+            }
             true => Output::reply_only(logged_reads::cut_short()),
             false => self.execute(command, Some(request.id), mode)?,
         };
@@ -110,6 +115,9 @@ impl Pipeline<'_, '_> {
         // A long script is limited by time, which would run out at another point in a replay.
         let is_long = mode.is_long && !broken(Break::LongScriptIsFast);
         let has_built_keys = write.with_built_keys.is_some();
+        // A successor that has the cutoff would not replay it.
+        let is_cut_off = self.shard.tail.state().replayable.cuts_off(request.deadline)
+            && !broken(Break::FastBehindCutoff);
         Ok(Executed {
             output,
             keys: &command.keys,
@@ -124,6 +132,9 @@ impl Pipeline<'_, '_> {
                 || broken(Break::SnapshotMissesLock)
                     && Step::heading(command).is_some_and(|it| it.takes_locks),
             is_replayable: !(is_long_read
+                || is_overdue
+                || is_cut_off
+                || !request.deadline.allows_fast_path(self.core.term())
                 || is_unwitnessed
                 || is_step_beneath_lock
                 || is_long

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::bounds::{Bounds, hash_key};
 use crate::codec;
+use crate::deadline::{Replayable, RequestSet};
 use crate::ids::{Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::message::Request;
 use crate::replica::Core;
@@ -87,6 +88,14 @@ impl Backlog {
             stalled: BTreeMap::new(),
             stalled_keys: HashSet::default(),
         }
+    }
+
+    /// Leaves out what an earlier recovery has done without, and returns the rest. Call it before
+    /// anything is indexed.
+    pub fn narrow(&mut self, replayable: &Replayable) -> RequestSet {
+        self.unindexed
+            .retain(|&id, _| replayable.may_be_in_backlog(id) || broken(Break::BacklogGrows));
+        self.unindexed.keys().copied().collect()
     }
 
     fn hash(&self, key: &Key) -> u32 {
@@ -170,6 +179,24 @@ impl Backlog {
         let request = self.bodies.request(core, id);
         self.bodies.fetched.remove(&id);
         (request, may_hold)
+    }
+
+    /// Takes out the waiting requests of other sessions that share a key with `request`.
+    pub fn take_rivals(&mut self, core: &Core, request: &Request) -> Vec<RequestId> {
+        let (session, mut rivals) = (request.id.session, Vec::new());
+        for ids in request.keys().iter().filter_map(|key| self.by_key.get(&self.hash(key))) {
+            let before = ids.iter().take_while(|id| id.session < session);
+            rivals.extend(before.chain(ids.iter().rev().take_while(|id| id.session > session)));
+        }
+        rivals.sort_unstable();
+        rivals.dedup();
+        // Their keys may only have the same hash.
+        let shares_a_key = |rival: &Request| {
+            rival.keys().iter().any(|key| request.keys().binary_search(key).is_ok())
+        };
+        rivals.retain(|&id| self.bodies.request(core, id).as_ref().is_some_and(shares_a_key));
+        rivals.iter().for_each(|&id| _ = self.take(core, id));
+        rivals
     }
 
     /// Sets aside a request that was just taken, until a lock is released.

@@ -18,6 +18,7 @@ use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Outcome};
 
 use super::backlog::Backlog;
+use crate::entry::Op;
 use crate::ids::{Index, Now, Regions, RequestId, Seq};
 use crate::message::Request;
 use crate::replica::leader::parked::{Blocker, Parked};
@@ -58,7 +59,10 @@ enum Replayed {
 
 impl Replay {
     /// Begins a replay. Nothing can run until [`Replay::index_some`] has been through the backlog.
-    pub fn new(backlog: Backlog) -> Replay {
+    pub fn begin(core: &mut Core, now: Now, tail: &mut Tail, mut backlog: Backlog) -> Replay {
+        let ids = backlog.narrow(&tail.state().replayable);
+        tail.log(core, Op::Backlog(ids));
+        tail.close_by(core, now, 0);
         Replay {
             backlog,
             writes: 0,
@@ -243,9 +247,18 @@ impl Replay {
         cx.store.allow_disk_reads(true);
         let index = shard.tail.open_index(core);
         let forgetful = self.backlog.forgetful;
-        let replayed = match may_have_had_quorum(cx, &shard.tail, &request, may_hold, forgetful) {
+        let may_be_complete = may_have_had_quorum(cx, &shard.tail, &request, may_hold, forgetful);
+        // Then none of its rivals is. One may pass all the same, by a doubted list or in a later
+        // recovery, and would come after this write, which may have begun after its deadline.
+        if may_be_complete && !broken(Break::RivalIsReplayedToo) {
+            for rival in self.backlog.take_rivals(core, &request) {
+                shard.tail.log(core, Op::DropFromBacklog(rival));
+            }
+        }
+        let replayed = match may_be_complete {
             // Had it completed, the log would have it before the gate was shut.
             true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
+            true if is_cut_off(shard.tail.state(), &request) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {
                 let spans_from_ms = self.date_after_freeze_ms(cx, &request, may_hold).unwrap_or(0);
@@ -254,9 +267,13 @@ impl Replay {
             }
             _ => Replayed::Dropped,
         };
+        // New requests may now run on its keys, so no successor may replay it either.
+        if let Replayed::Dropped = replayed {
+            shard.tail.log(core, Op::DropFromBacklog(id));
+        }
+        shard.tail.close_by(core, cx.now, 0);
         match replayed {
             Replayed::Logged => {
-                shard.tail.close_by(core, cx.now, 0);
                 // A tiny tail must not put the barrier off by a round trip for each write.
                 if shard.tail.bytes(core) >= core.settings.tail_bytes.max(FULL_MESSAGE_BYTES) {
                     self.filled_at = Some(index);
@@ -285,6 +302,11 @@ fn may_have_had_quorum(
     let quorum = Tags::read(&request.command.keys, &tail.over(cx.store)).quorum(tail.state());
     tail.state().is_new(request.id)
         && (quorum.shortfall(may_hold) <= forgetful || broken(Break::ReplayAnyRecord))
+}
+
+/// Whether the log's cutoff has reached its deadline. Had it completed, it would be in the log.
+fn is_cut_off(state: &State, request: &Request) -> bool {
+    state.replayable.cuts_off(request.deadline) && !broken(Break::ReplayIgnoresCutoff)
 }
 
 /// Whether a write that it follows was not replayed, in which case neither had completed.

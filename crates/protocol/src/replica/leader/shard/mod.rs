@@ -101,7 +101,7 @@ impl Shard {
     pub fn inherit(core: &mut Core, now: Now) -> Shard {
         let tail = Tail::inherit(core, now);
         Shard {
-            views: Views::new(core, tail.state()),
+            views: Views::new(core, now, tail.state()),
             tail,
             conflicts: Conflicts::default(),
             gate: Gatekeeper::default(),
@@ -123,6 +123,7 @@ impl Shard {
     /// Drops from the indexes what no longer matters.
     pub fn tick(&mut self, core: &Core, now: Now) {
         self.conflicts.prune(core.committed.index, now);
+        self.views.read_clock(core, now);
         self.homes.prune(now);
         self.peeked.tick(&core.settings, now);
         self.pins.tick(now, &mut self.parked);

@@ -24,8 +24,8 @@ pub struct Views {
 impl Views {
     /// The view of a leader that has yet to log its barrier. It is announced all the same, so that
     /// clients send their requests again at once, and those wait here for recovery to end.
-    pub fn new(core: &Core, state: &State) -> Views {
-        let current = view_of(core, state, ViewVersion { term: core.term(), index: None });
+    pub fn new(core: &Core, now: Now, state: &State) -> Views {
+        let current = view_of(core, now, state, ViewVersion { term: core.term(), index: None });
         Views { current, must_announce: true, former_witnesses: [(0, Regions::NONE); MAX_REGIONS] }
     }
 
@@ -52,7 +52,7 @@ impl Views {
         }
         tail.log(core, op);
         tail.close(core, now);
-        (self.current, self.must_announce) = (view_of(core, tail.state(), version), true);
+        (self.current, self.must_announce) = (view_of(core, now, tail.state(), version), true);
         index
     }
 
@@ -65,10 +65,27 @@ impl Views {
     }
 
     /// Sends the view to a client that `has` another.
-    pub fn update_client(&self, core: &Core, cx: &mut Context, client: ClientId, has: ViewVersion) {
+    pub fn update_client(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        client: ClientId,
+        has: ViewVersion,
+    ) {
         if has != self.version() {
-            core.tell_client(cx, client, ClientBody::View(self.current.clone()));
+            self.tell(core, cx, client);
         }
+    }
+
+    /// Sends the view to a client.
+    pub fn tell(&mut self, core: &Core, cx: &mut Context, client: ClientId) {
+        self.read_clock(core, cx.now);
+        core.tell_client(cx, client, ClientBody::View(self.current.clone()));
+    }
+
+    /// Puts the present time in the view.
+    pub fn read_clock(&mut self, core: &Core, now: Now) {
+        Arc::make_mut(&mut self.current).clock_ms = core.clock(now).ms;
     }
 
     /// Has the view announced at the next flush, though it has not changed.
@@ -84,9 +101,10 @@ impl Views {
     }
 }
 
-fn view_of(core: &Core, state: &State, version: ViewVersion) -> Arc<View> {
+fn view_of(core: &Core, now: Now, state: &State, version: ViewVersion) -> Arc<View> {
     let (voters, witnesses) = (state.voters.clone(), state.witnesses.clone());
-    Arc::new(View { version, leader: core.id, voters, incoming: state.incoming, witnesses })
+    let (incoming, clock_ms) = (state.incoming, core.clock(now).ms);
+    Arc::new(View { version, leader: core.id, voters, incoming, witnesses, clock_ms })
 }
 
 #[cfg(test)]
@@ -98,7 +116,7 @@ mod tests {
     fn a_home_keeps_all_its_former_witnesses_until_their_change_is_committed() {
         let core = &mut Host::new().core;
         let mut tail = Tail::inherit(core, at(0));
-        let (mut views, first) = (Views::new(core, tail.state()), tail.state().witnesses[1]);
+        let (mut views, first) = (Views::new(core, at(0), tail.state()), tail.state().witnesses[1]);
         let (second, third) = (Regions(0b11010), Regions(0b10011));
         let [_, index] = [second, third].map(|witnesses| {
             views.log_change(core, at(0), &mut tail, Op::NameWitnesses { home: 1, witnesses })

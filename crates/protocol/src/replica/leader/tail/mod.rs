@@ -12,6 +12,7 @@
 
 mod age;
 mod cache;
+pub mod cutoff;
 pub mod logged_reads;
 mod overlay;
 pub mod replies;
@@ -258,10 +259,15 @@ impl Tail {
 
     /// Proposes the open entry to Raft, unless it is empty and nobody waits for it.
     pub fn close(&mut self, core: &mut Core, now: Now) {
+        self.close_entry(core, now, false);
+    }
+
+    fn close_entry(&mut self, core: &mut Core, now: Now, is_handoff: bool) {
         self.close_at_us = None;
         if std::mem::take(&mut self.is_awaited) || self.open.bytes() > 0 {
             assert!(!self.has_ended, "two leaders would fill one index of one term");
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
+            self.log_cutoff(core, now, is_handoff);
             if let Some(nonce) = self.nonce.take() {
                 self.open.begin_with(&nonce);
             }
@@ -287,7 +293,7 @@ impl Tail {
 
     /// Closes the open entry as the last that this leader ever proposes.
     pub fn close_for_good(&mut self, core: &mut Core, now: Now) {
-        self.close(core, now);
+        self.close_entry(core, now, true);
         self.has_ended = !broken(Break::ServeAfterHandoff);
     }
 

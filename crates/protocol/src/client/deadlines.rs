@@ -1,0 +1,66 @@
+//! Puts each write's [deadline](crate::deadline) in terms of its leader's clock.
+//!
+//! The leader and the witnesses must agree on a write's deadline for it to take the fast path. So
+//! it is set once in each term. It changes within a term only if it has passed while the write is
+//! unanswered, and the write then completes by the ordered path alone.
+
+use super::pending::{Id, Kind};
+use super::{Outbox, ShardClient};
+use crate::deadline::{Deadline, NEVER_US, RemoteClock, TermTime};
+use crate::ids::Now;
+use crate::message::{Request, ToReplica};
+
+/// One write's deadline, by our clock and by the leader's.
+pub struct WriteDeadline {
+    pub at_us: u64,
+    /// As the encoded request has it.
+    pub sent: Deadline,
+}
+
+impl WriteDeadline {
+    /// That of a new write, which must not take effect after `at_us`.
+    pub fn new(now: Now, at_us: u64, leader_clock: &RemoteClock) -> WriteDeadline {
+        let mut deadline = WriteDeadline { at_us, sent: Deadline::None };
+        deadline.update(now, leader_clock);
+        deadline
+    }
+
+    fn update(&mut self, now: Now, leader_clock: &RemoteClock) {
+        let by_leader =
+            |at_us| leader_clock.reached_by(at_us).map(|(term, ms)| TermTime { term, ms });
+        let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(self.at_us))
+        else {
+            return;
+        };
+        self.sent = match self.sent {
+            _ if self.at_us == NEVER_US => Deadline::None,
+            _ if self.at_us <= now.mono_us => Deadline::Passed,
+            Deadline::First(at) | Deadline::Extended(at) if at.term == latest.term => {
+                if at.is_reached_by(leaders_now) { Deadline::Extended(latest) } else { self.sent }
+            }
+            _ => Deadline::First(latest),
+        };
+    }
+}
+
+impl<T> ShardClient<T> {
+    /// Call this before a request is sent.
+    pub(super) fn update_deadline(&mut self, now: Now, id: Id) {
+        if let Some(pending) = self.pending.get_mut(id).filter(|it| it.answer.is_none())
+            && let Kind::Write { request, deadline, .. } = &mut pending.kind
+        {
+            let old = deadline.sent;
+            deadline.update(now, &self.leader_clock);
+            if deadline.sent != old {
+                *request = Request::with_deadline(request, old, deadline.sent);
+            }
+        }
+    }
+
+    /// Keeps the reading of the leader's clock fresh, so that no write need wait for one.
+    pub fn ask_for_leaders_clock(&mut self, now: Now, out: &mut Outbox<T>) {
+        if let Some(leader) = self.leader().filter(|_| self.leader_clock.take_turn_to_ask(now)) {
+            out.to_nodes.push((leader, ToReplica::AskView));
+        }
+    }
+}
