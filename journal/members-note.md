@@ -65,3 +65,27 @@ the sync and its report, and again at each start in case a crash came between th
 
 The break `RetiredCountsAsLost` is gone, since the note now covers its story as well. A retired
 replica still stays silent, because we have not shown that its empty list of records is harmless.
+
+## Review
+
+Somebody who had not written this tried to break it, with real processes and 7,000 fresh `--forgetful`
+schedules, of which none failed. Nine everyday faults around a dead region ended just as in 0.1.0.
+Three things were wrong.
+
+- **A note that was put back undid a write.** We played O280 again, and gave the removed node its
+  config's folder from a backup. A read missed the payment. The guide said never to do that, but it
+  also says to start a replacement with "the old config", and people back up all of `/etc`. A note
+  now names its file's inode and time of creation, so a copy counts as none. The price is that a
+  machine whose files were copied is silent until it has run once. A snapshot of a whole disk keeps
+  both numbers, and still counts as an old disk.
+- **A hung config disk stopped the log, and nobody was told.** The note is saved on the log's thread,
+  outside the time that is watched. The node showed as `running` and stayed a witness. It now counts
+  as stalled.
+- **A note in a folder that had become read-only could stop a node much later.** An idle node started
+  well, since it had nothing new to note. It would have exited at the next change of members, with
+  every node that was set up alike, just when another had lost its disk. The note is now saved at
+  each start, and `serve --check` finds the case.
+
+The simulator excuses a wait when no voter's log reaches what a lost voter's node has noted. That is
+the second cost above, but it is judged by the note itself. So a fault that noted too much would pass
+there, and only the scenarios and the tests of power cuts with real processes would show it.

@@ -38,3 +38,4 @@ pub use log::{Holds, LogPage, ShardSave};
 pub use settings::DiskSettings;
 pub use stats::DiskStats;
 pub use store::{CellsId, CellsView, Frozen, Progress, Staged, Watcher};
+pub use watchdog::Stopwatch;

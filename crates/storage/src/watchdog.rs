@@ -26,6 +26,7 @@ struct Times {
 }
 
 impl Stopwatch {
+    /// Runs the operation, and times it.
     pub fn time<T>(&self, operation: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         self.0.lock().began = Some(began);

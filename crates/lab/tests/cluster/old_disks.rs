@@ -180,20 +180,51 @@ fn trust_disks_starts_nodes_that_stopped_in_turn_once_the_last_is_seen_to_have_e
 
 #[test]
 fn a_removed_node_that_is_emptied_does_not_help_an_old_disk_to_serve() {
-    assert_removed_node_gives_no_help(true);
+    assert_removed_node_gives_no_help(Note::Kept);
 }
 
 #[test]
 fn a_removed_node_that_is_built_anew_does_not_help_an_old_disk_to_serve() {
-    assert_removed_node_gives_no_help(false);
+    assert_removed_node_gives_no_help(Note::Lost);
+}
+
+#[test]
+fn a_removed_node_whose_config_folder_is_put_back_does_not_help_an_old_disk_to_serve() {
+    assert_removed_node_gives_no_help(Note::PutBack);
+}
+
+/// Opening a named pipe blocks, as a file on a hung disk does.
+#[test]
+fn a_node_is_stalled_while_the_disk_of_its_note_hangs() {
+    let cluster = with_wallet();
+    let draft = members_note(&cluster, "us-west-1").with_added_extension("new");
+    eventually("the pipe is made", || {
+        std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success().then_some(())
+    });
+    cluster.apply(Fault::wipe(["eu-1"]));
+    cluster.apply(Fault::start(["eu-1"]));
+    eventually("it fails /readyz", || {
+        get(&cluster, "us-west-1", "/readyz").contains("stalled").then_some(())
+    });
+    cluster.apply(Fault::kill(["us-west-1"]));
+}
+
+/// What becomes of a removed node's note of members.
+enum Note {
+    Kept,
+    Lost,
+    /// From a backup that is older than the removal.
+    PutBack,
 }
 
 fn members_note(cluster: &TestCluster, node: &str) -> PathBuf {
     cluster.node(node).config.with_added_extension("members")
 }
 
-fn assert_removed_node_gives_no_help(keeps_note: bool) {
+fn assert_removed_node_gives_no_help(note: Note) {
     let cluster = with_wallet();
+    let note_file = members_note(&cluster, "us-west-1");
+    let old_note = std::fs::read(&note_file).unwrap();
     let (data, copy) = (cluster.node("us-east-1").data, cluster.dir().join("copy"));
     cluster.apply(Fault::kill(["eu-1"]));
     cluster.apply(Fault::pause(["us-east-1"]));
@@ -205,8 +236,10 @@ fn assert_removed_node_gives_no_help(keeps_note: bool) {
     let output = cluster.onetrip("us-east-1", &replace).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     cluster.apply(Fault::wipe(["us-west-1"]));
-    if !keeps_note {
-        std::fs::remove_file(members_note(&cluster, "us-west-1")).unwrap();
+    match note {
+        Note::Kept => {}
+        Note::Lost => std::fs::remove_file(note_file).unwrap(),
+        Note::PutBack => std::fs::write(note_file, old_note).unwrap(),
     }
     let paid = cluster.insist("us-east-1", &["ONCE", "2", "DECRBY", "wallet", "30"]);
     assert_eq!(paid.int(), Some(70), "{paid}");

@@ -10,11 +10,13 @@ use onetrip_storage::StorageError;
 
 use super::folder::{DataFolder, Found};
 use crate::config::{ClusterConfig, Config};
+use crate::shards::check_note;
 
 /// Must be called within a runtime.
 pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     config.security()?;
     let is_running = check_folder(config)?;
+    check_note(&config.note_places())?;
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::AddrInUse)
     };

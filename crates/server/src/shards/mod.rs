@@ -82,6 +82,7 @@ use self::host::Host;
 pub use self::host::{OnStop, ShardsSettings, Stop};
 use self::inbox::{Inbox, Source};
 use self::note_file::NoteFile;
+pub use self::note_file::check_note;
 pub use self::pool::Pool;
 use self::status::Report;
 pub use self::status::{ReplicaStatus, ShardsStats};
@@ -242,10 +243,10 @@ impl Shards {
         threads.map(|reports| reports.iter().fold(Default::default(), add)).collect()
     }
 
-    /// How long ago the worker that is furthest behind last ticked.
+    /// How long ago the worker that is furthest behind last ticked, or the note's save began.
     pub fn stuck_for(&self) -> Duration {
         let oldest = self.host.reports.iter().filter_map(|report| report.lock().made).min();
-        oldest.map_or(Duration::ZERO, |made| made.elapsed())
+        oldest.map_or(Duration::ZERO, |made| made.elapsed()).max(self.host.note_file.stuck_for())
     }
 
     /// If this node leads the shard, has all its replicas hash their cells at one index.
