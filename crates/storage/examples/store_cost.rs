@@ -28,8 +28,15 @@ fn main() {
     let number = |at, default| {
         std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"))
     };
-    let (writes, memory_mb) = (number(1, 4) * 1_000_000, number(2, 2048));
-    let apply_batch_bytes = number(3, 8192) << 10;
+    println!("{}", measure(number(1, 4) * 1_000_000, number(2, 2048), number(3, 8192) << 10));
+}
+
+fn measure(writes: usize, memory_mb: usize, apply_batch_bytes: usize) -> String {
+    // This thread would wait for ever for one of the store's that had panicked.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::exit(101)
+    }));
     let dir = tempfile::tempdir().unwrap();
     let disk =
         Disk::open(dir.path(), DiskSettings::new(memory_mb << 20), Arc::new(|e| panic!("{e}")))
@@ -45,27 +52,25 @@ fn main() {
     let noise: Bytes = (0..1 << 20).map(|_| random.random()).collect();
     let mut unstored = vec![(Vec::new(), 0); SHARDS];
     let mut entry = Builder::default();
+    let rounds = writes / WRITES_AN_ENTRY;
+    let apply = |shard: usize, round: usize, entries| {
+        let apply_batch = ApplyBatch { index: round as u64, entries, ..ApplyBatch::default() };
+        disk.apply_batch(views[shard].id(), apply_batch, watcher.clone());
+        wait.recv().unwrap();
+    };
 
-    for round in 0..writes / WRITES_AN_ENTRY {
-        let view = &views[round % SHARDS];
+    for round in 0..rounds {
         (0..WRITES_AN_ENTRY).for_each(|_| entry.push_effects(&one_write(&mut random, &noise)));
         let (entries, bytes) = &mut unstored[round % SHARDS];
         *bytes += entry.bytes();
         entries.push(entry.finish().into());
         if *bytes >= apply_batch_bytes {
             let (entries, _) = std::mem::take(&mut unstored[round % SHARDS]);
-            let apply_batch = ApplyBatch { index: round as u64, entries, ..ApplyBatch::default() };
-            disk.apply_batch(view.id(), apply_batch, watcher.clone());
-            wait.recv().unwrap();
+            apply(round % SHARDS, round, entries);
         }
     }
-    for (view, (entries, _)) in views.iter().zip(unstored) {
-        disk.apply_batch(
-            view.id(),
-            ApplyBatch { entries, ..ApplyBatch::default() },
-            watcher.clone(),
-        );
-        wait.recv().unwrap();
+    for (shard, (entries, _)) in unstored.into_iter().enumerate() {
+        apply(shard, rounds, entries);
     }
     let [absent, small, large] = ["{}:inventory/new", "{}:wallet", "{}:session"].map(|name| {
         let began = cpu_time(libc::CLOCK_THREAD_CPUTIME_ID);
@@ -84,7 +89,7 @@ fn main() {
 
     let each_us = |total: Duration| total.as_secs_f64() * 1e6 / writes as f64;
     let stats = disk.stats();
-    println!(
+    format!(
         "us a write: insert {:.2}, flush {:.2}, compact {:.2}; us a read: absent {absent:.2}, \
          wallet {small:.2}, session {large:.2}; {} bytes written a write; {} MB on disk",
         each_us(cpu_time_of("store-apply")),
@@ -92,7 +97,7 @@ fn main() {
         each_us(cpu_time_of("rocksdb:low")),
         stats.store_bytes_written / writes as u64,
         stats.store_bytes >> 20,
-    );
+    )
 }
 
 /// One of a shard's players, the first of whom is 140 times as busy as the last.
@@ -134,4 +139,11 @@ fn cpu_time_of(name: &str) -> Duration {
     let nanos = named
         .map(|thread| read(thread.join("schedstat")).split(' ').next().unwrap().parse().unwrap());
     nanos.map(Duration::from_nanos).sum()
+}
+
+/// Each shard applies several full batches, and then what is left.
+#[test]
+fn a_short_run_stores_something() {
+    let figures = measure(20_000, 256, 64 << 10);
+    assert!(!figures.contains("; 0 bytes written"), "{figures}");
 }
