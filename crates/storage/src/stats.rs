@@ -15,7 +15,7 @@ pub struct DiskStats {
     pub sync_us_total: u64,
     /// For each bound in microseconds, how many syncs took no longer.
     pub sync_buckets: Vec<(u64, u64)>,
-    /// The bytes of those batches.
+    /// The whole blocks that those batches took, and those of the copies that purges made.
     pub log_bytes_written: u64,
     /// By flushes and compactions.
     pub store_bytes_written: u64,
@@ -30,15 +30,13 @@ pub(crate) struct SyncCounters {
     /// The last one counts what exceeds every bound.
     buckets: [AtomicU64; SYNC_BOUNDS_US.len() + 1],
     us_total: AtomicU64,
-    bytes: AtomicU64,
 }
 
 impl SyncCounters {
-    pub fn record(&self, took: Duration, bytes: usize) {
+    pub fn record(&self, took: Duration) {
         let us = took.as_micros() as u64;
         self.buckets[SYNC_BOUNDS_US.partition_point(|&bound| bound < us)].fetch_add(1, Relaxed);
         self.us_total.fetch_add(us, Relaxed);
-        self.bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub fn report(&self, stats: &mut DiskStats) {
@@ -47,6 +45,5 @@ impl SyncCounters {
             stats.sync_buckets.extend(SYNC_BOUNDS_US.get(at).map(|&bound| (bound, stats.syncs)));
         }
         stats.sync_us_total = self.us_total.load(Relaxed);
-        stats.log_bytes_written = self.bytes.load(Relaxed);
     }
 }

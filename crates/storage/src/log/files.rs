@@ -37,6 +37,7 @@ pub struct Files {
     lengths: Arc<LengthWatermarks>,
     space: Arc<Space>,
     alarm: Arc<Alarm>,
+    bytes_written: Arc<AtomicU64>,
 }
 
 impl Files {
@@ -64,7 +65,14 @@ impl Files {
             space.note_length(path, path.metadata()?.len());
         }
         let (unopened, is_recovered) = (paths.into(), false.into());
-        Ok(Files { dir: dir.to_owned(), newest, unopened, is_recovered, lengths, space, alarm })
+        let (dir, bytes_written) = (dir.to_owned(), Arc::default());
+        Ok(Files { dir, newest, unopened, is_recovered, lengths, space, alarm, bytes_written })
+    }
+
+    /// In whole blocks, as the disk takes them: a block counts again for each batch that adds to
+    /// it. The copies that purges make are included.
+    pub fn bytes_written(&self) -> u64 {
+        self.bytes_written.load(Ordering::Relaxed)
     }
 
     /// From now on raft-engine reads only batches that it knows to be there.
@@ -202,7 +210,7 @@ impl FileSystem for Files {
         // Each direct write would otherwise have to drop the cached pages of a reused file.
         handle.drop_cached_pages();
         let cursor = Cursor { handle, offset: 0, may_meet_end: true };
-        Ok(FileWriter { cursor, length, appender: None })
+        Ok(FileWriter { cursor, length, appender: None, bytes_written: self.bytes_written.clone() })
     }
 }
 
@@ -339,6 +347,7 @@ pub struct FileWriter {
     /// Invariant: present only if the last thing done with this writer was an append by it that
     /// succeeded.
     appender: Option<Appender>,
+    bytes_written: Arc<AtomicU64>,
 }
 
 impl Write for FileWriter {
@@ -366,6 +375,8 @@ impl Write for FileWriter {
         if handle.holds_copies {
             handle.sync()?;
         }
+        let blocks_bytes = Appender::reach(end) - Appender::block_start(*offset);
+        self.bytes_written.fetch_add(blocks_bytes, Ordering::Relaxed);
         *offset = end;
         Ok(bytes.len())
     }
@@ -439,6 +450,21 @@ mod tests {
         assert!(
             fs::read(path).unwrap() == [&[1; 100][..], &[2; 4100], &[3; 100], &[4; 100]].concat()
         );
+    }
+
+    #[test]
+    fn a_block_counts_each_time_that_an_append_or_a_copy_writes_it() {
+        for name in ["0000000000000001.raftlog", "0000000000000001.rewrite"] {
+            let dir = tempfile::tempdir().unwrap();
+            let files = files_in(dir.path());
+            let file = files.create(dir.path().join(name)).unwrap();
+            let mut writer = files.new_writer(Arc::new(file)).unwrap();
+            writer.allocate(0, 1 << 20).unwrap();
+            for (bytes, blocks_so_far) in [(100, 1), (100, 2), (4096, 4), (3896, 5), (1, 6)] {
+                writer.write_all(&vec![1; bytes]).unwrap();
+                assert_eq!(files.bytes_written(), blocks_so_far * 4096);
+            }
+        }
     }
 
     #[test]

@@ -67,6 +67,7 @@ const MAX_QUEUED_BYTES: usize = 2 * BEHIND_BYTES;
 
 pub(crate) struct Log {
     shared: Arc<Shared>,
+    files: Arc<Files>,
     unused_cells: CellsId,
     writer: Option<JoinHandle<()>>,
     fetchers: Fetchers,
@@ -136,7 +137,7 @@ impl Log {
             purging::run(&purged, &settings, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
-        Ok(Log { fetchers, prefetched, shared, unused_cells, writer, _purging })
+        Ok(Log { fetchers, prefetched, shared, files, unused_cells, writer, _purging })
     }
 
     pub fn lsn(&self) -> u64 {
@@ -226,6 +227,7 @@ impl Log {
 
     pub fn report(&self, stats: &mut DiskStats) {
         self.shared.counters.report(stats);
+        stats.log_bytes_written = self.files.bytes_written();
         stats.log_bytes = self.shared.space.used_bytes();
     }
 

@@ -107,8 +107,8 @@ impl Writer {
         let (started, lsn) =
             (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
         self.shared.stopwatch.time(|| {
-            let bytes = self.shared.engine.write(&mut self.batch, true)?;
-            self.shared.counters.record(started.elapsed(), bytes);
+            self.shared.engine.write(&mut self.batch, true)?;
+            self.shared.counters.record(started.elapsed());
             self.watermark.raise(lsn)
         })?;
         self.last_sync = started.elapsed();
