@@ -89,6 +89,8 @@ repository.
 
 ## Threads and the network
 
+- [new-data-path](new-data-path.md): the roofline, and a plan to halve what a write costs. **Not
+  built yet.**
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library
   repeats pipelines over the Redis port.
 - [pacing](pacing.md): one rule for how long threads and links gather work.
