@@ -67,3 +67,33 @@ local Redis, its own time included). At 30,000 writes and 30,000 reads a second 
 Redis servers on a busy machine, it used 1.9 cores with four threads and 2.2 with six. A thread was
 first given 60,000 requests a second; against real gateways 40,000 already took 0.7 of a core, so it
 is now 35,000.
+
+## Medians below the floor
+One comparison with etcd, on a busy machine, gave medians of 37 to 127 ms and was called right. Now
+a median of writes below the floor fails every report. The plain rule would have failed good runs,
+in four ways:
+
+- The generator reaches a node with no delay. When a region is down its players use another's nodes,
+  and then pay that region's floor. So each kind of write that went elsewhere is held to the lowest
+  floor.
+- Where a detour is shorter than a direct link, a write by way of its leader can beat the round trip
+  to a majority. The check uses the shortest routes.
+- Real links vary, so they get a margin of a tenth. That figure is reasoned, not measured.
+- A cluster file may give no topology. Then the floor is only a guess, and the report warns.
+
+We did not reproduce that run, but reading found a way for it to happen. The proxy looked for etcd's
+socket in `/proc/net/tcp` by its local port alone, which other connections may share, and the list
+can also miss a socket. A connection with no known owner was then carried with no delay. Now both
+ends must match, and such a connection is closed, so that etcd dials again.
+
+## All the bytes on disk
+The log counted the bytes of its batches. It now counts the whole blocks of every write, a purge's
+copies included. The kernel's `write_bytes` would have been simpler, but is zero on a RAM disk. In
+one run on ext4, five nodes counted 732 MB where the kernel counted 737.
+
+## JSON values
+A value is computed from its player and its version, so it is checked without a copy, like a random
+one. The first try had ids of 16 digits, and zstd made 3.8 to 4.7 to 1 of it in batches of 4 to 32
+kB. That would have flattered any compression that we build. With 32 digits it is [3.3 to
+4.1](../docs/benchmarks.md#values-that-compress). We did not aim at 3 to 1 for a value by itself,
+since only long repeats would give that in 200 bytes.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::floor::RoundTrips;
 use crate::login::{self, Login};
 use crate::topology::Topology;
 
@@ -16,6 +17,9 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     #[serde(default = "Topology::reference")]
     pub topology: Topology,
+    /// The file gives no topology, so `topology` is the reference.
+    #[serde(skip)]
+    pub is_topology_assumed: bool,
     /// The folder of the lab that runs this cluster. Real machines have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lab: Option<PathBuf>,
@@ -83,10 +87,21 @@ pub enum NodeState {
 }
 
 impl Cluster {
+    pub fn round_trips(&self) -> RoundTrips {
+        match self.lab {
+            _ if self.is_topology_assumed => RoundTrips::Assumed,
+            Some(_) => RoundTrips::Imposed,
+            None => RoundTrips::Stated,
+        }
+    }
+
     pub fn load(path: impl AsRef<Path>) -> Result<Cluster> {
         let path = path.as_ref();
         let read = || {
-            let cluster: Cluster = serde_json::from_str(&onetrip_transport::read_text_file(path)?)?;
+            let text = onetrip_transport::read_text_file(path)?;
+            let is_topology_assumed =
+                serde_json::from_str::<serde_json::Value>(&text)?.get("topology").is_none();
+            let cluster = Cluster { is_topology_assumed, ..serde_json::from_str(&text)? };
             ensure!(!cluster.nodes.is_empty(), "it lists no nodes");
             cluster.topology.validate()?;
             for node in &cluster.nodes {

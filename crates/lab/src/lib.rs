@@ -7,6 +7,7 @@ pub mod cluster;
 pub mod demo;
 pub mod experiment;
 pub mod feed;
+pub mod floor;
 pub mod histogram;
 pub mod local;
 pub mod login;

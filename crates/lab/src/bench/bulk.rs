@@ -170,7 +170,7 @@ pub(super) fn load_scripts(plan: &Plan) -> Result<Commands> {
         })
     })?;
     let [purchase_sha, create_sha, trade_sha] = shas.into_inner();
-    Ok(Commands { run: plan.run, purchase_sha, create_sha, trade_sha })
+    Ok(Commands { run: plan.run, values: plan.load.values, purchase_sha, create_sha, trade_sha })
 }
 
 /// Creates the players that must exist before the run, each from its own region.

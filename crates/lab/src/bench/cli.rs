@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use super::options::{Load, Share};
+use super::options::{Load, Share, Values};
 use super::plan::Plan;
 use super::windows::WindowReport;
 use super::{Outcome, Report, Span, bulk, market};
@@ -39,8 +39,8 @@ impl BenchArgs {
             let options = market::Options { share: self.share, ..self.market };
             let (outcome, ()) =
                 market::run(&Cluster::load(&self.cluster)?, &self.load, &options, |_, _| Ok(()))?;
-            self.output.print_market(&outcome)?;
-            return self.save.map_or(Ok(()), |file| outcome.save(&file));
+            let saved = self.save.map_or(Ok(()), |file| outcome.save(&file));
+            return self.output.print_market(&outcome).and(saved);
         };
         let load = Load { uneven: self.load.uneven.clone().or(usual), ..self.load };
         let (outcome, ()) =
@@ -75,12 +75,14 @@ impl Output {
             true => println!("{}", serde_json::to_string_pretty(outcome)?),
             false => print!("{outcome}"),
         }
-        Ok(())
+        outcome.floor.verdict()
     }
 
     fn print(&self, outcome: &Outcome) -> Result<()> {
         let windows = self.windows.iter().map(|&span| WindowReport::new(outcome, span));
-        let report = Report { windows: windows.collect::<Result<_>>()?, ..Report::new(outcome) };
+        let mut report =
+            Report { windows: windows.collect::<Result<_>>()?, ..Report::new(outcome) };
+        self.windows.iter().for_each(|&span| outcome.check_floor(span, &mut report.checks.floor));
         match (self.json, self.timeline) {
             (true, _) => println!("{}", serde_json::to_string_pretty(&report)?),
             (false, true) => print!("{}\n{report}", report.timeline_text()),
@@ -145,6 +147,9 @@ pub struct PreloadArgs {
     /// Each has three keys and 1.5 kB of data
     #[arg(long, value_name = "N")]
     players: u32,
+    /// What their sessions and inventories hold
+    #[arg(long, value_enum, default_value_t)]
+    values: Values,
     /// Creates only these regions' players [default: all]
     #[arg(long, value_delimiter = ',')]
     regions: Vec<String>,
@@ -159,6 +164,7 @@ impl PreloadArgs {
             players: Some(self.players),
             preloaded: Some(self.name),
             roam_every: 0,
+            values: self.values,
             ..Load::reference(1, 1)
         };
         let share = Share { regions: self.regions, part: self.part, ..Share::default() };
@@ -180,9 +186,10 @@ impl PreloadArgs {
 
 #[derive(clap::Args)]
 pub struct ClusterFileArgs {
-    /// The round trips between the machines, from which the floor is computed
-    #[arg(long, value_name = "FILE", default_value = "five-regions")]
-    topology: PathBuf,
+    /// The round trips between the machines, from which the floor is computed. Without it, reports
+    /// show the floor of five-regions, and do not fail if writes beat it
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
     /// Each node's region and Redis address
     #[arg(required = true, value_name = "REGION=HOST:PORT")]
     nodes: Vec<String>,
@@ -192,7 +199,8 @@ impl ClusterFileArgs {
     pub fn run(self) -> Result<()> {
         let mut cluster = Cluster {
             nodes: Vec::new(),
-            topology: Topology::load(&self.topology)?,
+            topology: self.topology.as_ref().map_or(Ok(Topology::reference()), Topology::load)?,
+            is_topology_assumed: self.topology.is_none(),
             lab: None,
             login: Default::default(),
         };
@@ -209,7 +217,11 @@ impl ClusterFileArgs {
                 ..Node::default()
             });
         }
-        println!("{}", serde_json::to_string_pretty(&cluster)?);
+        let mut file = serde_json::to_value(&cluster)?;
+        if cluster.is_topology_assumed {
+            file.as_object_mut().expect("it is a struct").remove("topology");
+        }
+        println!("{file:#}");
         Ok(())
     }
 }

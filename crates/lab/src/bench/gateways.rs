@@ -177,6 +177,11 @@ impl<R> Gateways<R> {
         pool.turns.back().copied()
     }
 
+    /// Whether this connection leads to a gateway of the group's own region.
+    pub fn is_own(&self, connection: usize) -> bool {
+        connection < self.gateways[self.own - 1].connections.end
+    }
+
     pub fn mark_down(&mut self, connection: usize, now: Instant) {
         for gateway in
             self.gateways.iter_mut().filter(|gateway| gateway.connections.contains(&connection))

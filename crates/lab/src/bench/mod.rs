@@ -13,6 +13,7 @@ mod connection;
 mod driver;
 mod gateways;
 mod group;
+mod json_value;
 mod ledger;
 pub mod market;
 mod monitor;
@@ -37,7 +38,7 @@ use anyhow::{Context, Result};
 
 pub use cli::{BenchArgs, ClusterFileArgs, MergeArgs, PreloadArgs};
 pub use monitor::{Sample, fast_share, rise};
-pub use options::{Load, Mix, Routing, Share, UnevenShares};
+pub use options::{Load, Mix, Routing, Share, UnevenShares, Values};
 pub use outcome::Outcome;
 pub use recorder::Window;
 pub use report::{FAILED_MS, Latency, Report};
@@ -137,6 +138,7 @@ pub fn run<T>(
         run: plan.run,
         load: load.clone(),
         topology,
+        round_trips: cluster.round_trips(),
         share: driven,
         whole,
         tally,

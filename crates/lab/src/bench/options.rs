@@ -23,6 +23,10 @@ pub struct Load {
     pub warmup: u32,
     #[arg(long, value_enum, default_value_t = Mix::Reference)]
     pub mix: Mix,
+    /// What sessions, gear and items hold. Their lengths are the same either way
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub values: Values,
     #[arg(long, value_name = "N", default_value_t = 1.0)]
     pub reads_per_write: f64,
     /// [default: 7 for each write a second]
@@ -124,6 +128,16 @@ pub enum Mix {
     Reference,
     /// Only plain SETs of 750 bytes
     Set,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Values {
+    /// Bytes that do not compress
+    #[default]
+    Random,
+    /// JSON that zstd compresses about 3 to 1, in batches of values
+    Json,
 }
 
 impl Load {

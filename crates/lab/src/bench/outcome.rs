@@ -1,5 +1,6 @@
 //! Everything that a run recorded. Reports and experiments are computed from this.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
@@ -10,6 +11,7 @@ use super::monitor::Observed;
 use super::options::Load;
 use super::shape::Span;
 use super::tally::{SLOT_MS, SLOTS_PER_SECOND, Second, Series, Tally};
+use crate::floor::{FloorCheck, RoundTrips};
 use crate::histogram::Histogram;
 use crate::topology::Topology;
 
@@ -18,6 +20,8 @@ pub struct Outcome {
     pub run: u32,
     pub load: Load,
     pub topology: Topology,
+    #[serde(default)]
+    pub round_trips: RoundTrips,
     /// The share of the load that was driven.
     pub share: f64,
     /// No generator that this outcome lacks took part in the run.
@@ -77,6 +81,25 @@ impl Outcome {
         let recorded = self.seconds(region, seconds).flat_map(|second| &second.series);
         recorded.filter(|(kind, _)| series.includes(**kind)).for_each(|(_, times)| sum.add(times));
         sum
+    }
+
+    /// The kinds of request that a region made, with the broader kinds that include them.
+    pub(super) fn kinds(&self, region: usize) -> BTreeSet<Series> {
+        let recorded = self.seconds(region, 0..usize::MAX).flat_map(|second| second.series.keys());
+        recorded.flat_map(|series| series.lineage()).collect()
+    }
+
+    /// Checks each kind of write that fell due in `span`. The floor says nothing about reads.
+    pub(super) fn check_floor(&self, span: Span, floor: &mut FloorCheck) {
+        for (&region, tally) in &self.tally.regions {
+            for kind in self.kinds(region).into_iter().filter(|kind| kind.is_write()) {
+                let name = &self.topology.regions[region];
+                let what = format!("{} from {name} in seconds {span}", kind.label());
+                let stayed = !tally.sent_elsewhere.iter().any(|&sent| kind.includes(sent));
+                let times = self.during(region, kind, span.seconds());
+                floor.check(&self.topology, &what, stayed.then_some(region), &times);
+            }
+        }
     }
 
     /// The player writes that fell due in these seconds.

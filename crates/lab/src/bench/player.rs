@@ -1,5 +1,8 @@
 //! A player's keys and the bytes stored under them.
 
+use super::json_value;
+use super::options::Values;
+
 /// Every wallet starts with more gold than any run can spend.
 pub(super) const STARTING_GOLD: i64 = 1_000_000_000;
 pub(super) const RECORD_BYTES: usize = 750;
@@ -42,8 +45,8 @@ impl PlayerId {
         self.key("inventory")
     }
 
-    /// The stamp, then noise that follows from it: incompressible, yet checkable without a copy.
-    pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt) -> [u8; N] {
+    /// The stamp, then content that follows from it, so that it can be checked without a copy.
+    pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt, form: Values) -> [u8; N] {
         let stamp = u64::from(stamp.run) << 32 | u64::from(stamp.version);
         let who = u64::from(self.index) << 32
             | u64::from(self.region) << 8
@@ -51,6 +54,10 @@ impl PlayerId {
             | salt as u64;
         let seed = scramble(scramble(who) ^ stamp);
         let mut value = [0; N];
+        if form == Values::Json {
+            json_value::fill(&mut value, stamp, seed);
+            return value;
+        }
         for (position, chunk) in value.chunks_mut(8).enumerate() {
             let word =
                 if position == 0 { stamp } else { scramble(seed.wrapping_add(position as u64)) };
@@ -59,11 +66,15 @@ impl PlayerId {
         value
     }
 
-    /// The stamp of `bytes`, if they are exactly a value of this player.
+    /// The stamp of `bytes`, if they are exactly a value of this player. Either form will do, since
+    /// a preloaded player may have values from runs of both.
     pub fn stamp_of<const N: usize>(&self, bytes: &[u8], salt: Salt) -> Option<Stamp> {
-        let word = u64::from_le_bytes(*bytes.first_chunk()?);
+        let (word, form) = match json_value::stamp(bytes) {
+            Some(word) => (word, Values::Json),
+            None => (u64::from_le_bytes(*bytes.first_chunk()?), Values::Random),
+        };
         let stamp = Stamp { run: (word >> 32) as u32, version: word as u32 };
-        (self.value::<N>(stamp, salt) == bytes).then_some(stamp)
+        (self.value::<N>(stamp, salt, form) == bytes).then_some(stamp)
     }
 }
 
@@ -87,4 +98,34 @@ pub(super) fn scramble(word: u64) -> u64 {
     let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ word >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: PlayerId = PlayerId { space: 1, region: 2, visitor: false, index: 3 };
+
+    fn is_checked_exactly<const N: usize>(stamp: Stamp, form: Values) {
+        let value = ID.value::<N>(stamp, Salt::Gear, form);
+        assert_eq!(ID.stamp_of::<N>(&value, Salt::Gear), Some(stamp));
+        assert_eq!(ID.stamp_of::<N>(&value, Salt::Session), None);
+        assert_eq!(PlayerId { index: 4, ..ID }.stamp_of::<N>(&value, Salt::Gear), None);
+        assert_eq!(ID.stamp_of::<N>(&value[..N - 1], Salt::Gear), None);
+        for at in 0..N {
+            let mut damaged = value;
+            damaged[at] ^= 1;
+            assert_eq!(ID.stamp_of::<N>(&damaged, Salt::Gear), None);
+        }
+        let json = serde_json::from_slice::<serde_json::Value>(&value);
+        assert_eq!(json.is_ok(), form == Values::Json);
+    }
+
+    #[test]
+    fn a_value_of_either_form_passes_only_whole_and_under_its_own_key() {
+        for (version, form) in (0..20).flat_map(|n| [(n, Values::Random), (n, Values::Json)]) {
+            is_checked_exactly::<RECORD_BYTES>(Stamp { run: 0xdead_beef, version }, form);
+            is_checked_exactly::<ITEM_BYTES>(Stamp { run: 7, version }, form);
+        }
+    }
 }

@@ -192,6 +192,7 @@ impl Report {
             checks.replies, checks.players_read_back, checks.wrong
         )?;
         checks.examples.iter().try_for_each(|example| writeln!(f, "WRONG      {example}"))?;
+        write!(f, "{}", checks.floor)?;
         let links = lab
             .link_lateness
             .map(|late| format!(", links {:.2} ms late", late.p99_ms))

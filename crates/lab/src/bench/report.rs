@@ -1,6 +1,6 @@
 //! The figures of a run. This is the JSON of `bench --json`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use super::outcome::Outcome;
 use super::shape::Span;
 use super::tally::{FAILED, Failure, Series};
 use super::windows::WindowReport;
+use crate::floor::FloorCheck;
 use crate::histogram::Histogram;
 use crate::status::NodeStatus;
 use crate::topology::Costs;
@@ -149,6 +150,8 @@ pub struct Checks {
     pub wrong: u64,
     pub examples: Vec<String>,
     pub unchecked: Option<String>,
+    #[serde(default)]
+    pub floor: FloorCheck,
 }
 
 /// How well the lab itself kept time.
@@ -187,9 +190,6 @@ impl Report {
         let region = |index: usize| {
             let (name, model_ms) = (&topology.regions[index], topology.costs(index, leader, &[]));
             let writes = outcome.series(index, Series::PlayerWrites);
-            let recorded =
-                tally.regions[&index].seconds.iter().flat_map(|second| second.series.keys());
-            let kinds: BTreeSet<Series> = recorded.flat_map(|series| series.lineage()).collect();
             RegionReport {
                 over_floor_ms: OverFloor::new(outcome, index, whole_run),
                 region: name.clone(),
@@ -198,7 +198,8 @@ impl Report {
                 within_10_ms: writes.count_within_ms(model_ms.floor + 10.0) as f64
                     / writes.count().max(1) as f64,
                 fast_share: fast_share(&observed.samples, Some(name)),
-                series: kinds
+                series: outcome
+                    .kinds(index)
                     .into_iter()
                     .map(|kind| (kind, (&outcome.series(index, kind)).into()))
                     .collect(),
@@ -216,6 +217,8 @@ impl Report {
         } else {
             Vec::new()
         };
+        let mut floor = FloorCheck::new(outcome.round_trips);
+        outcome.check_floor(whole_run, &mut floor);
         Report {
             load: load.clone(),
             write_path: observed.samples.first().map(|sample| sample.status.write_path.clone()),
@@ -250,6 +253,7 @@ impl Report {
                     .cloned()
                     .collect(),
                 unchecked: outcome.audit_error.clone(),
+                floor,
             },
             lab: LabReport::new(outcome),
             timeline,
@@ -257,7 +261,8 @@ impl Report {
         }
     }
 
-    /// Fails unless every answer was checked and right. Slowness is never a failure.
+    /// Fails unless every answer was checked and right, and no median beat the floor. Slowness is
+    /// never a failure.
     pub fn verdict(&self) -> Result<()> {
         let Checks { wrong, examples, unchecked, .. } = &self.checks;
         ensure!(*wrong == 0, "the cluster gave {wrong} wrong answers, such as: {}", examples[0]);
@@ -266,7 +271,7 @@ impl Report {
             "the final state could not be checked: {}",
             unchecked.as_deref().unwrap_or("")
         );
-        Ok(())
+        self.checks.floor.verdict()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The raw results of a run, in a form that adds up over threads and over generators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,10 @@ pub struct Second {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RegionTally {
     pub seconds: Vec<Second>,
+    /// The kinds of which some request went to another region's node: it came from abroad, or this
+    /// region's nodes were down.
+    #[serde(default)]
+    pub sent_elsewhere: BTreeSet<Series>,
 }
 
 impl RegionTally {
@@ -180,6 +184,7 @@ impl Tally {
     pub fn add(&mut self, other: &Tally) {
         for (&index, theirs) in &other.regions {
             let ours = self.regions.entry(index).or_default();
+            ours.sent_elsewhere.extend(&theirs.sent_elsewhere);
             for (number, theirs) in theirs.seconds.iter().enumerate() {
                 let ours = ours.second(number);
                 for (&series, times) in &theirs.series {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
-use super::options::Mix;
+use super::options::{Mix, Values};
 use super::player::{ITEM_BYTES, PlayerId, RECORD_BYTES, STARTING_GOLD, Salt, Stamp};
 use crate::resp;
 use crate::topology::Topology;
@@ -140,6 +140,7 @@ pub(super) struct GuildOp {
 #[derive(Clone)]
 pub(super) struct Commands {
     pub run: u32,
+    pub values: Values,
     pub purchase_sha: Vec<u8>,
     pub create_sha: Vec<u8>,
     pub trade_sha: Vec<u8>,
@@ -157,8 +158,8 @@ fn emit(out: &mut Vec<u8>, token: Option<u128>, command: &[&[u8]]) {
 impl Commands {
     pub fn create(&self, out: &mut Vec<u8>, token: Option<u128>, id: PlayerId) {
         let stamp = Stamp { run: self.run, version: 0 };
-        let [session, gear] =
-            [Salt::Session, Salt::Gear].map(|salt| id.value::<RECORD_BYTES>(stamp, salt));
+        let [session, gear] = [Salt::Session, Salt::Gear]
+            .map(|salt| id.value::<RECORD_BYTES>(stamp, salt, self.values));
         let text = [id.wallet(), id.session(), id.inventory(), STARTING_GOLD.to_string()];
         let [wallet, session_key, inventory, gold] = text.each_ref().map(String::as_bytes);
         let sha = &self.create_sha;
@@ -194,21 +195,23 @@ impl Commands {
                 id.inventory().as_bytes(),
                 number.format(price).as_bytes(),
                 stamp(version).item_field().as_bytes(),
-                &id.value::<ITEM_BYTES>(stamp(version), Salt::Item),
+                &id.value::<ITEM_BYTES>(stamp(version), Salt::Item, self.values),
             ]),
             PlayerOp::Credit { amount } => {
                 emit(&[b"INCRBY", id.wallet().as_bytes(), number.format(amount).as_bytes()])
             }
             PlayerOp::SetSession { version, expires } => {
-                let (key, value) =
-                    (id.session(), id.value::<RECORD_BYTES>(stamp(version), Salt::Session));
+                let (key, value) = (
+                    id.session(),
+                    id.value::<RECORD_BYTES>(stamp(version), Salt::Session, self.values),
+                );
                 emit(
                     &[b"SET", key.as_bytes(), &value, b"EX", SESSION_TTL_S]
                         [..if expires { 5 } else { 3 }],
                 );
             }
             PlayerOp::SetGear { version } => {
-                let value = id.value::<RECORD_BYTES>(stamp(version), Salt::Gear);
+                let value = id.value::<RECORD_BYTES>(stamp(version), Salt::Gear, self.values);
                 emit(&[b"HSET", id.inventory().as_bytes(), b"gear", &value]);
             }
             PlayerOp::TryLogin => emit(&[
@@ -245,7 +248,7 @@ impl Commands {
             price.to_string(),
             stamp.item_field(),
         ];
-        let item = first.value::<ITEM_BYTES>(stamp, Salt::Item);
+        let item = first.value::<ITEM_BYTES>(stamp, Salt::Item, self.values);
         let script: [&[u8]; 3] = [b"EVALSHA", &self.trade_sha, b"4"];
         emit(out, token, &[&script[..], &text.each_ref().map(String::as_bytes), &[&item]].concat());
     }

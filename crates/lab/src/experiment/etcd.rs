@@ -69,8 +69,8 @@ pub(super) fn measure(harness: &mut Harness, load: &Load) -> Result<Vec<Histogra
             threads: 1,
         };
         let members = members.0.clone();
-        let locate = move |from| {
-            socket_name(from)
+        let locate = move |from, to| {
+            socket_name(from, to)
                 .and_then(|name| members.lock().iter().position(|member| owns(member, &name)))
         };
         advertised
@@ -108,17 +108,20 @@ pub(super) fn measure(harness: &mut Harness, load: &Load) -> Result<Vec<Histogra
     wait_for(Duration::from_secs(60), leads)?.context("etcd elected no leader")?;
     let times = drive(clients, load)?;
     ensure!(move_leader(clients, leader)?, "etcd's leader moved during the run");
+    harness.check_floor("etcd's writes", &times)?;
     harness.note(format!("{version}, with its leader in {}", topology.regions[leader]));
     Ok(times)
 }
 
-/// What `/proc/PID/fd` calls the socket with this local address. etcd's peers send no preamble, so
-/// the proxy tells them apart by which process owns the other end of the connection.
-fn socket_name(address: SocketAddr) -> Option<String> {
-    let port = format!(":{:04X}", address.port());
+/// What `/proc/PID/fd` calls the socket that dialed `to` from `from`. etcd's peers send no
+/// preamble, so the proxy tells them apart by which process owns the other end of the connection.
+/// Both ends are needed, since connections to different places may come from the same port.
+fn socket_name(from: SocketAddr, to: SocketAddr) -> Option<String> {
+    let [from, to] = [from, to].map(|address| format!(":{:04X}", address.port()));
     std::fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(|line| {
         let fields: Vec<&str> = line.split_whitespace().collect();
-        (fields[1].ends_with(&port) && fields[9] != "0").then(|| format!("socket:[{}]", fields[9]))
+        (fields[1].ends_with(&from) && fields[2].ends_with(&to) && fields[9] != "0")
+            .then(|| format!("socket:[{}]", fields[9]))
     })
 }
 
@@ -206,5 +209,24 @@ impl Http {
         let mut reply = vec![0; length.parse()?];
         self.0.read_exact(&mut reply)?;
         Ok(serde_json::from_slice(&reply)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn sockets_that_share_a_port_are_told_apart() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (accepted, peer) = listener.accept().unwrap();
+        let name = std::fs::read_link(format!("/proc/self/fd/{}", accepted.as_raw_fd())).unwrap();
+        // The kernel's list can miss a socket while others come and go.
+        let look = || Ok(socket_name(accepted.local_addr()?, peer));
+        let found = wait_for(Duration::from_secs(60), look).unwrap();
+        assert_eq!(found.as_deref(), name.to_str());
     }
 }

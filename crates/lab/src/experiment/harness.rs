@@ -11,6 +11,7 @@ use super::Args;
 use super::findings::{Figure, Findings};
 use crate::bench::{self, FAILED_MS, Load, Outcome, Report, Series, Share, Window};
 use crate::cluster::Cluster;
+use crate::floor::{FloorCheck, RoundTrips};
 use crate::histogram::Histogram;
 use crate::status::Status;
 use crate::{Lab, NodeState, Topology, UpOptions, process};
@@ -163,6 +164,13 @@ impl<'a> Harness<'a> {
         report.lab.bottlenecks.iter().for_each(|why| self.note(format!("in \"{label}\", {why}")));
         self.findings.runs.push((label.into(), report));
         Ok((outcome, side_result))
+    }
+
+    /// For writes that an experiment has timed by itself, by region.
+    pub fn check_floor(&self, what: &str, times: &[Histogram]) -> Result<()> {
+        let mut floor = FloorCheck::new(RoundTrips::Imposed);
+        floor.check_regions(&self.findings.topology, what, times);
+        floor.verdict()
     }
 
     pub fn note(&mut self, note: impl Into<String>) {

@@ -308,6 +308,7 @@ pub(super) fn increments(harness: &mut Harness) -> Result<()> {
     }
     let direct_ms = |region| topology.costs(region, leader, &[]).direct;
     harness.by_region("a round trip and a hop, links alone, ms", |region| Some(direct_ms(region)));
+    harness.check_floor("ZINCRBYs", &waits)?;
     harness.by_region("ZINCRBY p50, ms", |region| Some(percentile(&waits[region], 50.0)));
     // The same allowance as for a hot string.
     harness

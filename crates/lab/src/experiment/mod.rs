@@ -2,7 +2,7 @@
 //! figures beside their targets, saves them, and cleans up.
 //!
 //! A missed target is reported, not an error: speed depends on the machine. A wrong answer is an
-//! error.
+//! error, and so is a median that beats the floor.
 
 mod etcd;
 mod failover;

@@ -32,6 +32,7 @@ fn run<T: Send>(
 ) -> Result<(Outcome, T)> {
     let (outcome, side_result) =
         market::run(&test_cluster.lab.cluster()?, load, options, meanwhile)?;
+    outcome.floor.verdict()?;
     if options.snapshot_rate > 0 {
         harness
             .figure("snapshots in which gold was conserved", outcome.snapshots_checked as f64)

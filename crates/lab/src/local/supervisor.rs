@@ -50,6 +50,7 @@ impl State {
     fn cluster(&self, dir: &Path) -> Cluster {
         let nodes = self.members.iter().map(|member| member.node.clone()).collect();
         Cluster {
+            is_topology_assumed: false,
             nodes,
             topology: self.layout.topology.clone(),
             lab: Some(dir.into()),

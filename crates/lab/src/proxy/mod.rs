@@ -45,8 +45,9 @@ pub(crate) fn threads_for(nodes: usize) -> usize {
     (crate::process::cores() / (3 * nodes)).clamp(1, 4)
 }
 
-/// Finds the region of whoever dialed from this address, for protocols that have no preamble.
-pub type Locate = Box<dyn Fn(SocketAddr) -> Option<usize> + Send>;
+/// Finds the region of whoever dialed the second address from the first, for protocols that have
+/// no preamble. If it finds none, the connection is closed, since it could not be delayed.
+pub type Locate = Box<dyn Fn(SocketAddr, SocketAddr) -> Option<usize> + Send>;
 
 /// Totals since a proxy started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,9 +121,13 @@ fn accept(listener: &TcpListener, workers: &[WorkerHandle], locate: Option<Locat
     for worker in workers.iter().cycle() {
         match listener.accept() {
             Ok((stream, from)) => {
-                let origin =
-                    locate.as_ref().map(|locate| rules::Origin { region: locate(from), lane: 0 });
-                worker.send(Order::Adopt(stream, origin));
+                let origin = locate.as_ref().map(|locate| rules::Origin {
+                    region: stream.local_addr().ok().and_then(|to| locate(from, to)),
+                    lane: 0,
+                });
+                if origin.is_none_or(|origin| origin.region.is_some()) {
+                    worker.send(Order::Adopt(stream, origin));
+                }
             }
             Err(error) => {
                 eprintln!("the delay proxy cannot accept a connection: {error}");

@@ -20,6 +20,10 @@ struct Rig {
 
 impl Rig {
     fn new() -> Rig {
+        Rig::locating(None)
+    }
+
+    fn locating(locate: Option<Locate>) -> Rig {
         let node = TcpListener::bind("127.0.0.1:0").unwrap();
         let (listen, target) = ("127.0.0.1:0".parse().unwrap(), node.local_addr().unwrap());
         let config = ProxyConfig {
@@ -29,7 +33,7 @@ impl Rig {
             topology: Topology::reference(),
             threads: 2,
         };
-        Rig { node, proxy: Proxy::start(config, None).unwrap() }
+        Rig { node, proxy: Proxy::start(config, locate).unwrap() }
     }
 
     fn dial(&self, lane: u8) -> TcpStream {
@@ -147,4 +151,12 @@ fn dialing_a_dead_node_fails_after_a_round_trip() {
     rig.proxy.set_rules(&Rules::default());
     expect_end(&mut dialer);
     assert!(dialed.elapsed() >= 2 * ONE_WAY);
+}
+
+#[test]
+fn a_dialer_that_cannot_be_located_is_turned_away() {
+    let rig = Rig::locating(Some(Box::new(|_, _| None)));
+    let mut dialer = TcpStream::connect(rig.proxy.address()).unwrap();
+    dialer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(dialer.read(&mut [0]).unwrap(), 0);
 }

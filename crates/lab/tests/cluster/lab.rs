@@ -4,8 +4,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use onetrip_lab::bench::market::Workload;
-use onetrip_lab::bench::{self, Load, Report, Series, Share};
-use onetrip_lab::{Cluster, Fault, NodeState, local, process};
+use onetrip_lab::bench::{self, Load, Report, Series, Share, Values};
+use onetrip_lab::{Cluster, Fault, Node, NodeState, local, process};
 
 use crate::harness::{TestCluster, eventually};
 
@@ -70,6 +70,49 @@ fn the_benchmark_finds_nothing_wrong_when_leaders_die_under_it() {
     let report = Report::new(&outcome);
     report.verdict().unwrap();
     assert!(report.checks.replies > 0 && report.checks.players_read_back >= 1400);
+}
+
+#[test]
+fn json_values_are_checked_and_writes_that_beat_the_floor_fail_the_report() {
+    let lab = TestCluster::on("single-node");
+    let (mut cluster, dir) = (lab.cluster().unwrap(), tempfile::tempdir().unwrap());
+    let load = Load { warmup: 0, values: Values::Json, ..Load::reference(200, 1) };
+    let (outcome, ()) = bench::run(&cluster, &load, &Share::default(), |_| Ok(())).unwrap();
+    let report = Report::new(&outcome);
+    report.verdict().unwrap();
+    assert!(report.checks.players_read_back >= 1400);
+
+    // The same node, passed off as one in each of two regions that are a minute apart.
+    cluster.nodes.push(Node { region: "mars".into(), ..cluster.nodes[0].clone() });
+    cluster.topology.regions.push("mars".into());
+    cluster.topology.rtt_ms = vec![vec![0.0, 60_000.0], vec![60_000.0, 0.0]];
+    let file = dir.path().join("cluster.json");
+    std::fs::write(&file, serde_json::to_vec(&cluster).unwrap()).unwrap();
+    for workload in ["reference", "trades"] {
+        let mut bench = Command::new(env!("CARGO_BIN_EXE_onetrip-lab"));
+        bench.args(["bench", "--rate=100", "--seconds=1", "--warmup=0", "--workload", workload]);
+        let output = bench.arg("--cluster").arg(&file).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains("the floor is 60000.0 ms"), "{error}");
+    }
+}
+
+#[test]
+fn writes_through_another_region_are_not_held_to_the_floor_of_their_own() {
+    let lab = TestCluster::on("single-node");
+    let mut cluster = lab.cluster().unwrap();
+    // One node stands for two regions with no distance. Nothing listens on the third's port.
+    for (region, resp) in [("twin", cluster.nodes[0].resp.clone()), ("mars", "127.0.0.1:0".into())]
+    {
+        cluster.nodes.push(Node { region: region.into(), resp, ..Node::default() });
+        cluster.topology.regions.push(region.into());
+    }
+    let far = 60_000.0;
+    cluster.topology.rtt_ms = vec![vec![0.0, 0.0, far], vec![0.0, 0.0, far], vec![far, far, 0.0]];
+    let load = Load { warmup: 0, ..Load::reference(200, 1) };
+    let (outcome, ()) = bench::run(&cluster, &load, &Share::default(), |_| Ok(())).unwrap();
+    assert!(outcome.series(2, Series::PlayerWrites).percentile_ms(50.0) < far - 1.0);
+    Report::new(&outcome).verdict().unwrap();
 }
 
 #[test]

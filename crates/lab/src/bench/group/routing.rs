@@ -58,6 +58,10 @@ impl PlayerGroup {
 
     pub(super) fn send(&mut self, request: Request, connection: Option<usize>, now: Instant) {
         let Some(index) = connection else { return self.fail(request, Failure::Unsent, now) };
+        if !self.gateways.is_own(index) {
+            let tally = self.recorder.tally.regions.entry(self.recorder.population.region);
+            tally.or_default().sent_elsewhere.insert(request.series);
+        }
         self.gateways.connections[index].push(now, request, |request, out| match request.op {
             Op::Player(player, op) => {
                 let (id, token) = (self.recorder.population.id(player), request.token);

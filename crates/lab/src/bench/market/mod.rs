@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::workload::region_shares;
 use super::{Load, Share, UnevenShares, Window};
 use crate::cluster::Cluster;
+use crate::floor::FloorCheck;
 use crate::histogram::Histogram;
 use crate::resp::Client;
 use crate::status::Status;
@@ -111,6 +112,8 @@ pub struct Outcome {
     pub snapshots_checked: u64,
     /// Summed over all nodes, warm-up included.
     pub server_cpu_us_each: Option<f64>,
+    #[serde(default)]
+    pub floor: FloorCheck,
 }
 
 /// An answer that is wrong, in a snapshot or at the end, is an error. `meanwhile` runs beside the
@@ -166,6 +169,8 @@ pub fn run<T: Send>(
     outcome.ordered_path_ms =
         (0..topology.regions.len()).map(|at| topology.costs(at, leader, &[]).direct).collect();
     outcome.note_percentiles();
+    outcome.floor = FloorCheck::new(cluster.round_trips());
+    outcome.floor.check_regions(topology, "transactions", &outcome.transactions);
     Ok((outcome, side_result?))
 }
 
@@ -201,6 +206,7 @@ impl Outcome {
         let ours = self.transactions.iter_mut().chain(&mut self.snapshots);
         let theirs = other.transactions.iter().chain(&other.snapshots);
         ours.zip(theirs).for_each(|(ours, theirs)| ours.add(theirs));
+        self.floor.beaten.extend(other.floor.beaten);
         self.declined += other.declined;
         self.try_again += other.try_again;
         self.unknown += other.unknown;
@@ -245,6 +251,7 @@ impl Display for Outcome {
         if let Some(cpu_us) = self.server_cpu_us_each {
             writeln!(f, "{cpu_us:.0} us of server CPU each")?;
         }
+        write!(f, "{}", self.floor)?;
         writeln!(f, "{snapshots_checked} snapshots and the final state add up")
     }
 }
