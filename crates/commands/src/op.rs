@@ -62,6 +62,10 @@ impl Op {
         matches!(self.0, Form::Call { spec, .. } if spec.writes)
     }
 
+    pub fn is_script(&self) -> bool {
+        matches!(self.0, Form::Call { spec, .. } if spec.is_script())
+    }
+
     /// A command that blocks runs only in a block or a script, where Redis does not wait either.
     pub fn check_outside_block(&self) -> Result<(), Reply> {
         match self.0 {
@@ -99,6 +103,17 @@ impl Op {
             *spec = if spec.writes { Verb::Eval } else { Verb::EvalRo }.spec();
             argv[1] = source;
         }
+    }
+
+    /// The same op with the hash of its script, if it has one, in place of the source. A block's
+    /// ONCE token does not tell the two apart.
+    pub fn by_hash(&self) -> Op {
+        let mut op = self.clone();
+        if let (Some(source), Form::Call { spec, argv }) = (self.script_source(), &mut op.0) {
+            *spec = if spec.writes { Verb::EvalSha } else { Verb::EvalShaRo }.spec();
+            argv[1] = sha1_hex(source).into();
+        }
+        op
     }
 
     /// About what it adds to a request, to be held against [`limits::REQUEST_BYTES`].

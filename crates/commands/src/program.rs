@@ -100,10 +100,9 @@ pub fn encode(
     // Most requests draw no random numbers, and a zero takes one byte.
     let draws = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.draws());
     out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
-    let is_script = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.is_script());
     out.push(
         if once.is_some() { HAS_TOKEN } else { 0 }
-            | if ops.iter().any(is_script) { MAY_BUILD_KEYS } else { 0 },
+            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS } else { 0 },
     );
     if let Some(once) = once {
         out.put_number(once.ttl_ms);

@@ -4,7 +4,7 @@
 //! and its token gives every repeat the same error. So its commands run in blocks of half the size,
 //! each under a token of its own, and each only when the one before has its reply.
 
-use onetrip_commands::{Command, Reply, token};
+use onetrip_commands::{Command, Once, Op, Reply, token};
 use onetrip_driver::moment;
 
 use super::batch::invites_repeat;
@@ -23,7 +23,7 @@ impl Session {
     ) -> Option<Reply> {
         let count = members.waiting.len();
         let answers = match reply {
-            Reply::Array(items) => items,
+            Reply::Array(items) => items.into_iter().map(as_final).collect(),
             error if invites_repeat(&error) || error == Reply::error(token::REUSED) => {
                 vec![error; count]
             }
@@ -57,7 +57,7 @@ impl Session {
         let ops = Vec::from_iter(members.waiting.range(..members.running).map(|it| it.1.clone()));
         let once =
             self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
-        let command = Command::block(&ops, &[], Some(&once), moment());
+        let command = block_of(&ops, &once);
         let arrived_after = std::mem::replace(&mut self.arrived_after, members.arrived_after);
         match command {
             Ok(command) => {
@@ -68,5 +68,24 @@ impl Session {
             Err(error) => self.replies.put_at(index, Purpose::Group(members), error),
         }
         self.arrived_after = arrived_after;
+    }
+}
+
+/// Whether a block is too large can depend on whether its scripts are known, and so differ between
+/// two sends. The token must then say whether it has run.
+pub(super) fn block_of(ops: &[Op], once: &Once) -> Result<Command, Reply> {
+    let block = |ops: &[Op]| Command::block(ops, &[], Some(once), moment());
+    block(ops).or_else(|error| {
+        block(&Vec::from_iter(ops.iter().map(Op::by_hash)))?.refused_with(&error).ok_or(error)
+    })
+}
+
+/// A script that has run may have returned any error, and no repeat would get another.
+fn as_final(answer: Reply) -> Reply {
+    match &answer {
+        Reply::Error(text) if invites_repeat(&answer) => {
+            Reply::error(format!("ERR the script returned: {text}"))
+        }
+        _ => answer,
     }
 }

@@ -12,6 +12,8 @@ use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, Watch, is_option, limits, parse_integer};
 use onetrip_driver::moment;
 
+use super::apart::block_of;
+use super::block::Watches;
 use super::groups::{Group, Groups};
 use super::state::{Handled, Session};
 use crate::members::Members;
@@ -31,8 +33,9 @@ pub(super) struct Batch {
     is_repeat: bool,
     /// The client has the replies up to this place.
     answered: usize,
-    /// The first EXEC relies on a WATCH that has ended with an earlier connection or send.
-    lost_watch: bool,
+    /// This [round](Watches::round) of watches began on an earlier connection, or has ended with an
+    /// earlier send.
+    lost_watch: Option<u64>,
     /// A command has got TRYAGAIN or UNKNOWN, so the client will send the batch again.
     pub has_failed: bool,
     /// So many of the waiting replies are those of commands before this batch.
@@ -44,7 +47,7 @@ pub(super) struct Batch {
 
 impl Batch {
     /// `BATCH token count [AGAIN ms answered] [LOSTWATCH]`. Also gives the `ms`.
-    fn parse(args: &[Bytes]) -> Option<(Batch, u64)> {
+    fn parse(args: &[Bytes], watches: &Watches) -> Option<(Batch, u64)> {
         let number = |word: &Bytes| usize::try_from(parse_integer(word)?).ok();
         let [token, count, options @ ..] = args else { return None };
         let mut batch = Batch {
@@ -59,8 +62,9 @@ impl Batch {
             (batch.is_repeat, batch.answered) = (true, number(answered)?);
             (options, age_ms) = (rest, number(age)? as u64);
         }
-        batch.lost_watch = matches!(options, [option] if is_option(option, "LOSTWATCH"));
-        (token.len() <= TOKEN_BYTES && options.len() == usize::from(batch.lost_watch))
+        let is_lost = matches!(options, [option] if is_option(option, "LOSTWATCH"));
+        batch.lost_watch = is_lost.then_some(watches.round);
+        (token.len() <= TOKEN_BYTES && options.len() == usize::from(is_lost))
             .then_some((batch, age_ms))
     }
 
@@ -80,7 +84,7 @@ impl Batch {
 
 pub(super) fn invites_repeat(reply: &Reply) -> bool {
     let Reply::Error(text) = reply else { return false };
-    text.starts_with("TRYAGAIN") || text.starts_with("UNKNOWN")
+    text.starts_with("TRYAGAIN ") || text.starts_with("UNKNOWN ")
 }
 
 pub(super) fn not_begun() -> Reply {
@@ -93,7 +97,7 @@ impl Session {
         if self.batch.is_some() || self.block.is_some() {
             return Err(Reply::error("ERR BATCH is not allowed inside a batch or a transaction"));
         }
-        let (mut batch, age_ms) = Batch::parse(args).ok_or_else(|| {
+        let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
             Reply::error(format!(
                 "ERR use BATCH token count [AGAIN ms answered] [LOSTWATCH], with a token of at most {TOKEN_BYTES} bytes"
             ))
@@ -114,10 +118,10 @@ impl Session {
     pub(super) fn gather(&mut self, op: Op, once: Option<Once>) -> Handled {
         op.check_outside_block()?;
         let batch = self.batch.as_mut().expect("only called in a batch");
-        if batch.has_failed {
+        if batch.has_failed || self.closing {
             return Err(not_begun());
         }
-        if !batch.groups.is_empty() && !batch.groups.has_room(&op) {
+        if !batch.groups.is_empty() && !batch.groups.has_room(&op, self.command_bytes) {
             self.send_round();
             return self.gather(op, once);
         }
@@ -132,7 +136,7 @@ impl Session {
         if batch.groups.is_empty() {
             batch.arrived_after = self.arrived_after;
         }
-        batch.groups.add(op, batch.place);
+        batch.groups.add(op, self.command_bytes, batch.place);
         Ok(())
     }
 
@@ -140,15 +144,14 @@ impl Session {
     pub(super) fn exec_in_batch(
         &mut self,
         ops: Vec<Op>,
-        mut watches: Vec<Watch>,
+        Watches { marked: mut watches, round, .. }: Watches,
         once: Option<Once>,
     ) -> Handled {
         let batch = self.batch.as_mut().expect("only called in a batch");
-        let lost_watch = std::mem::take(&mut batch.lost_watch);
         if batch.place <= batch.answered {
             return self.answer(SKIPPED);
         }
-        if lost_watch {
+        if batch.lost_watch == Some(round) {
             // No key has an empty mark. So the block gets its token's reply, or else is aborted.
             let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
             watches = vec![Watch { key, mark: Bytes::new() }];
@@ -214,10 +217,8 @@ impl Session {
             }
             let once = self.token_for(&ops, places[0]);
             // Only a block's token is blind to whether the script of an EVALSHA is known.
-            let is_script = ops[0].script_source().or(ops[0].script_sha()).is_some();
-            if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || is_script) {
-                let (at, block) =
-                    (places[0] - first, Command::block(&ops, &[], Some(once), moment()));
+            if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {
+                let (at, block) = (places[0] - first, block_of(&ops, once));
                 let members = Members {
                     running: ops.len(),
                     waiting: places.into_iter().zip(ops).collect(),

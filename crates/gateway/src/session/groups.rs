@@ -16,6 +16,8 @@ const GROUP_COMMANDS: usize = 1024;
 /// A round is what is gathered before any of it is sent.
 const ROUND_COMMANDS: usize = 8192;
 const ROUND_BYTES: usize = 1 << 20;
+/// Stands for a script's source, which one send of an EVALSHA may know and another not.
+const SCRIPT_BYTES: usize = 1 << 10;
 /// Beyond this many tags, a batch waits for its replies, so as to forget the tags.
 const TAGS_UNDER_WAY: usize = 65_536;
 /// A tag's place in a table that is at least half full.
@@ -41,13 +43,16 @@ pub struct Groups {
 }
 
 impl Groups {
-    /// Whether the op may be part of this round. If not, it begins the next.
-    pub fn has_room(&self, op: &Op) -> bool {
+    /// Whether the op may be part of this round. If not, it begins the next. Its words took
+    /// `sent_bytes` as they arrived.
+    pub fn has_room(&self, op: &Op, sent_bytes: usize) -> bool {
         let mut owners = tags(op).filter_map(|tag| self.owners.get(&tag));
         let has_one_group = owners.next().is_none_or(|&first| {
             owners.all(|&other| other == first) && self.round[first].ops.len() < GROUP_COMMANDS
         });
-        has_one_group && self.commands < ROUND_COMMANDS && self.bytes + op.size() <= ROUND_BYTES
+        has_one_group
+            && self.commands < ROUND_COMMANDS
+            && self.bytes + size(op, sent_bytes) <= ROUND_BYTES
     }
 
     /// Whether the op must wait until all that was sent has been answered.
@@ -55,14 +60,14 @@ impl Groups {
         self.sent.len() > TAGS_UNDER_WAY || tags(op).any(|tag| self.sent.contains(&tag))
     }
 
-    pub fn add(&mut self, op: Op, place: usize) {
+    pub fn add(&mut self, op: Op, sent_bytes: usize, place: usize) {
         let owner = tags(&op).find_map(|tag| self.owners.get(&tag).copied()).unwrap_or_else(|| {
             self.round.push(Group::default());
             self.round.len() - 1
         });
         self.owners.extend(tags(&op).map(|tag| (tag, owner)));
         self.commands += 1;
-        self.bytes += op.size();
+        self.bytes += size(&op, sent_bytes);
         self.memory_bytes += op.memory_bytes() + size_of::<Group>() + 4 * size_of::<Op>();
         self.round[owner].ops.push(op);
         self.round[owner].places.push(place);
@@ -93,6 +98,10 @@ impl Groups {
     }
 }
 
+fn size(op: &Op, sent_bytes: usize) -> usize {
+    if op.is_script() { sent_bytes + SCRIPT_BYTES } else { op.size() }
+}
+
 fn tags(op: &Op) -> impl Iterator<Item = u64> {
     op.keys().map(|name| {
         let mut hasher = DefaultHasher::new();
@@ -112,8 +121,8 @@ mod tests {
     fn gathered(lines: &[&str]) -> Groups {
         let mut groups = Groups::default();
         for (place, line) in lines.iter().enumerate() {
-            assert!(groups.has_room(&op(line)), "{line}");
-            groups.add(op(line), place);
+            assert!(groups.has_room(&op(line), 0), "{line}");
+            groups.add(op(line), 0, place);
         }
         groups
     }
@@ -128,7 +137,7 @@ mod tests {
     #[test]
     fn a_command_that_would_join_two_groups_waits_for_both() {
         let mut groups = gathered(&["INCR a", "INCR b"]);
-        assert!(!groups.has_room(&op("RENAME a b")));
+        assert!(!groups.has_room(&op("RENAME a b"), 0));
         groups.take_round();
         assert!(groups.is_under_way(&op("RENAME a b")));
         assert!(!groups.is_under_way(&op("INCR c")));
@@ -139,8 +148,8 @@ mod tests {
     #[test]
     fn groups_and_rounds_are_bounded() {
         let groups = gathered(&["INCR a"; GROUP_COMMANDS]);
-        assert!(!groups.has_room(&op("INCR a")));
-        assert!(groups.has_room(&op("INCR b")));
-        assert!(!groups.has_room(&op(&format!("SET b {}", "x".repeat(ROUND_BYTES)))));
+        assert!(!groups.has_room(&op("INCR a"), 0));
+        assert!(groups.has_room(&op("INCR b"), 0));
+        assert!(!groups.has_room(&op(&format!("SET b {}", "x".repeat(ROUND_BYTES))), 0));
     }
 }

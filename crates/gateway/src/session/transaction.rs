@@ -60,7 +60,7 @@ impl Session {
             return Err(Reply::error("TRYAGAIN a WATCH failed, so the transaction was discarded"));
         }
         if self.batch.is_some() {
-            return self.exec_in_batch(block.ops, watches.marked, once);
+            return self.exec_in_batch(block.ops, watches, once);
         }
         self.submit(
             Command::block(&block.ops, &watches.marked, once.as_ref(), moment())?,

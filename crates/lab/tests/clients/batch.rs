@@ -69,6 +69,37 @@ fn a_block_whose_watch_was_lost_gets_its_first_reply_or_is_aborted() {
     // The first send of that one arrives after all.
     here.expect(&block("BATCH lost 3", "*-1"));
     here.expect(&[("GET n", "$1")]);
+    // The block that comes after an UNWATCH relies on no watch.
+    there.expect(&[("BATCH free 4 LOSTWATCH", "+OK"), ("UNWATCH", "+OK")]);
+    there.expect(&block("", "*1")[1..]);
+}
+
+#[test]
+fn a_repeat_has_the_same_groups_whether_or_not_a_script_is_known() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let script = format!("return 1 --{}", "x".repeat(60_000));
+    let by_hash = format!("EVALSHA {} 1 {{a}}n", sha1_hex(script.as_bytes()));
+    // With their sources, these are more than a round or one request may have.
+    let counts = Vec::from_iter((1..=100).map(|count| format!(":{count}")));
+    let pairs = counts.iter().map(|count| [(&by_hash[..], "-NOSCRIPT"), ("INCR {a}n", &count[..])]);
+    let commands = Vec::from_iter(pairs.flatten());
+    let mut wire = open(&cluster, 0);
+    wire.expect(&[&[("BATCH t 200", "+OK")], &commands[..]].concat());
+    wire.call(&["SCRIPT", "LOAD", &script]);
+    wire.expect(&[&[("BATCH t 200 AGAIN 50 0", "+OK")], &commands[..]].concat());
+    wire.expect(&[("GET {a}n", "$100"), ("BATCH known 100", "+OK")]);
+    wire.expect(&[(&by_hash[..], ":1"); 100]);
+}
+
+#[test]
+fn a_scripts_own_error_invites_no_repeat() {
+    let cluster = Cluster::start("single-node", |options| options);
+    open(&cluster, 0).expect(&[
+        ("BATCH t 3", "+OK"),
+        ("EVAL \"return {err='UNKNOWN_ITEM'}\" 1 a", "-UNKNOWN_ITEM"),
+        ("EVAL \"return redis.error_reply('UNKNOWN item')\" 1 a", "-ERR the script returned: UNK"),
+        ("DBSIZE", ":0"),
+    ]);
 }
 
 #[test]
