@@ -179,6 +179,45 @@ async fn the_library_leaves_a_frozen_node_whose_sends_then_change_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn writes_that_link_tags_keep_each_tags_order_through_a_freeze_and_a_crash() {
+    const KEYS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    const PUSH: &str = "for _, key in ipairs(KEYS) do redis.call('RPUSH', key, ARGV[1]) end";
+    let cluster =
+        Cluster::start("three-regions", |options| three_regions(options).set("shards", 4));
+    let (store, mut writes) = (patient_client(&cluster).await, Vec::new());
+    for number in 0..240_usize {
+        match number {
+            60 => cluster.fault(Fault::pause([NODES[0]])).unwrap(),
+            120 => cluster.fault(Fault::resume([NODES[0]])).unwrap(),
+            180 => cluster.fault(Fault::kill([NODES[1]])).unwrap(),
+            _ => tokio::time::sleep(Duration::from_millis(90)).await,
+        }
+        // One in five is on two tags, which are mostly in two shards.
+        let keys = [KEYS[number % 6], KEYS[(number + 1 + number / 6 % 5) % 6]];
+        let (keys, text) = (keys[..1 + usize::from(number % 5 == 0)].to_vec(), number.to_string());
+        let count = keys.len().to_string();
+        let answer = store.call(&[&["EVAL", PUSH, &count], &keys[..], &[&text]].concat());
+        writes.push((keys, text, answer));
+    }
+    let mut outcomes = Vec::new();
+    for (keys, text, answer) in writes {
+        outcomes.push((keys, Reply::bulk(&text), answer.await));
+    }
+    for key in KEYS {
+        let Ok(Reply::Array(found)) = store.call(&["LRANGE", key, "0", "-1"]).await else {
+            panic!()
+        };
+        let applied = outcomes.iter().filter(|(keys, item, outcome)| match outcome {
+            Ok(_) => keys.contains(&key),
+            Err(Error::Unknown(_)) => found.contains(item),
+            Err(_) => false,
+        });
+        assert_eq!(found, Vec::from_iter(applied.map(|(_, item, _)| item.clone())), "{key}");
+        assert!(!found.is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_library_routes_by_slot_and_goes_on_through_a_restart() {
     let cluster = Cluster::start("single-node", |options| UpOptions {
         nodes_per_region: Some(2),
