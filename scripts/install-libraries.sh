@@ -15,7 +15,7 @@ export PYTHONPATH=$libraries/python
 
 # npm takes a folder with the same version for installed.
 rm -rf examples/node/node_modules/onetrip-ioredis
-npm install --silent --no-package-lock --no-audit --no-fund --prefix examples/node
+npm install --loglevel=error --no-package-lock --no-audit --no-fund --prefix examples/node
 ln -sfn "$PWD/examples/node/node_modules" "$libraries/node_modules"
 
 mvn --quiet --batch-mode -f clients/java install

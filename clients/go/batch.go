@@ -22,14 +22,14 @@ type batch struct {
 	// The caller has had a reply for this many commands, which were in the open block.
 	held                 int
 	token                string
-	began                time.Time
+	began, lastReply     time.Time
 	wasWatching, wasSent bool
 	problem              error
 }
 
 func newBatch(c *conversation, commands []frame) *batch {
 	b := &batch{conversation: c, held: len(c.openBlock), token: rand.Text()[:20], began: time.Now()}
-	b.wasWatching = c.isWatching
+	b.wasWatching, b.lastReply = c.isWatching, b.began
 	for _, command := range commands {
 		switch name := command.name(); {
 		case len(c.openBlock) > 0 && (name == "EXEC" || name == "DISCARD"):
@@ -71,7 +71,7 @@ func (b *batch) noteReply(place int, reply frame) {
 	if reply.invitesRepeat() {
 		b.problem = reply
 	} else if b.replies[place] == nil {
-		b.replies[place] = reply
+		b.replies[place], b.lastReply = reply, time.Now()
 	}
 }
 

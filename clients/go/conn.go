@@ -65,7 +65,6 @@ func (c *conn) Read(into []byte) (int, error) {
 
 // run fails only if nothing was sent. Otherwise each command gets a reply.
 func (c *conn) run(b *batch) error {
-	end := earlier(b.began.Add(c.repeatFor), c.deadline)
 	for pause := 50 * time.Millisecond; b.answered() < len(b.commands); pause = min(2*pause, time.Second) {
 		err := c.exchange(b)
 		if err != nil {
@@ -74,6 +73,7 @@ func (c *conn) run(b *batch) error {
 		}
 		refusal, isReply := err.(frame)
 		isHopeless := isReply && !refusal.invitesRepeat() || c.life.Err() != nil
+		end := earlier(b.lastReply.Add(c.repeatFor), c.deadline)
 		if b.answered() == len(b.commands) || isHopeless || time.Until(end) < pause {
 			break
 		}
@@ -143,10 +143,15 @@ func (c *conn) hangUp() {
 	c.socket, c.hasLostWatch = nil, true
 }
 
+// A node takes a long batch only as fast as it runs it, so each part gets its own time.
 func (c *conn) send(commands []frame) error {
-	c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
-	_, err := c.socket.Write(slices.Concat(commands...))
-	return err
+	for part := range slices.Chunk(slices.Concat(commands...), 64<<10) {
+		c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
+		if _, err := c.socket.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conn) receive() (frame, error) {

@@ -68,7 +68,7 @@ func (f frame) isError() bool {
 }
 
 func (f frame) invitesRepeat() bool {
-	return slices.ContainsFunc([]string{"-TRYAGAIN", "-UNKNOWN", "-ERR max number of clients"},
+	return slices.ContainsFunc([]string{"-TRYAGAIN ", "-UNKNOWN ", "-ERR max number of clients"},
 		func(code string) bool { return bytes.HasPrefix(f, []byte(code)) })
 }
 

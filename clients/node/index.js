@@ -11,7 +11,7 @@ const { Lanes, unitOf, unwrapped } = require("./lanes");
 
 /** A node answers by itself after 10 s, unless its machine has gone. */
 const SILENCE_MS = 15_000;
-const INVITES_REPEAT = /^(TRYAGAIN|UNKNOWN|ERR max number of clients)/;
+const INVITES_REPEAT = /^(TRYAGAIN |UNKNOWN |ERR max number of clients)/;
 const REFUSES_LOGIN = /^(WRONGPASS|NOAUTH)/;
 
 class Redis extends PlainRedis {
@@ -34,11 +34,17 @@ class Redis extends PlainRedis {
       commandTimeout: undefined,
       enableOfflineQueue: false,
       maxRetriesPerRequest: 0,
+      reconnectOnError: null,
       socketTimeout: Math.max(this.options.socketTimeout ?? 0, SILENCE_MS),
     });
     this.on("error", (error) => (this.#connectionError = error));
     this.on("ready", () => (this.#connectionError = undefined));
     this.on("close", () => (this.#hasLostWatch = true));
+  }
+
+  /** @param {any[]} args */
+  static createClient(...args) {
+    return new Redis(...args);
   }
 
   /**
@@ -109,7 +115,7 @@ class Redis extends PlainRedis {
     const open = new Set(commands);
     /** @type {Error | undefined} */
     let problem;
-    let sends = 0;
+    let [sends, lastReply] = [0, began];
 
     for (let pauseMs = 5; ; pauseMs = Math.min(2 * pauseMs, 1000)) {
       if (this.status === "wait") this.connect().catch(() => {});
@@ -127,17 +133,19 @@ class Redis extends PlainRedis {
           problem = accepted.reason;
           break;
         }
+        const wereOpen = open.size;
         outcomes.forEach((outcome, place) => {
           if (outcome.status === "rejected" && !isFinal(outcome)) problem = outcome.reason;
           else if (open.delete(commands[place])) this.#settle(commands[place], outcome);
         });
         units = this.#release(units, open);
         if (open.size === 0) return;
+        if (open.size < wereOpen) lastReply = performance.now();
       } else {
         problem = this.#connectionError ?? new Error("Connection is closed.");
         if (this.status === "end" || REFUSES_LOGIN.test(problem.message)) break;
       }
-      if (performance.now() + pauseMs > began + this.repeatForMs) break;
+      if (performance.now() + pauseMs > lastReply + this.repeatForMs) break;
       await sleep(pauseMs * (0.5 + Math.random() / 2));
     }
 
@@ -178,7 +186,7 @@ class Redis extends PlainRedis {
   #settle(command, outcome) {
     command.setReplyContext(this.condition ?? this.options);
     if (outcome.status === "fulfilled") command.resolve(outcome.value);
-    else command.reject(Object.assign(outcome.reason, { command: { name: command.name } }));
+    else command.reject(Object.assign(outcome.reason, { command: { name: command.name, args: command.args } }));
   }
 
   /**

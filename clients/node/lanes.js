@@ -5,7 +5,7 @@
 const { exists, getKeyIndexes, hasFlag } = require("@ioredis/commands");
 
 /** These concern every tag, or the whole connection. */
-const BARRIERS = new Set(["dbsize", "flushall", "flushdb", "keys", "randomkey", "scan", "watch"]);
+const BARRIERS = new Set(["dbsize", "flushall", "flushdb", "keys", "randomkey", "scan", "unwatch", "watch"]);
 
 /**
  * A command, or a block from MULTI to EXEC.

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import onetrip.Onetrip;
 import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.JedisURIHelper;
@@ -34,6 +35,11 @@ public final class Shop {
     private static void play(UnifiedJedis store, int player) {
         String gold = "{java" + player + "}gold", log = "{java" + player + "}log", guild = "java" + player + "guild";
         String earn = store.scriptLoad(EARN);
+        try {
+            throw new AssertionError(store.eval("return {err='UNKNOWN_ITEM'}", 1, gold));
+        } catch (JedisDataException error) {
+            expect(error.getMessage(), "UNKNOWN_ITEM");
+        }
         for (long rounds = 0; !isClosing; rounds++) {
             expect(store.incr(gold), 3 * rounds + 1);
             try (var pipeline = store.pipelined()) {
@@ -54,9 +60,25 @@ public final class Shop {
         }
     }
 
-    private static void giveUp(URI url) {
+    private static UnifiedJedis repeatingFor(URI url, int seconds) {
         var config = DefaultJedisClientConfig.builder(url).build();
-        try (var store = Onetrip.create(JedisURIHelper.getHostAndPort(url), config, Duration.ofSeconds(1))) {
+        return Onetrip.create(JedisURIHelper.getHostAndPort(url), config, Duration.ofSeconds(seconds));
+    }
+
+    private static void sendLongPipeline(URI url) {
+        try (var store = repeatingFor(url, 8); var pipeline = store.pipelined()) {
+            for (int count = 1; count < 200; count++) {
+                pipeline.incr("javalong");
+                pipeline.sendCommand(Protocol.Command.PING, "next");
+            }
+            var last = pipeline.incr("javalong");
+            pipeline.sync();
+            System.out.println(last.get());
+        }
+    }
+
+    private static void giveUp(URI url) {
+        try (var store = repeatingFor(url, 1)) {
             store.incr("lost");
         } catch (JedisDataException error) {
             System.out.println(error.getMessage());
@@ -66,6 +88,10 @@ public final class Shop {
     public static void main(String[] args) throws Exception {
         if (args[1].equals("give-up")) {
             giveUp(URI.create(args[0]));
+            return;
+        }
+        if (args[1].equals("long")) {
+            sendLongPipeline(URI.create(args[0]));
             return;
         }
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {

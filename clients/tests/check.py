@@ -3,9 +3,12 @@
 A shop's players each send single commands, pipelines, blocks and scripts, and two of them add to one
 key under WATCH. They check every reply, and have no retry of their own. They print a line after each
 round, and stop when their input ends. In the mode `give-up`, a shop prints one command's error.
+In the mode `long`, it sends 200 increments that take a round trip each, and prints the last reply.
 """
 
+import asyncio
 import contextlib
+import itertools
 import json
 import random
 import socket
@@ -16,6 +19,11 @@ import threading
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
+
+import onetrip
+import onetrip.asyncio
+import redis
 
 BUILT, LIBRARIES = sys.argv[1:]
 HERE = Path(__file__).resolve().parent
@@ -55,14 +63,20 @@ class Cutter:
             is_deaf = threading.Event()
             in_background(self.pass_replies, near, far, is_deaf)
             while data := near.recv(1 << 16):
-                if b"BATCH" in data.upper() and self.dice.random() < self.share:
-                    self.cuts += 1
-                    is_deaf.set()
-                    far.sendall(data[: self.dice.choice([len(data), len(data), len(data) // 2])])
-                    time.sleep(self.dice.choice([0, 0.3]))
+                if b"BATCH" not in data.upper() or self.dice.random() >= self.share:
+                    far.sendall(data)
+                    continue
+                self.cuts += 1
+                if self.interfere(near, far, data, is_deaf):
                     break
-                far.sendall(data)
             far.shutdown(socket.SHUT_RDWR)
+
+    def interfere(self, near, far, data, is_deaf):
+        """True if the connection is to end."""
+        is_deaf.set()
+        far.sendall(data[: self.dice.choice([len(data), len(data), len(data) // 2])])
+        time.sleep(self.dice.choice([0, 0.3]))
+        return True
 
     def pass_replies(self, near, far, is_deaf):
         with contextlib.suppress(OSError):
@@ -70,6 +84,18 @@ class Cutter:
                 if not is_deaf.is_set():
                     near.sendall(data)
         near.shutdown(socket.SHUT_RDWR)
+
+
+class Doubter(Cutter):
+    """A proxy that answers a first batch of one command with UNKNOWN, and its repeats as given."""
+
+    def __init__(self, node, refusal):
+        self.refusal = refusal
+        super().__init__(node, share=1)
+
+    def interfere(self, near, far, data, is_deaf):
+        near.sendall(self.refusal if self.cuts > 1 else b"+OK\r\n-UNKNOWN lost\r\n")
+        return False
 
 
 class Shop:
@@ -132,11 +158,68 @@ class Packages(unittest.TestCase):
                 print(f"{shop.name}: {shop.rounds} rounds, {shop.cutter.cuts} broken connections")
 
     def test_a_write_that_is_never_answered_ends_as_unknown(self):
-        for name, command in SHOPS.items():
-            with self.subTest(name):
-                url = Cutter(self.node, share=1).url
-                said = subprocess.check_output([*command, url, "give-up"], text=True, timeout=120)
+        proxies = {
+            "cut": lambda: Cutter(self.node, share=1),
+            "refused": lambda: Doubter(self.node, b"+OK\r\n-TRYAGAIN full\r\n"),
+            "full": lambda: Doubter(self.node, b"-ERR max number of clients reached\r\n" * 2),
+            "late": lambda: Doubter(self.node, b"-ERR it is too late\r\n-TRYAGAIN no\r\n"),
+        }
+        for name, trouble in itertools.product(SHOPS, proxies):
+            with self.subTest(name, trouble=trouble):
+                command = [*SHOPS[name], proxies[trouble]().url, "give-up"]
+                said = subprocess.check_output(command, text=True, timeout=120)
                 self.assertRegex(said, "^UNKNOWN it may or may not have been applied")
+
+    def test_a_pipeline_that_outlasts_a_sends_deadline_and_the_time_for_repeats_finishes(self):
+        url = Cutter(self.node, share=0).url
+        shops = {
+            name: subprocess.Popen([*command, url, "long"], stdout=subprocess.PIPE, text=True)
+            for name, command in SHOPS.items()
+        }
+        for name, shop in shops.items():
+            with self.subTest(name):
+                self.assertEqual(shop.communicate(timeout=300)[0], "200\n")
+
+    def python(self, module=onetrip, **options):
+        return module.Redis(host=self.node[0], port=self.node[1], password=PASSWORD, **options)
+
+    def test_redis_py_takes_a_scripts_error_for_final(self):
+        for text in ["UNKNOWN_ITEM", "ERR UNKNOWN item", "TRYAGAIN later"]:
+            with self.subTest(text), self.assertRaises(redis.ResponseError) as caught:
+                self.python().eval(f"return {{err='{text}'}}", 1, "item")
+            self.assertNotIsInstance(caught.exception, onetrip.UnknownOutcome)
+
+    def test_redis_py_gives_no_command_the_reply_of_a_pipeline_that_it_could_not_decode(self):
+        store = self.python(decode_responses=True)
+        store.mset({"binary": b"\xff", "ana": "A", "bo": "B"})
+        with self.assertRaises(UnicodeDecodeError):
+            store.pipeline(transaction=False).get("binary").get("ana").execute()
+        self.assertEqual(store.get("bo"), "B")
+
+    def test_redis_py_aborts_a_block_whose_watch_ended_with_a_cancelled_command(self):
+        async def update():
+            async with self.python(onetrip.asyncio) as store, store.pipeline() as block:
+                await block.watch("watched")
+                read = asyncio.ensure_future(block.get("watched"))
+                await asyncio.sleep(0)
+                read.cancel()
+                await asyncio.wait([read])
+                self.python().set("watched", "theirs")
+                block.multi()
+                await block.set("watched", "mine").execute()
+
+        self.assertRaises(redis.WatchError, asyncio.run, update())
+
+    def test_redis_py_does_not_wait_out_an_outage_again_for_each_of_its_own_retries(self):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            proxy = Cutter(self.node, share=0)
+            in_background(lambda: proxy.pass_requests(listener.accept()[0]))
+            store = onetrip.Redis(*listener.getsockname(), password=PASSWORD, repeat_for_s=1)
+            store.ping()
+        store.connection_pool.disconnect()
+        with mock.patch.object(onetrip, "Batch", wraps=onetrip.Batch) as batches:
+            self.assertRaises(redis.ConnectionError, store.get, "anything")
+        self.assertEqual(batches.call_count, 1)
 
 
 unittest.main(argv=sys.argv[:1], warnings="ignore")

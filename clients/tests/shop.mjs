@@ -22,6 +22,7 @@ async function play(player) {
   const board = new Leaderboard(store, `js${player}board`, { sortPolicy: "high-to-low", updatePolicy: "aggregate" });
   // A WATCH needs a connection to itself.
   const own = player < 2 ? store.duplicate() : undefined;
+  await assert.rejects(store.eval("return {err='UNKNOWN_ITEM'}", 1, gold), { message: "UNKNOWN_ITEM" });
   let rounds = 0;
   for (; !isClosing; rounds++) {
     assert.equal(await store.incr(gold), 3 * rounds + 1);
@@ -48,6 +49,11 @@ if (mode === "give-up") {
   store.repeatForMs = 1000;
   while (store.status !== "ready") await new Promise((resolve) => setTimeout(resolve, 5));
   await store.incr("lost").catch((error) => console.log(error.message));
+} else if (mode === "long") {
+  store.repeatForMs = 8000;
+  const pipeline = store.pipeline();
+  for (let count = 0; count < 200; count++) pipeline.incr("jslong").ping();
+  console.log(String(values(await pipeline.exec()).at(-2)));
 } else {
   process.stdin.on("end", () => (isClosing = true)).resume();
   const rounds = await Promise.all([0, 1, 2, 3, 4, 5].map(play));

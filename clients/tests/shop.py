@@ -60,6 +60,11 @@ if MODE == "give-up":
         onetrip.from_url(URL, repeat_for_s=1).incr("lost")
     except onetrip.UnknownOutcome as error:
         print(error)
+elif MODE == "long":
+    pipeline = onetrip.from_url(URL, repeat_for_s=8).pipeline(transaction=False)
+    for _ in range(200):
+        pipeline.incr("pylong").ping()
+    print(pipeline.execute()[-2])
 else:
     store = onetrip.from_url(URL, decode_responses=True)
     with ThreadPoolExecutor(PLAYERS + 1) as pool:

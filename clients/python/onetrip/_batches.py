@@ -38,6 +38,7 @@ class Conversation:
 
     def note_connected(self) -> None:
         _reached.add(self.address)
+        self.has_lost_watch = True
 
     def may_wait_out(self, error: RedisError) -> bool:
         return self.address in _reached and not isinstance(error, AuthenticationError)
@@ -49,6 +50,7 @@ class Batch:
     def __init__(self, conversation: Conversation, commands: list[Command]) -> None:
         self.conversation = conversation
         self.token, self.began_s = secrets.token_urlsafe(12), time.monotonic()
+        self.last_reply_s = self.began_s
         self.was_watching = conversation.is_watching
         self.was_sent = False
         self.problem: RedisError | None = None
@@ -75,8 +77,9 @@ class Batch:
 
     def pauses_s(self) -> Iterator[float]:
         """How long to wait before each try. It ends when no more are needed or allowed."""
-        pause_s, end_s = 0.0, self.began_s + self.conversation.repeat_for_s
+        pause_s = 0.0
         while self._answered() < len(self.replies) and not self.is_hopeless:
+            end_s = self.last_reply_s + self.conversation.repeat_for_s
             if pause_s and time.monotonic() + pause_s > end_s:
                 return
             yield pause_s * random.uniform(0.5, 1)
@@ -94,18 +97,16 @@ class Batch:
 
     def note_reply(self, place: int, reply: Any) -> None:
         """The header has place 0."""
-        if isinstance(reply, TryAgainError) or (
-            isinstance(reply, ResponseError) and str(reply).startswith("UNKNOWN")
-        ):
+        if _invites_repeat(reply):
             self.problem = self.problem if self.is_hopeless else reply
         elif place == 0:
             if isinstance(reply, ResponseError):
                 self.problem, self.is_hopeless = reply, True
         elif self.replies[place - 1] is _UNANSWERED and not self.is_hopeless:
-            self.replies[place - 1] = reply
+            self.replies[place - 1], self.last_reply_s = reply, time.monotonic()
 
     def note_lost_connection(self, error: RedisError) -> None:
-        self.problem, self.conversation.has_lost_watch = error, True
+        self.problem = error
         self.is_hopeless |= not self.conversation.may_wait_out(error)
 
     def finish(self) -> None:
@@ -127,11 +128,25 @@ class Batch:
         return next(unanswered, len(self.replies))
 
 
+def _invites_repeat(reply: Any) -> bool:
+    """redis-py moves a first word that it knows, such as ERR, from the text to `status_code`."""
+    if isinstance(reply, ResponseError) and reply.status_code is None:
+        return str(reply).startswith("UNKNOWN ")
+    return isinstance(reply, TryAgainError) and bool(str(reply))
+
+
 def next_reply(conversation: Conversation, encoder: Any, disable_decoding: bool) -> Any:
     reply = conversation.replies.popleft()
     if isinstance(reply, ResponseError):
         raise reply
-    return reply if disable_decoding or not encoder.decode_responses else _decoded(reply, encoder)
+    if disable_decoding or not encoder.decode_responses:
+        return reply
+    try:
+        return _decoded(reply, encoder)
+    except UnicodeDecodeError:
+        # The library reads no more of a pipeline, and the next command must not get the rest.
+        conversation.replies.clear()
+        raise
 
 
 def _decoded(reply: Any, encoder: Any) -> Any:

@@ -5,6 +5,8 @@ import functools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from redis.backoff import NoBackoff
+
 from ._batches import REPEAT_FOR_S, SILENCE_S, Batch, Command, Conversation
 
 # It is mixed into whichever class of connection the pool had.
@@ -20,6 +22,8 @@ class Repeating(Base):  # type: ignore[misc]
         self._is_direct = False
         super().__init__(*args, **options)
         self._conversation = Conversation(self._host_error(), repeat_for_s)
+        # Each of the library's own repeats would be a new batch, with a time limit of its own.
+        self.retry: Any = type(self.retry)(NoBackoff(), 0)
 
     def pack_commands(self, commands: Iterable[Command]) -> Any:
         """Leaves them as they are, since a batch needs their names. It encodes them itself."""

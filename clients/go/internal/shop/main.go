@@ -42,6 +42,9 @@ func deposit(watched *redis.Tx) error {
 func play(store *redis.Client, player int) {
 	gold, text := fmt.Sprintf("{go%d}gold", player), fmt.Sprintf("{go%d}log", player)
 	guild := fmt.Sprintf("go%dguild", player)
+	if err := store.Eval(ctx, "return {err='UNKNOWN_ITEM'}", []string{gold}).Err(); err.Error() != "UNKNOWN_ITEM" {
+		log.Panic(err)
+	}
 	for rounds := int64(0); !isClosing.Load(); rounds++ {
 		expect(store.Incr(ctx, gold), 3*rounds+1)
 
@@ -80,6 +83,17 @@ func main() {
 	}
 	if os.Args[2] == "give-up" {
 		fmt.Println(onetrip.NewClientRepeatingFor(options, time.Second).Incr(ctx, "lost").Err())
+		return
+	}
+	if os.Args[2] == "long" {
+		pipeline := onetrip.NewClientRepeatingFor(options, 8*time.Second).Pipeline()
+		var last *redis.IntCmd
+		for range 200 {
+			last = pipeline.Incr(ctx, "golong")
+			pipeline.Ping(ctx)
+		}
+		pipeline.Exec(ctx)
+		fmt.Println(last.Val())
 		return
 	}
 	store := onetrip.NewClient(options)

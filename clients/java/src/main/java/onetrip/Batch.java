@@ -17,6 +17,7 @@ final class Batch {
     private final Object[] replies;
     private final String token = UUID.randomUUID().toString();
     private final long beganNs = System.nanoTime();
+    private long lastReplyNs = beganNs;
     boolean wasSent;
     RuntimeException problem;
 
@@ -28,11 +29,11 @@ final class Batch {
 
     static boolean invitesRepeat(Object reply) {
         return reply instanceof JedisDataException error
-            && String.valueOf(error.getMessage()).matches("(TRYAGAIN|UNKNOWN|ERR max number of clients).*");
+            && String.valueOf(error.getMessage()).matches("(TRYAGAIN |UNKNOWN |ERR max number of clients).*");
     }
 
-    long ageMs() {
-        return (System.nanoTime() - beganNs) / 1_000_000;
+    long sinceLastReplyMs() {
+        return (System.nanoTime() - lastReplyNs) / 1_000_000;
     }
 
     boolean isDone() {
@@ -42,15 +43,19 @@ final class Batch {
     /** Begins a send. */
     CommandArguments header(boolean wasWatching, boolean hasLostWatch) {
         var words = new CommandArguments(() -> "BATCH".getBytes(UTF_8)).addObjects(token, commands.size());
-        if (wasSent) words.addObjects("AGAIN", ageMs(), answered());
+        if (wasSent) words.addObjects("AGAIN", (System.nanoTime() - beganNs) / 1_000_000, answered());
         if (wasWatching && (wasSent || hasLostWatch)) words.add("LOSTWATCH");
         wasSent = true;
         return words;
     }
 
     void noteReply(int place, Object reply) {
-        if (invitesRepeat(reply)) problem = (JedisDataException) reply;
-        else if (replies[place] == UNANSWERED) replies[place] = reply;
+        if (invitesRepeat(reply)) {
+            problem = (JedisDataException) reply;
+        } else if (replies[place] == UNANSWERED) {
+            replies[place] = reply;
+            lastReplyNs = System.nanoTime();
+        }
     }
 
     /** UNKNOWN is no JedisConnectionException, since libraries answer those by sending the command again. */

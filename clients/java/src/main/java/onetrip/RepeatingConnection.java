@@ -96,8 +96,8 @@ final class RepeatingConnection extends Connection {
                 disconnect();
                 if (error instanceof JedisDataException && !Batch.invitesRepeat(error)) return;
             }
-            boolean isOver = batch.ageMs() + pauseMs > repeatFor.toMillis() || Thread.currentThread().isInterrupted();
-            if (batch.isDone() || isOver) return;
+            boolean isOver = batch.sinceLastReplyMs() + pauseMs > repeatFor.toMillis();
+            if (batch.isDone() || isOver || Thread.currentThread().isInterrupted()) return;
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs) * 1_000_000);
         }
     }
