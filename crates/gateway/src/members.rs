@@ -9,8 +9,11 @@ use onetrip_commands::Op;
 pub struct Members {
     /// Those that have no reply yet, each with its place in the batch.
     pub waiting: VecDeque<(usize, Op)>,
-    /// The request under way has the first so many of them.
-    pub running: usize,
+    /// The lengths of the blocks that they are divided into. The last is the one under way, and has
+    /// the first members.
+    pub blocks: Vec<usize>,
+    /// The client has the batch's replies up to this place.
+    pub answered: usize,
     /// The token of the block that had them all.
     pub token: Bytes,
     pub arrived_after: Option<Instant>,

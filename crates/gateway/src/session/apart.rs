@@ -1,13 +1,16 @@
 //! Gives the commands of a batch's group their replies.
 //!
 //! A block can meet a limit that none of its commands would meet alone. That changes nothing,
-//! and its token gives every repeat the same error. So its commands run in blocks of half the size,
-//! each under a token of its own, and each only when the one before has its reply.
+//! and its token gives every repeat the same error. So it is run as two halves, each under a token
+//! of its own, and the second only when the first has its replies.
+//!
+//! How a half is divided depends on no other half. So a repeat can pass over those that the client
+//! has replies to, and gets further than the send whose deadline it follows.
 
 use onetrip_commands::{Command, Once, Op, Reply, token};
 use onetrip_driver::moment;
 
-use super::batch::invites_repeat;
+use super::batch::{SKIPPED, invites_repeat};
 use super::state::Session;
 use crate::members::Members;
 use crate::replies::Purpose;
@@ -22,21 +25,23 @@ impl Session {
         version: Version,
     ) -> Option<Reply> {
         let count = members.waiting.len();
+        let running = members.blocks.pop().expect("this is its reply");
         let answers = match reply {
             Reply::Array(items) => items.into_iter().map(as_final).collect(),
             error if invites_repeat(&error) || error == Reply::error(token::REUSED) => {
                 vec![error; count]
             }
-            error if members.running == 1 => {
-                // This command was the cause, so the rest may well fit in one block.
-                members.running = count;
-                vec![error]
-            }
+            error if running == 1 => vec![error],
             _ => {
-                members.running = members.running.div_ceil(2);
-                self.replies.unpop(version);
-                self.run_first(members, 0);
-                return None;
+                let half = running.div_ceil(2);
+                members.blocks.push(running - half);
+                if members.waiting[half - 1].0 > members.answered {
+                    members.blocks.push(half);
+                    self.replies.unpop(version);
+                    self.run_first(members, 0);
+                    return None;
+                }
+                vec![SKIPPED; half]
             }
         };
         let popped = members.waiting[0].0;
@@ -52,9 +57,9 @@ impl Session {
     }
 
     /// Sends the next block. Its reply is the `index`th that is waiting.
-    fn run_first(&mut self, mut members: Box<Members>, index: usize) {
-        members.running = members.running.min(members.waiting.len());
-        let ops = Vec::from_iter(members.waiting.range(..members.running).map(|it| it.1.clone()));
+    fn run_first(&mut self, members: Box<Members>, index: usize) {
+        let running = *members.blocks.last().expect("the blocks have all the members");
+        let ops = Vec::from_iter(members.waiting.range(..running).map(|it| it.1.clone()));
         let once =
             self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
         let command = block_of(&ops, &once);

@@ -220,7 +220,8 @@ impl Session {
             if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {
                 let (at, block) = (places[0] - first, block_of(&ops, once));
                 let members = Members {
-                    running: ops.len(),
+                    blocks: vec![ops.len()],
+                    answered,
                     waiting: places.into_iter().zip(ops).collect(),
                     token: once.token.clone(),
                     arrived_after: self.arrived_after,

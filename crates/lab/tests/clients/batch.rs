@@ -136,7 +136,13 @@ fn commands_that_are_too_much_for_one_block_run_in_smaller_ones() {
         exchanges.push(("INCR {a}n", ":2"));
         open(&cluster, 0).expect(&exchanges);
     }
-    open(&cluster, 0).expect(&[("GET {a}n", "$2")]);
+    // A repeat that went through all the blocks again might never get to the last in its time.
+    let mut exchanges = vec![("BATCH t 14 AGAIN 50 13", "+OK"), ("INCR {a}n", "+SKIPPED")];
+    exchanges.push(("INCR b", "+SKIPPED"));
+    exchanges.extend(fills.iter().map(|fill| (&fill[..], "")));
+    exchanges.push(("EVAL \"return redis.call('GET', 'undeclared')\" 1 {a}n", ""));
+    exchanges.extend([("INCR {a}n", ":2"), ("GET {a}n", "$2")]);
+    open(&cluster, 0).expect(&exchanges);
 }
 
 #[test]
