@@ -61,3 +61,35 @@ has three alternate runs on a crowded machine.
 The worst gap is a long pipeline on one tag, which takes a round trip for each 1,024 commands. Reads
 beyond a round of 8,192 take tokens, since the gateway cannot know that no write will follow. The
 other three packages were not timed.
+
+## Review
+
+We ran about 80 ordinary uses through each plain library and its package, and compared the results.
+Then 48 players checked every reply of their pipelines, scripts and blocks while nodes were killed,
+paused for 18 s, cut off and stopped. No reply was wrong there. The case at the top of this page paid
+nobody twice, and showed no error. These were the faults:
+
+- **Groups differed between two sends.** A round's size counted the source of each `EVALSHA`, which
+  one send may know and another not. A script now counts as it was sent, plus 1 KiB. A block that is
+  then too large asks its token, since the other send may have run. The price is that a round can
+  hold a thousand sources, so scripts of 30 kB can overload a shard until the repeat.
+- **redis-py gave one command another's reply,** after a pipeline with a value that it could not
+  decode. It also ran a block unguarded if a cancelled command had ended its `WATCH`, and waited out
+  an outage eleven times.
+- **A script's `UNKNOWN_ITEM` was repeated for a minute,** and then reported as a node's `UNKNOWN`.
+- **Long pipelines did not finish.** The packages gave up after a minute although replies were
+  coming. And a repeat of a halved group went through all its blocks again, so 400 heavy scripts on
+  one key had not finished after 130 s. The halves are now a fixed tree, of which a repeat skips the
+  answered parts. That takes up to twice the round trips, and those scripts took 75 s.
+
+Some pipelines take a round trip for each step. On three regions, 300 blocks on one tag took 31 s,
+where plain redis-py took 0.1 s. It was the same for 300 commands under the application's own `ONCE`,
+and 46 s against 0.6 s for 300 times `SET a`, `SET b` and `MGET a b` on fresh keys. Merging the groups
+that a command links would cure the last. We did not, since with ioredis one caller's `MGET` would
+then turn other callers' writes into one transaction across shards.
+
+Two reads of one tag at the end of a batch have no token, and run singly. If only the first fails,
+its repeat can see a later value than the second did.
+
+The examples had tests that an order which was once `UNKNOWN` does not end as `TRYAGAIN`, or with the
+error of a full node. The packages' test lacked those cases, and now has them.
