@@ -96,3 +96,12 @@ takes a second round trip, because a connection has at most 2 MiB unanswered.
 We also ran 300 pipelines of numbered appends for 45 s on three regions of two nodes, while one node
 near the client was killed, the other was paused, and their region was cut off. All 265,313 calls
 succeeded, each applied once and in order. The slowest burst took 23 s.
+
+## Review
+
+We read each deleted defence for a way to reach it from the Redis port, and found none: every command
+there is made by a constructor of `Command`, which chooses its own kind of key. `ONCE ... PX` with the
+largest number kept its token. The released example compiles with only its comments changed.
+
+A new test links six tags with scripts across shards while one node freezes and another crashes, and
+checks each tag's order against what each call was told. It found nothing.
