@@ -47,7 +47,7 @@ impl Pipeline<'_, '_> {
         let commit_rule = commit_rule.filter(|_| told_time.is_empty());
         let awaits_cutoff = commit_rule.is_some()
             && !cutoff::is_committed_ahead(self.core, self.cx.now)
-            && read.command.keys.iter().any(|key| key.user_name().is_some())
+            && read.command.keys.iter().any(|key| key.user_name().is_some() || key.is_token())
             && !broken(Break::ReadWithoutCutoff);
         let position = match commit_rule.filter(|_| !awaits_cutoff) {
             Some(commit_rule) => {

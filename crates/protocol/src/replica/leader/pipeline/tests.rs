@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use onetrip_commands::{Cell, Cells, Executor, Key, Reply, header_cell, tag_cell};
+use onetrip_commands::{Cell, Cells, Command, Executor, Key, Reply, header_cell, tag_cell};
 
 use crate::ids::Regions;
 use crate::message::CommitRule::{Fast, FastAfter, Ordered};
@@ -261,5 +261,16 @@ fn runaway_scripts_take_no_election_timeout_of_a_round() {
         assert!(answers.iter().all(|(reply, _)| format!("{reply:?}").contains("over the limit")));
         stopped += answers.len();
         std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn a_read_of_a_token_waits_for_a_cutoff_like_that_of_a_key() {
+    for read in [command("GET x"), Command::is_token_used(b"order-1", b"x").unwrap()] {
+        let mut shard = Leading::serving();
+        assert!(matches!(shard.read_with(read.clone())[..], [(_, Fast(_))]));
+        // A write that is overdue by now may lie in the witnesses, and nothing rules it out.
+        shard.host.now = at(shard.host.core.settings.request_timeout_us);
+        assert!(matches!(shard.read_with(read)[..], [(_, Ordered)]));
     }
 }
