@@ -18,6 +18,8 @@ use crate::sabotage::{Break, broken};
 pub const TOLERANCE_MS: i64 = 500;
 /// A date that may have been longer than this on its way tells nothing.
 pub const MAX_ROUND_TRIP_MS: i64 = 1_000;
+/// A peer that is further ahead than this shows that our clocks have stood still.
+pub const SHORTEST_FREEZE_MS: u64 = 1_000;
 
 /// What to add to this host's monotonic clock to get some date.
 pub type OffsetMs = i64;

@@ -6,7 +6,7 @@
 //!
 //! 1. **The leader runs no write after its [`Deadline`].** That is a time on the leader's own
 //!    monotonic clock. The client works it out from a reading of that clock which was on its way to
-//!    the client for a while, so it errs early ([`RemoteClock`]). No wall clock has a part in it.
+//!    the client for a while, so it errs early (`remote_clock`). No wall clock can put it off.
 //! 2. **A new leader replays no write that its log rules out** ([`Replayable`]). It cannot go by
 //!    the time, since a write that completed must be replayed however late. So each leader logs a
 //!    *cutoff* a little ahead of its clock, and lets no write with an earlier deadline take the
@@ -35,12 +35,6 @@ pub const NEVER_US: u64 = u64::MAX;
 pub(crate) fn is_ahead(deadline_us: u64, now: Now) -> bool {
     (now.mono_us + 1..NEVER_US).contains(&deadline_us)
 }
-
-/// A client asks for a new reading of another's clock this often.
-const READ_EVERY_US: u64 = 2_000_000;
-/// Two monotonic clocks are taken to differ in speed by at most one part in this many. NTP slews a
-/// clock by at most one in 2,000.
-const DRIFT_DIVISOR: u64 = 1_000;
 
 /// A time on the clock of one term's leaders. A handoff passes that clock on, and never sets it
 /// back. Times of different terms cannot be compared.
@@ -138,87 +132,5 @@ impl FromIterator<RequestId> for RequestSet {
         let mut set = RequestSet::default();
         ids.into_iter().for_each(|id| set.0.entry(id.session).or_default().insert(id.seq));
         set
-    }
-}
-
-/// What is known of another process's monotonic clock: a time that it has surely reached. A reading
-/// that was long on its way is still safe, and only brings deadlines forward.
-#[derive(Default)]
-pub(crate) struct RemoteClock {
-    best: Option<Reading>,
-    ask_at_us: u64,
-}
-
-#[derive(Clone, Copy)]
-struct Reading {
-    /// Names the clock.
-    of: u64,
-    ms: u64,
-    heard_us: u64,
-}
-
-impl Reading {
-    fn reached_ms(self, by_us: u64) -> u64 {
-        by_us
-            .checked_sub(self.heard_us)
-            .map_or(0, |passed_us| self.ms + (passed_us - passed_us / DRIFT_DIVISOR) / 1000)
-    }
-}
-
-impl RemoteClock {
-    /// Takes a reading of the clock named `of`, unless a recent one was quicker on its way.
-    pub fn hear(&mut self, now: Now, of: u64, ms: u64) {
-        let is_better = |best: Reading| {
-            best.of == of
-                && best.reached_ms(now.mono_us) > ms
-                && now.mono_us < best.heard_us + 2 * READ_EVERY_US
-        };
-        if !self.best.is_some_and(is_better) {
-            self.best = Some(Reading { of, ms, heard_us: now.mono_us });
-        }
-    }
-
-    /// The clock's name, and a time that it will have reached by `mono_us` on our own. `None` until
-    /// it has been heard.
-    pub fn reached_by(&self, mono_us: u64) -> Option<(u64, u64)> {
-        self.best.map(|best| (best.of, best.reached_ms(mono_us)))
-    }
-
-    /// Whether it has been heard.
-    pub fn is_known(&self) -> bool {
-        self.best.is_some()
-    }
-
-    /// Whether to ask for a new reading now. If so, it counts as asked.
-    pub fn take_turn_to_ask(&mut self, now: Now) -> bool {
-        let is_due = now.mono_us >= self.ask_at_us;
-        if is_due {
-            let gap_us = if self.is_known() { READ_EVERY_US } else { READ_EVERY_US / 8 };
-            self.ask_at_us = now.mono_us + gap_us;
-        }
-        is_due
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(ms: u64) -> Now {
-        Now { mono_us: ms * 1000, wall_ms: 0 }
-    }
-
-    #[test]
-    fn a_remote_clock_goes_by_the_quickest_recent_reading_and_allows_for_drift() {
-        let mut clock = RemoteClock::default();
-        assert_eq!(clock.reached_by(0), None);
-        clock.hear(at(100), 7, 5_000);
-        clock.hear(at(1_100), 7, 5_200);
-        assert_eq!(clock.reached_by(10_100_000), Some((7, 14_990)));
-        // That clock has turned out to be slow.
-        clock.hear(at(5_100), 7, 9_000);
-        assert_eq!(clock.reached_by(5_100_000), Some((7, 9_000)));
-        clock.hear(at(5_200), 8, 3);
-        assert_eq!(clock.reached_by(5_200_000), Some((8, 3)));
     }
 }

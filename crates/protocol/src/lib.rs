@@ -51,6 +51,7 @@ pub mod lineage;
 pub mod message;
 pub mod node;
 mod peer_form;
+mod remote_clock;
 pub mod replica;
 pub mod sabotage;
 mod seq_set;

@@ -54,6 +54,8 @@ breaks! {
     DecisionHasNoDeadline,
     /// An owner gives a forwarded write a new deadline.
     OwnerRenewsDeadline,
+    /// A write gets back the time for which its machine was frozen.
+    FreezeRenewsDeadline,
     /// A transferee counts on from the time in the handoff entry, however long that was on its way.
     HandoffSetsClockBack,
     /// A witness records a write whose deadline is of another term.

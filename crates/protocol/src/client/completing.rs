@@ -39,7 +39,9 @@ impl<T> ShardClient<T> {
         match message.body {
             ClientBody::View(view) => {
                 if view.version.term >= self.term() {
-                    self.leader_clock.hear(now, view.version.term, view.clock_ms);
+                    let (reading, timeout_us) =
+                        ((view.version.term, view.clock_ms), self.settings.give_up_after_us);
+                    self.leader_clock.hear(now, reading, view.date_ms, timeout_us);
                 }
                 self.adopt(now, view, out)
             }

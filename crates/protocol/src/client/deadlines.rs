@@ -6,9 +6,10 @@
 
 use super::pending::{Id, Kind};
 use super::{Outbox, ShardClient};
-use crate::deadline::{Deadline, NEVER_US, RemoteClock, TermTime};
+use crate::deadline::{Deadline, NEVER_US, TermTime};
 use crate::ids::Now;
 use crate::message::{Request, ToReplica};
+use crate::remote_clock::RemoteClock;
 
 /// One write's deadline, by our clock and by the leader's.
 pub struct WriteDeadline {
@@ -26,15 +27,15 @@ impl WriteDeadline {
     }
 
     fn update(&mut self, now: Now, leader_clock: &RemoteClock) {
+        let at_us = leader_clock.corrected_us(self.at_us);
         let by_leader =
             |at_us| leader_clock.reached_by(at_us).map(|(term, ms)| TermTime { term, ms });
-        let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(self.at_us))
-        else {
+        let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(at_us)) else {
             return;
         };
         self.sent = match self.sent {
-            _ if self.at_us == NEVER_US => Deadline::None,
-            _ if self.at_us <= now.mono_us => Deadline::Passed,
+            _ if at_us == NEVER_US => Deadline::None,
+            _ if at_us <= now.mono_us => Deadline::Passed,
             Deadline::First(at) | Deadline::Extended(at) if at.term == latest.term => {
                 if at.is_reached_by(leaders_now) { Deadline::Extended(latest) } else { self.sent }
             }

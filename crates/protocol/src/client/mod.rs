@@ -60,11 +60,12 @@ use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 use self::voters::ByVoter;
-use crate::deadline::{NEVER_US, RemoteClock};
+use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
 use crate::line::Line;
 use crate::message::{Origin, Read, Request, ToReplica, View};
+use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
 

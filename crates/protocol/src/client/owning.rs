@@ -35,8 +35,9 @@ impl<T> ShardClient<T> {
             ToOwner::Check(..) if !self.hears_leader(now) => {}
             ToOwner::Check(gateway, mut missing) => {
                 missing.retain(|&id| !self.forwarded.contains(&(gateway, id)));
+                let date_ms = now.wall_ms;
                 let now = OwnersTime { owner: self.session.id().client, us: now.mono_us };
-                out.to_gateways.push((gateway, ToGateway::Working { missing, now }));
+                out.to_gateways.push((gateway, ToGateway::Working { missing, now, date_ms }));
             }
         }
     }

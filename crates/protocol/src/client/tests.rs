@@ -41,8 +41,15 @@ impl Reader {
     /// Says whether the read was sent again.
     fn hear_view(&mut self, version: ViewVersion) -> bool {
         let (voters, witnesses) = ((0..3).map(voter).collect(), vec![Regions::all(2); 3]);
-        let view =
-            View { version, leader: voter(0), voters, incoming: None, witnesses, clock_ms: 0 };
+        let view = View {
+            version,
+            leader: voter(0),
+            voters,
+            incoming: None,
+            witnesses,
+            clock_ms: 0,
+            date_ms: 0,
+        };
         let sent = self.hear(0, ClientBody::View(view.into())).to_nodes;
         sent.iter().any(|(_, message)| matches!(message, ToReplica::Read { .. }))
     }

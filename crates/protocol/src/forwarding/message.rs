@@ -65,6 +65,8 @@ pub enum ToGateway {
         missing: Vec<ForwardId>,
         /// When it answered. The gateway sets its deadlines by this.
         now: OwnersTime,
+        /// Its date at that time.
+        date_ms: u64,
     },
 }
 

@@ -30,10 +30,11 @@ pub use self::message::{Ending, Forward, ForwardId, Forwarding, OwnersTime, ToGa
 use self::table::{Entry, Table};
 use self::watch::OwnerWatch;
 use crate::client::{Completion, Failure, Outbox, Refusal, Role, Session};
-use crate::deadline::{RemoteClock, is_ahead};
+use crate::deadline::is_ahead;
 use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
 use crate::line::Line;
 use crate::message::Origin;
+use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
 
@@ -105,7 +106,7 @@ impl<T> Forwarder<T> {
     pub fn set_owner(&mut self, now: Now, node: Option<NodeId>, out: &mut Outbox<T>) {
         if node != self.owner.node() {
             self.owner.set_node(node);
-            self.owners_clock = RemoteClock::default();
+            self.owners_clock.forget();
             self.take_all_back();
             self.send_again(now, out);
         }
@@ -213,7 +214,8 @@ impl<T> Forwarder<T> {
             completed_below,
             follows,
         });
-        let deadline = match self.owners_clock.reached_by(entry.deadline_us) {
+        let deadline_us = self.owners_clock.corrected_us(entry.deadline_us);
+        let deadline = match self.owners_clock.reached_by(deadline_us) {
             Some((owner, ms)) if !entry.is_local => {
                 OwnersTime { owner, us: ms.saturating_mul(1000) }
             }
@@ -296,9 +298,10 @@ impl<T> Forwarder<T> {
         }
         match message {
             ToGateway::Ended(id, ending) => self.end_copy(now, id, false, ending, out),
-            ToGateway::Working { missing, now: OwnersTime { owner, us } } => {
+            ToGateway::Working { missing, now: OwnersTime { owner, us }, date_ms } => {
                 if self.owner.node() == Some(from) {
-                    self.owners_clock.hear(now, owner, us / 1000);
+                    let timeout_us = self.settings.give_up_after_us;
+                    self.owners_clock.hear(now, (owner, us / 1000), date_ms, timeout_us);
                 }
                 for id in missing {
                     self.end_copy(now, id, false, Ending::NotRun, out);

@@ -175,6 +175,8 @@ pub struct View {
     /// A time that the leader's clock had reached when it sent this. Clients set their
     /// [deadlines](crate::deadline) by it. It is no part of the version.
     pub clock_ms: u64,
+    /// The leader's date at that time, which shows a client that its own clock has stood still.
+    pub date_ms: u64,
 }
 
 /// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.

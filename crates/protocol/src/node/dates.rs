@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::map::{ClusterMap, MemberState};
-use crate::calendar::{Calendar, Freeze, OffsetMs, Span, is_near, offset_ms};
+use crate::calendar::{Calendar, Freeze, OffsetMs, SHORTEST_FREEZE_MS, Span, is_near, offset_ms};
 use crate::ids::{NodeId, Now, Region, Regions, majority};
 use crate::sabotage::{Break, broken};
 
@@ -30,9 +30,6 @@ const PATIENCE_US: u64 = 2_500_000;
 /// How far the operator's date may be from the clocks that it bears out, its time on the way
 /// included.
 const OPERATOR_TOLERANCE_MS: u64 = 2_000;
-
-/// A peer that is further ahead than this shows that our clocks have stood still.
-const SHORTEST_FREEZE_MS: u64 = 1_000;
 
 /// What a heartbeat says of the time at which it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

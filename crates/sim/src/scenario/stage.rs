@@ -190,15 +190,15 @@ impl<'a> Stage<'a> {
                 );
             }
             verb @ ("suspend" | "freeze") => {
-                let (node, time) = (words.word(), words.word());
-                let (node, time_us) = (words.node(node), words.duration_us(time));
-                self.world.pause(node);
+                let (host, time) = (words.word(), words.word());
+                let (host, time_us) = (words.host(host), words.duration_us(time));
+                self.world.set_paused(host, true);
                 self.run(time_us, |_| false)?;
-                self.world.machines[usize::from(node)].clock.started_us += time_us;
+                self.world.clock_of(host).started_us += time_us;
                 if verb == "freeze" {
-                    self.world.set_wall_error(Host::Node(node), -(time_us as i64 / 1000));
+                    self.world.set_wall_error(host, -(time_us as i64 / 1000));
                 }
-                self.world.resume(node);
+                self.world.set_paused(host, false);
             }
             "status" => self.print_status(),
             "end" => self.end()?,

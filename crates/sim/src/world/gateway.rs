@@ -30,6 +30,8 @@ pub struct Gateway {
     calendar: Calendar,
     /// Counts the processes started. Each is a new client that knows nothing of the last.
     pub life: u32,
+    /// Its machine stands still, and loses whatever is sent to it.
+    pub is_frozen: bool,
     /// How long it gives a request.
     pub timeout_us: u64,
     client: ClientId,
@@ -56,6 +58,7 @@ impl Gateway {
             clock,
             calendar: Calendar::UNSET,
             life: 0,
+            is_frozen: false,
             timeout_us: 0,
             client: 0,
             shards: Vec::new(),

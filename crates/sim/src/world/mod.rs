@@ -24,6 +24,7 @@ use onetrip_protocol::entry::Marker;
 use onetrip_protocol::ids::{NodeId, Region, Regions, ReplicaId, ShardId, majority};
 use onetrip_protocol::node::{ClusterMap, MapChange, Phase};
 use onetrip_protocol::replica::Status;
+use onetrip_protocol::settings::TICK_US;
 
 pub use self::agenda::Agenda;
 pub use self::clock::{Clock, EPOCH_MS};
@@ -119,8 +120,13 @@ impl<'a> World<'a> {
             (Host::Node(node), event) => {
                 self.machines[usize::from(node)].handle(&mut self.env, event)
             }
+            (Host::Gateway(gateway), tick @ Event::GatewayTick { .. })
+                if self.gateways[gateway].is_frozen =>
+            {
+                self.env.agenda.plan(self.env.now_us + TICK_US, tick)
+            }
             (Host::Gateway(gateway), Event::Arrival(packet)) => {
-                if let Some(gateway) = self.gateways.get_mut(gateway) {
+                if let Some(gateway) = self.gateways.get_mut(gateway).filter(|it| !it.is_frozen) {
                     gateway.receive(&mut self.env, *packet);
                 }
             }
@@ -143,6 +149,15 @@ impl<'a> World<'a> {
     pub fn restart_gateway(&mut self, gateway: usize) {
         self.env.coverage.count(Stat::ClientDeaths);
         self.gateways[gateway].restart(&mut self.env, &self.map);
+    }
+
+    /// Pauses a node or a gateway, or lets it go on.
+    pub fn set_paused(&mut self, host: Host, is_paused: bool) {
+        match host {
+            Host::Node(node) if is_paused => self.pause(node),
+            Host::Node(node) => self.resume(node),
+            Host::Gateway(gateway) => self.gateways[gateway].is_frozen = is_paused,
+        }
     }
 
     /// The other gateways see the links from `gateway` close, whether or not it has died.
@@ -410,7 +425,7 @@ impl<'a> World<'a> {
         self.clock_of(host).date_error_ms = error_ms;
     }
 
-    fn clock_of(&mut self, host: Host) -> &mut Clock {
+    pub fn clock_of(&mut self, host: Host) -> &mut Clock {
         match host {
             Host::Node(node) => &mut self.machines[usize::from(node)].clock,
             Host::Gateway(gateway) => &mut self.gateways[gateway].clock,

@@ -44,6 +44,7 @@ fn every_kind_of_message() -> Batch {
         incoming: Some(IncomingVoter { id: from, counts: true }),
         witnesses: Vec::new(),
         clock_ms: 0,
+        date_ms: 0,
     };
     let command = Command::parse(&["SET", "k", "v"], Moment::default()).unwrap();
     let mut batch = Batch::of(0, &peer(PeerBody::Raft(append.clone())));

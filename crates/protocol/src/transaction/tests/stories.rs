@@ -417,6 +417,7 @@ fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
         incoming: None,
         witnesses: Vec::new(),
         clock_ms: 0,
+        date_ms: 0,
     };
     sessions.handle(now, ToClient { from: leader, body: ClientBody::View(view.into()) }, &mut out);
 

@@ -85,7 +85,8 @@ impl Views {
 
     /// Puts the present time in the view.
     pub fn read_clock(&mut self, core: &Core, now: Now) {
-        Arc::make_mut(&mut self.current).clock_ms = core.clock(now).ms;
+        let view = Arc::make_mut(&mut self.current);
+        (view.clock_ms, view.date_ms) = (core.clock(now).ms, now.wall_ms);
     }
 
     /// Has the view announced at the next flush, though it has not changed.
@@ -103,8 +104,8 @@ impl Views {
 
 fn view_of(core: &Core, now: Now, state: &State, version: ViewVersion) -> Arc<View> {
     let (voters, witnesses) = (state.voters.clone(), state.witnesses.clone());
-    let (incoming, clock_ms) = (state.incoming, core.clock(now).ms);
-    Arc::new(View { version, leader: core.id, voters, incoming, witnesses, clock_ms })
+    let (incoming, clock_ms, date_ms) = (state.incoming, core.clock(now).ms, now.wall_ms);
+    Arc::new(View { version, leader: core.id, voters, incoming, witnesses, clock_ms, date_ms })
 }
 
 #[cfg(test)]
