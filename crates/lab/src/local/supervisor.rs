@@ -104,6 +104,8 @@ impl Supervisor {
     }
 
     pub fn publish(&self) -> Result<()> {
+        // A plan that outlived its bootstrap would be carried out again after a wipe.
+        self.bootstrap_if_due();
         self.update(|state| {
             state.published = true;
             Ok(())
