@@ -335,6 +335,25 @@ fn a_cursor_that_is_too_old_foreign_or_from_before_a_restore_is_refused() {
 }
 
 #[test]
+fn the_log_is_kept_for_a_retention_that_changes_while_the_node_runs() {
+    let cluster = forgetful_node(512);
+    let node = &cluster.names()[0];
+    let [early, late] = ["early", "late"].map(|name| consumer(&cluster, name));
+    read(&cluster, node, &early);
+    run(&cluster, node, &["config", "set", "feed_retention_s", "0"]);
+    write_much(&cluster, node);
+    let cursor = fs::read_to_string(&early.cursor).unwrap();
+    eventually("the log is given up", || {
+        cluster.insist(node, &["FEED", "READ", &cursor]).is_error("FEEDGAP").then_some(())
+    });
+
+    run(&cluster, node, &["config", "set", "feed_retention_s", "3600"]);
+    read(&cluster, node, &late);
+    let written = write_much(&cluster, node);
+    assert_eq!(read(&cluster, node, &late).len(), written);
+}
+
+#[test]
 fn a_cursor_from_beyond_the_logs_end_is_refused() {
     let cluster = TestCluster::on("single-node");
     let (node, ahead) = (&cluster.names()[0], consumer(&cluster, "cursor"));

@@ -8,7 +8,7 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{pipeline, words};
-use crate::deployment::{Deployment, FIRST_NODES, fails, succeeds};
+use crate::deployment::{Deployment, FIRST_NODES, fails, run_with_input, succeeds};
 use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
 use crate::membership::{get, try_get};
 
@@ -161,6 +161,21 @@ fn a_cluster_that_a_restore_creates_is_never_ready_without_its_data() {
     });
     assert!(readiness().iter().all(|it| is_ready(it)));
     new.wait_until_whole();
+}
+
+#[test]
+fn a_backup_on_a_pipe_is_refused_before_the_data_is_deleted() {
+    let cluster = TestCluster::on("single-node");
+    assert!(call(&cluster, "SET {ana}:gold 100").is_ok());
+    run(&cluster, "backup --to backup").unwrap();
+    let backup = std::fs::read(cluster.dir().join("backup")).unwrap();
+    let restore = |option| {
+        let args = ["restore", "--from", "/dev/stdin", option];
+        run_with_input(cluster.tool(&cluster.names(), &args), &backup)
+    };
+    succeeds(restore("--check"));
+    fails(restore("--replace"), "save it in a file");
+    assert_eq!(call(&cluster, "GET {ana}:gold").bytes(), Some(&b"100"[..]));
 }
 
 /// The request that creates the cluster is the tool's last, as if it had died just then.

@@ -164,7 +164,7 @@ fn a_restore_into_a_new_cluster_keeps_once_ttl_s_and_names_what_else_differs() {
         let (topology, password) = (Some("single-node".into()), Some(password.into()));
         TestCluster::with(|options| UpOptions { topology, password, ..options })
     };
-    let (old, new) = (start("current"), start("leaked"));
+    let (old, new) = (start("current"), start("another"));
     let (node, file) = (&old.names()[0], old.dir().join("backup").display().to_string());
     succeeds(config(&old, node, "set once_ttl_s 3600"));
     succeeds(config(&old, node, "set request_timeout_ms 20000"));
@@ -172,6 +172,72 @@ fn a_restore_into_a_new_cluster_keeps_once_ttl_s_and_names_what_else_differs() {
 
     let said = succeeds(new.onetrip(node, &["restore", "--from", &file]).unwrap());
     assert!(said.contains("`request_timeout_ms` is 10000 here, and was 20000"), "{said}");
-    assert!(said.contains("REVOKED by the time of the backup: default"), "{said}");
+    assert!(said.contains("did not have at the backup: default"), "{said}");
     assert_eq!(succeeds(config(&new, node, "get once_ttl_s")), "3600\n");
+}
+
+#[test]
+fn a_restore_from_the_old_configs_brings_back_no_revoked_password() {
+    let mut cluster = Deployment::start();
+    let first_password = cluster.read("admin.password");
+    let change_password = |cluster: &Deployment, password: &str| {
+        succeeds(cluster.tool_as("admin", "a-1", "user password admin", password.as_bytes()));
+        fs::write(cluster.path("admin.password"), password).unwrap();
+    };
+    succeeds(cluster.tool("a-1", "config set once_ttl_s 3600"));
+    succeeds(cluster.tool("a-1", "user remove default"));
+    change_password(&cluster, "second");
+    succeeds(cluster.tool("a-1", "backup --to backup"));
+    for node in FIRST_NODES {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
+    }
+    FIRST_NODES.iter().for_each(|node| cluster.serve(node));
+
+    fs::write(cluster.path("admin.password"), first_password).unwrap();
+    fails(
+        cluster.create("a-1", "restore --from backup --replace"),
+        "`onetrip user password admin`",
+    );
+    assert!(succeeds(cluster.tool("a-1", "status")).contains("NOT READY"));
+    change_password(&cluster, "third");
+    succeeds(cluster.tool("a-1", "restore --from backup"));
+    for node in FIRST_NODES {
+        fails(cluster.tool_as("default", node, "status", b""), "WRONGPASS");
+    }
+    assert_eq!(succeeds(cluster.tool("a-1", "config get once_ttl_s")), "3600\n");
+}
+
+#[test]
+fn a_roll_back_outwaits_a_timeout_that_was_just_lowered_and_keeps_the_settings() {
+    let cluster = TestCluster::on("single-node");
+    let (node, file) = (&cluster.names()[0], cluster.dir().join("backup").display().to_string());
+    succeeds(config(&cluster, node, "set request_timeout_ms 20000"));
+    succeeds(cluster.onetrip(node, &["backup", "--to", &file]).unwrap());
+    succeeds(config(&cluster, node, "set request_timeout_ms 10000"));
+    succeeds(config(&cluster, node, "set feed_retention_s 5"));
+
+    let began = Instant::now();
+    succeeds(cluster.onetrip(node, &["restore", "--from", &file, "--replace"]).unwrap());
+    assert!(began.elapsed() >= Duration::from_secs(20));
+    assert_eq!(succeeds(config(&cluster, node, "get feed_retention_s")), "5\n");
+}
+
+#[test]
+fn the_write_path_changes_while_nodes_fail() {
+    let cluster = TestCluster::on("three-regions");
+    under_load(&cluster, |load| {
+        for (path, fault, cure) in [
+            ("textbook", Fault::kill(["us-east-1"]), Fault::start(["us-east-1"])),
+            ("raft", Fault::pause(["us-west-1"]), Fault::resume(["us-west-1"])),
+            ("best", Fault::cut(["us-east"], false), Fault::Heal),
+        ] {
+            cluster.apply(fault);
+            let set = || config(&cluster, "eu-1", &format!("set write_path {path}"));
+            eventually("the path is set", || set().status.success().then_some(()));
+            cluster.apply(cure);
+            load.wait_for_progress();
+            succeeds(cluster.onetrip("eu-1", &["status", "--wait", "120"]).unwrap());
+        }
+    });
 }

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::Output;
 use std::time::Instant;
 
-use onetrip_lab::resp::Client;
+use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::deployment::{fails, run_with_input, succeeds};
@@ -168,4 +168,74 @@ fn mistakes_are_refused_and_the_last_admin_stays() {
     let lines = log.matches("failed login").count() as u64;
     assert!((2..=20 * (2 + began.elapsed().as_secs() / 10)).contains(&lines), "{lines} warnings");
     assert!(!log.contains("hunter2"), "a name that may be a password was logged");
+}
+
+#[test]
+fn a_revocation_ends_a_batch_and_a_wait_for_changes() {
+    let cluster = start();
+    succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "leaked"));
+    let [mut batcher, mut reader] = [(); 2].map(|()| log_in(&cluster, "eu-1", "leaked").unwrap());
+    let cursor = cluster.insist("eu-1", &["FEED", "NOW"]);
+    let cursor = str::from_utf8(cursor.bytes().unwrap()).unwrap();
+    reader.send(&["FEED", "READ", cursor, "BLOCK", "60000"]);
+    reader.flush().unwrap();
+    assert!(batcher.call(&["BATCH", "token", "2"]).unwrap().is_ok());
+    batcher.send(&["SET", "stolen", "1"]);
+    batcher.flush().unwrap();
+
+    succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
+    batcher.send(&["SET", "stolen", "2"]);
+    _ = batcher.flush();
+    assert_ends(batcher);
+    assert!(cluster.insist("eu-1", &["SET", "secret", "1"]).is_ok());
+    while let Ok(reply) = reader.receive() {
+        assert!(!reply.to_string().contains("secret"), "{reply}");
+    }
+    assert_eq!(cluster.insist("eu-1", &["EXISTS", "stolen"]).int(), Some(0));
+}
+
+/// The tool turns to another node when one is silent, and leaves its request behind.
+#[test]
+fn a_change_that_lay_in_a_paused_node_brings_back_no_password() {
+    let cluster = start();
+    let change = serde_json::json!({ "User": { "Add": {
+        "name": "game",
+        "access": "read-write",
+        "password_hash": onetrip_transport::PasswordHash::of(b"leaked"),
+    }}});
+    let seen_version = &cluster.status("eu-1").unwrap()["map_version"];
+    let request = serde_json::json!({ "change": change, "seen_version": seen_version });
+    let request = ["ONETRIP", "USER", "CHANGE", &request.to_string()];
+    assert!(cluster.insist("us-east-1", &request).bytes().is_some());
+    assert!(cluster.insist("us-west-1", &request).bytes().is_some(), "it cannot be repeated");
+    succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
+
+    assert!(cluster.insist("eu-1", &request).is_error("ERR others are changing"));
+    assert!(log_in(&cluster, "eu-1", "leaked").is_none());
+
+    // Changes that are only made at the same time all succeed.
+    std::thread::scope(|scope| {
+        for node in cluster.names() {
+            let (cluster, args) = (&cluster, format!("user add {node} --access read-only"));
+            scope.spawn(move || succeeds(admin(cluster, &node, &args, "password")));
+        }
+    });
+    assert_eq!(succeeds(admin(&cluster, "eu-1", "user list", "")).lines().count(), 4);
+}
+
+#[test]
+fn only_an_admin_reads_the_feed_of_a_node_that_has_outlived_the_majority() {
+    let cluster = start();
+    succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "password"));
+    let mut game = log_in(&cluster, "eu-1", "password").unwrap();
+    let cursor = cluster.insist("eu-1", &["FEED", "NOW"]);
+    let read = ["FEED", "READ", str::from_utf8(cursor.bytes().unwrap()).unwrap()];
+    assert!(cluster.insist("eu-1", &["SET", "payment", "777"]).is_ok());
+    cluster.assert_settles();
+
+    cluster.apply(Fault::wipe(["us-east-1", "us-west-1"]));
+    let is_refused = |reply: Value| reply.is_error("TRYAGAIN this node has not heard");
+    eventually("the lease ends", || is_refused(game.call(&read).unwrap()).then_some(()));
+    let changes = cluster.client("eu-1").call(&read).unwrap().to_string();
+    assert!(changes.contains("payment"), "{changes}");
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use onetrip_gateway::Lease;
 use onetrip_protocol::ids::{Regions, majority};
-use onetrip_protocol::node::{ClusterMap, Member};
-use onetrip_transport::User;
+use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
+use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
 use super::users::{self, UserChange};
@@ -18,6 +18,18 @@ use crate::node::{Answer, Question, Server, ask_all, ask_each};
 const LEASE_MARGIN: Duration = Duration::from_millis(250);
 const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
 const TRY_SEEDING_EVERY: Duration = Duration::from_secs(1);
+
+/// The tool asks again when it gets this, for the map that it then sees.
+pub const MAP_HAS_CHANGED: &str = "others are changing the cluster at the same time; try again";
+
+/// What the operator's tool sends.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeRequest<C = Change> {
+    pub change: C,
+    /// No map that is newer than this is changed. The request may lie in a paused node while the
+    /// tool turns to another, and must not later bring back a password that has been revoked since.
+    pub seen_version: u64,
+}
 
 /// With `now`, a shorter `once_ttl_s` holds for new tokens at once.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,9 +45,12 @@ pub enum Change {
         stated: Stated,
         now: bool,
     },
-    /// Makes no time shorter that the cluster with these values had promised. A new cluster begins
-    /// with what its configs say, and those may be years old.
-    Restore(ClusterConfig),
+    /// Keeps the times that the backup's cluster had promised, and revokes what it had revoked. A
+    /// new cluster begins with what its configs say, and those may be years old.
+    Restore {
+        cluster: ClusterId,
+        former: ClusterConfig,
+    },
 }
 
 impl Change {
@@ -46,8 +61,9 @@ impl Change {
                 ensure!(!now || key == "once_ttl_s", "--now is only for `once_ttl_s`");
                 (Values::from_iter([(key.clone(), config.settings.parse(key, value)?)]), *now)
             }
-            Change::Restore(ClusterConfig { settings: former, .. }) => {
-                let own = &config.settings;
+            Change::Restore { former, .. } => {
+                revoke_as_before(config, former)?;
+                let (own, former) = (&config.settings, &former.settings);
                 let longest = [
                     ("once_ttl_s", own.once_ttl_s.max(former.once_ttl_s)),
                     ("feed_retention_s", own.feed_retention_s.max(former.feed_retention_s)),
@@ -59,6 +75,7 @@ impl Change {
             }
             Change::Apply { stated, now } => {
                 stated.users.iter().for_each(|it| users::keep_only(&mut config.users, it.clone()));
+                config.note_from_files(stated.users.iter().map(|it| it.password_hash.clone()));
                 (stated.settings.clone(), *now)
             }
         };
@@ -69,18 +86,35 @@ impl Change {
     }
 }
 
+/// No password is taken from the backup, since it may have been revoked after that.
+fn revoke_as_before(config: &mut ClusterConfig, former: &ClusterConfig) -> anyhow::Result<()> {
+    let is_revoked = |user: &User| former.has_revoked(&user.password_hash);
+    // It may be the one that the restore itself has logged in with.
+    if let Some(User { name, .. }) =
+        config.users.iter().find(|user| user.access == Access::Admin && is_revoked(user))
+    {
+        bail!(
+            "{name} has its password from an old config, and that had been revoked by the time of \
+             the backup; give it another with `onetrip user password {name}`"
+        );
+    }
+    config.users.retain(|user| !is_revoked(user));
+    config.note_from_files(former.from_files.iter().cloned());
+    Ok(())
+}
+
 /// The newest values, which this node may not have heard of yet.
 pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
-    Ok(update(server, |_| Ok(())).await?.1)
+    Ok(update(server, u64::MAX, |_| Ok(())).await?.1)
 }
 
 /// Returns once no node serves data by the values from before, with what the operator should know.
 pub async fn change(server: &Arc<Server>, json: &str) -> anyhow::Result<Vec<String>> {
-    let change = serde_json::from_str(json)
+    let request = serde_json::from_str(json)
         .ok()
         .context("malformed change; use `onetrip user` or `onetrip config`")?;
     // On a task of its own, so that a change that commits is spread even if its caller has gone.
-    tokio::spawn(make(server.clone(), change)).await?
+    tokio::spawn(make(server.clone(), request)).await?
 }
 
 /// The same for a caller on the peer port, which knows this node only by its address.
@@ -93,8 +127,14 @@ pub async fn change_for_node(
     change(&server, json).await
 }
 
-async fn make(server: Arc<Server>, change: Change) -> anyhow::Result<Vec<String>> {
-    let outcome = update(&server, |config| {
+async fn make(server: Arc<Server>, request: ChangeRequest) -> anyhow::Result<Vec<String>> {
+    let ChangeRequest { change, seen_version } = request;
+    let own = server.node_state().map.as_ref().map(|map| map.cluster);
+    // A cluster that is only rolled back has newer users and settings than its backup.
+    if matches!(change, Change::Restore { cluster, .. } if Some(cluster) == own) {
+        return Ok(Vec::new());
+    }
+    let outcome = update(&server, seen_version, |config| {
         let before = config.users.clone();
         change.apply(config, &server)?;
         users::check_admin_is_left(&before, &config.users)?;
@@ -106,7 +146,7 @@ async fn make(server: Arc<Server>, change: Change) -> anyhow::Result<Vec<String>
     let (map, config) = outcome.await?;
     tracing::info!(?change, version = map.version, "the cluster's users and settings have this");
     let away = wait_until_in_force(&server, &map).await?;
-    if let Change::Restore(former) = &change {
+    if let Change::Restore { former, .. } = &change {
         return Ok(differences_from_backup(&config, former));
     }
     let mut notes = Vec::from_iter((!away.is_empty()).then(|| {
@@ -144,7 +184,7 @@ fn differences_from_backup(own: &ClusterConfig, former: &ClusterConfig) -> Vec<S
     compare(
         &own.users,
         &former.users,
-        "these users have passwords that are new, or HAD BEEN REVOKED by the time of the backup",
+        "these users have passwords that they did not have at the backup",
     );
     compare(
         &former.users,
@@ -166,7 +206,7 @@ pub async fn seed_if_lacking(server: Arc<Server>) {
         }
         let seeds = seeds(&server).await;
         if seeds.len() >= map.present().count() {
-            _ = update_from(&server, &seeds, |_| Ok(())).await;
+            _ = update_from(&server, &seeds, u64::MAX, |_| Ok(())).await;
         }
     }
 }
@@ -183,18 +223,20 @@ async fn seeds(server: &Server) -> Vec<(bool, ClusterConfig)> {
 
 async fn update(
     server: &Server,
+    seen_version: u64,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
     let map =
         server.node_state().map.clone().context("this node has not joined its cluster yet")?;
     let is_seeded = ClusterConfig::decode(&map.config).is_some();
     let seeds = if is_seeded { Vec::new() } else { seeds(server).await };
-    update_from(server, &seeds, edit).await
+    update_from(server, &seeds, seen_version, edit).await
 }
 
 async fn update_from(
     server: &Server,
     seeds: &[(bool, ClusterConfig)],
+    seen_version: u64,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
     let config_of = |map: &ClusterMap| {
@@ -202,9 +244,12 @@ async fn update_from(
     };
     let edited = |map: ClusterMap| {
         let mut config = config_of(&map);
-        std::future::ready(edit(&mut config).map(|()| map.with_config(config.encode())))
+        edit(&mut config)?;
+        let next = map.with_config(config.encode());
+        ensure!(next.version == map.version || map.version <= seen_version, MAP_HAS_CHANGED);
+        Ok(next)
     };
-    let map = super::map::update(server, edited).await?;
+    let map = super::map::update(server, |map| std::future::ready(edited(map))).await?;
     let config = config_of(&map);
     Ok((map, config))
 }

@@ -13,7 +13,7 @@
 //! | `NODE REPLACE old name address` | The same. |
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
 //! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
-//! | `USER CHANGE json`, `CONFIG CHANGE json` | Makes a [`Change`], and answers with remarks. |
+//! | `USER CHANGE json`, `CONFIG CHANGE json` | Answers a [`ChangeRequest`] with remarks. |
 //! | `BACKUP request` | One binary request of `onetrip backup` or `onetrip restore`. |
 
 mod cluster_config;
@@ -27,7 +27,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-pub use cluster_config::{Change, change_for_node, seed_if_lacking};
+pub use cluster_config::{
+    Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node, seed_if_lacking,
+};
 pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_protocol::node::MapChange;

@@ -29,6 +29,7 @@ pub(super) const KEEP_TRYING: Duration = Duration::from_secs(120);
 /// A replica learns that its gate is open a moment after its leader.
 const READY_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const READ_TWICE: &str = "a backup is read twice, so save it in a file first";
 pub(super) const CHANGED: &str =
     "another backup has taken the file's place; put the first one back";
 
@@ -51,7 +52,7 @@ pub struct Args {
 }
 
 pub fn run(Args { target, from, check, replace, confirmation }: Args) -> Result<()> {
-    ensure!(from != Path::new("-"), "a backup is read twice, so save it in a file first");
+    ensure!(from != Path::new("-"), READ_TWICE);
     let (plan, file) = survey(&from).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
@@ -65,17 +66,16 @@ pub fn run(Args { target, from, check, replace, confirmation }: Args) -> Result<
         return Ok(());
     }
 
+    // A pipe must fail here, and not once the old data has been deleted.
+    let again = file.reopen(&from).context(format!("nothing was changed; {READ_TWICE}"))?;
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
     let ready: Readiness =
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
     load(&target, &ready, replace, file.checksum, |wave| {
-        // A cluster that is only rolled back has newer users and settings than the backup.
-        if !replace {
-            super::settings::follow_backup(&target, &file.summary.config)?;
-        }
-        write(&from, &plan, &file, wave)
+        super::settings::follow_backup(&target, &file.summary)?;
+        write(again, &plan, &file, wave)
     })?;
     let may_wait = for_up_to(READY_WITHIN);
     while may_wait() && target.status().is_ok_and(|status| status.restoring) {
@@ -133,8 +133,8 @@ fn quiet_time(ready: &Readiness, replace: bool) -> Duration {
     }
 }
 
-fn write(from: &Path, plan: &Plan, file: &Surveyed, mut wave: Wave) -> Result<()> {
-    read_again(from, file, "restoring", |cells| {
+fn write(again: Opened, plan: &Plan, file: &Surveyed, mut wave: Wave) -> Result<()> {
+    read_again(again, file, "restoring", |cells| {
         for (name, value) in cells {
             plan.copy(name, value, |name, value| wave.add(name, value));
             wave.send_if_full()?;
@@ -154,39 +154,59 @@ pub(super) struct Surveyed {
     checksum: u64,
 }
 
+/// A file whose cells are yet to be read.
+pub(super) struct Opened {
+    reader: Reader<BufReader<File>>,
+    summary: Summary,
+    bytes: u64,
+}
+
+impl Opened {
+    fn at(path: &Path) -> Result<Opened> {
+        let file = File::open(path)?;
+        let bytes = file.metadata()?.len();
+        let (reader, summary) = Reader::new(BufReader::new(file))?;
+        Ok(Opened { reader, summary, bytes })
+    }
+}
+
+impl Surveyed {
+    /// A newer backup may have taken the name since the survey.
+    pub fn reopen(&self, path: &Path) -> Result<Opened> {
+        let again = Opened::at(path)?;
+        // Each record's checksum covers the summary too, so all that follows is of the same backup.
+        ensure!(again.summary == self.summary, CHANGED);
+        Ok(again)
+    }
+}
+
 /// Checks the whole file, and finds what to write.
 pub(super) fn survey(path: &Path) -> Result<(Plan, Surveyed)> {
     const NOT_VALID: &str = "it holds a cell that is not valid";
     let mut survey = Survey::default();
-    let file = read_file(path, None, "checking", |cells| {
+    let file = read_file(Opened::at(path)?, "checking", |cells| {
         cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
     })?;
     Ok((survey.settle().context(NOT_VALID)?, file))
 }
 
-/// A newer backup may have taken the name since the survey. None of its cells is visited.
 pub(super) fn read_again(
-    path: &Path,
+    again: Opened,
     file: &Surveyed,
     doing: &str,
     visit: impl FnMut(&[chunks::NamedValue]) -> Result<()>,
 ) -> Result<()> {
-    let again = read_file(path, Some(&file.summary), doing, visit)?;
+    let again = read_file(again, doing, visit)?;
     ensure!(again.checksum == file.checksum, CHANGED);
     Ok(())
 }
 
 fn read_file(
-    path: &Path,
-    expected: Option<&Summary>,
+    Opened { mut reader, summary, bytes }: Opened,
     doing: &str,
     mut visit: impl FnMut(&[chunks::NamedValue]) -> Result<()>,
 ) -> Result<Surveyed> {
-    let file = File::open(path)?;
-    let bar = bytes_bar(file.metadata()?.len(), doing);
-    let (mut reader, summary) = Reader::new(BufReader::new(file))?;
-    // Each record's checksum covers the summary too, so all that follows it is of the same backup.
-    ensure!(expected.is_none_or(|expected| *expected == summary), CHANGED);
+    let bar = bytes_bar(bytes, doing);
     while let Some(chunk) = reader.next_chunk()? {
         visit(&chunks::parse(&chunk)?)?;
         bar.set_position(reader.offset());
@@ -324,7 +344,7 @@ mod tests {
         let mut chunk = Chunk::default();
         chunk.push(&header_cell(&Key::user(b"newer")), b"");
         take(2, chunk);
-        read_again(&path, &file, "", |_| panic!("the newer backup is being written")).unwrap_err();
+        assert!(file.reopen(&path).is_err_and(|why| why.to_string() == CHANGED));
     }
 
     #[test]
@@ -352,7 +372,7 @@ mod tests {
             waves.borrow_mut().push((requests.len(), cells.sum::<usize>()));
             Ok(())
         };
-        write(&path, &plan, &file, Wave::new(4, &note)).unwrap();
+        write(file.reopen(&path).unwrap(), &plan, &file, Wave::new(4, &note)).unwrap();
         let waves = waves.into_inner();
         assert!(waves.iter().all(|&(requests, _)| requests < 2 * REQUESTS_AT_ONCE), "{waves:?}");
         assert_eq!(waves.iter().map(|&(_, cells)| cells).sum::<usize>(), 600);

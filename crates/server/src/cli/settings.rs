@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use onetrip_protocol::codec;
-use onetrip_protocol::node::ConfigText;
 use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
 
@@ -13,7 +12,8 @@ use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
 use super::password::hash_of_input;
 use super::restore::KEEP_TRYING;
-use crate::admin::{Change, ListedUser, UserChange};
+use crate::admin::{Change, ChangeRequest, ListedUser, MAP_HAS_CHANGED, UserChange};
+use crate::backup::file::Summary;
 use crate::config::{ClusterSettings, Config};
 use crate::node::NodeCall;
 
@@ -147,11 +147,12 @@ pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
 }
 
 /// Has a cluster that is being restored keep the promises of the one that was backed up.
-pub(super) fn follow_backup(target: &Target, config: &ConfigText) -> anyhow::Result<()> {
-    if !config.0.is_empty() {
+pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result<()> {
+    let text = &backup.config.0;
+    if !text.is_empty() {
         let former =
-            serde_json::from_str(&config.0).ok().context("the backup's settings are damaged")?;
-        let change = Change::Restore(former);
+            serde_json::from_str(text).ok().context("the backup's settings are damaged")?;
+        let change = Change::Restore { cluster: backup.cluster, former };
         let notes = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", &change))?;
         notes.iter().for_each(|note| eprintln!("note: {note}"));
     }
@@ -159,8 +160,15 @@ pub(super) fn follow_backup(target: &Target, config: &ConfigText) -> anyhow::Res
 }
 
 fn ask(target: &Target, verb: &str, change: &Change) -> anyhow::Result<Vec<String>> {
-    let request = serde_json::to_string(change)?;
-    target.ask(|node| node.administer(&[verb, "CHANGE", &request]))
+    let may_go_on = for_up_to(KEEP_TRYING);
+    loop {
+        let seen_version = target.status()?.map_version;
+        let request = serde_json::to_string(&ChangeRequest { change, seen_version })?;
+        match target.ask(|node| node.administer(&[verb, "CHANGE", &request])) {
+            Err(error) if error.to_string() == MAP_HAS_CHANGED && may_go_on() => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 fn report(done: &str, notes: Vec<String>) {
@@ -182,7 +190,9 @@ fn apply(file: &Path, now: bool) -> anyhow::Result<()> {
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
         _ => {}
     }
-    let change = serde_json::to_string(&Change::Apply { stated, now })?;
+    // This goes to one node, and is never repeated at another.
+    let request = ChangeRequest { change: Change::Apply { stated, now }, seen_version: u64::MAX };
+    let change = serde_json::to_string(&request)?;
     let request = codec::encode(&NodeCall::ChangeConfig { node: config.name.clone(), change });
     let dialer = Dialer::member(None, None, config.region(), &config.security()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::Region;
 use onetrip_protocol::node::ConfigText;
 use onetrip_protocol::settings::{ClientSettings, LiveSettings, WritePath};
-use onetrip_transport::User;
+use onetrip_transport::{PasswordHash, User};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -40,18 +40,37 @@ pub struct ClusterConfig {
     pub settings: ClusterSettings,
     /// A user with two passwords is listed twice, with the older first.
     pub users: Vec<User>,
+    /// Every password that a config file has given the cluster. Those files outlive a revocation,
+    /// and may one day begin the cluster that this one is restored into.
+    pub from_files: Vec<PasswordHash>,
+    /// A token keeps the life that it was stored with. But if a first send is lost, its token is
+    /// stored by a repeat, which may come after the change. So new tokens get the former life.
     pub former_once_ttl: Option<FormerTtl>,
+    pub former_request_timeout: Option<FormerTtl>,
 }
 
-/// A longer `once_ttl_s`, under which applications may still be repeating sends.
-///
-/// A token keeps the life that it was stored with. But if a first send is lost, its token is stored
-/// by a repeat, which may come after the change. So new tokens get the former life for that long.
+/// The value that a setting had before it was lowered, while sends from then may still go by it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerTtl {
     pub ttl_s: u64,
     /// By the cluster's date.
     pub until_ms: u64,
+}
+
+impl FormerTtl {
+    fn holds_at(&self, date_ms: u64) -> bool {
+        date_ms < self.until_ms
+    }
+
+    /// What is left to honour when a setting is lowered from `old_s` at that date.
+    fn after_lowering(earlier: Option<FormerTtl>, old_s: u64, date_ms: u64) -> FormerTtl {
+        let until_ms = date_ms + old_s * 1000 + SPREADING_MS;
+        let earlier = earlier.filter(|it| it.holds_at(date_ms));
+        FormerTtl {
+            ttl_s: earlier.map_or(old_s, |it| it.ttl_s.max(old_s)),
+            until_ms: earlier.map_or(until_ms, |it| it.until_ms.max(until_ms)),
+        }
+    }
 }
 
 /// What a config file says of these things. It says nothing of those that it leaves out.
@@ -146,19 +165,40 @@ impl ClusterConfig {
     }
 
     pub fn former_ttl_at(&self, date_ms: Option<u64>) -> Option<FormerTtl> {
-        self.former_once_ttl.filter(|former| date_ms.is_none_or(|now_ms| now_ms < former.until_ms))
+        self.former_once_ttl.filter(|former| date_ms.is_none_or(|now_ms| former.holds_at(now_ms)))
     }
 
-    /// Changes the settings at that date, and keeps the promise of a longer `once_ttl_s`.
+    /// For how long a send that has reached a node by that date may go on to take effect.
+    pub fn longest_request_timeout_ms(&self, date_ms: u64) -> u64 {
+        let former = self.former_request_timeout.filter(|it| it.holds_at(date_ms));
+        let left_ms = former.map_or(0, |it| (it.ttl_s * 1000).min(it.until_ms - date_ms));
+        self.settings.request_timeout_ms.max(left_ms)
+    }
+
+    pub fn note_from_files(&mut self, hashes: impl IntoIterator<Item = PasswordHash>) {
+        for hash in hashes {
+            if !self.from_files.contains(&hash) {
+                self.from_files.push(hash);
+            }
+        }
+    }
+
+    /// Whether a config file has given this cluster that password, and it has been revoked since.
+    pub fn has_revoked(&self, hash: &PasswordHash) -> bool {
+        self.from_files.contains(hash) && self.users.iter().all(|it| it.password_hash != *hash)
+    }
+
+    /// Changes the settings at that date, and keeps the longer times that sends were promised.
     pub fn set(&mut self, settings: ClusterSettings, date_ms: u64) {
-        let old_s = std::mem::replace(&mut self.settings, settings).once_ttl_s;
-        if self.settings.once_ttl_s < old_s {
-            let until_ms = date_ms + old_s * 1000 + SPREADING_MS;
-            let earlier = self.former_ttl_at(Some(date_ms));
-            self.former_once_ttl = Some(FormerTtl {
-                ttl_s: earlier.map_or(old_s, |it| it.ttl_s.max(old_s)),
-                until_ms: earlier.map_or(until_ms, |it| it.until_ms.max(until_ms)),
-            });
+        let old = std::mem::replace(&mut self.settings, settings);
+        let lower = |former: &mut Option<FormerTtl>, old_s| {
+            *former = Some(FormerTtl::after_lowering(*former, old_s, date_ms));
+        };
+        if self.settings.once_ttl_s < old.once_ttl_s {
+            lower(&mut self.former_once_ttl, old.once_ttl_s);
+        }
+        if self.settings.request_timeout_ms < old.request_timeout_ms {
+            lower(&mut self.former_request_timeout, old.request_timeout_ms.div_ceil(1000));
         }
     }
 
@@ -186,11 +226,13 @@ impl ClusterConfig {
                 leader_regions: commonest(settings().map(|it| it.leader_regions.clone()))?,
             })
         };
-        ClusterConfig {
+        let mut config = ClusterConfig {
             settings: merged().expect("there is a seed"),
             users: lists(true).or_else(|| lists(false)).unwrap_or_default(),
-            former_once_ttl: None,
-        }
+            ..ClusterConfig::default()
+        };
+        config.note_from_files(seeds.iter().flat_map(|(_, seed)| seed.from_files.clone()));
+        config
     }
 }
 
@@ -224,10 +266,12 @@ impl Config {
     pub fn seed(&self) -> ClusterConfig {
         let Stated { settings, users } = self.stated();
         let settings = ClusterSettings::default().with(&settings, &self.regions);
+        let users = sorted(&users);
         ClusterConfig {
             settings: settings.expect("validated"),
-            users: sorted(&users),
-            former_once_ttl: None,
+            from_files: users.iter().map(|user| user.password_hash.clone()).collect(),
+            users,
+            ..ClusterConfig::default()
         }
     }
 
@@ -288,7 +332,7 @@ mod tests {
         ClusterConfig {
             settings: ClusterSettings { once_ttl_s, ..ClusterSettings::default() },
             users: users.iter().map(user).collect(),
-            former_once_ttl: None,
+            ..ClusterConfig::default()
         }
     }
 
@@ -313,5 +357,15 @@ mod tests {
         assert_eq!([Some(600), None, Some(700)].map(|at_s| life_s(&config, at_s)), [600, 600, 10]);
         config.set(seed(900, &[]).settings, 2000);
         assert_eq!(life_s(&config, Some(2)), 900);
+    }
+
+    #[test]
+    fn a_longer_timeout_counts_until_its_last_send_is_over() {
+        let mut config = ClusterConfig::default();
+        for (at_ms, request_timeout_ms) in [(0, 200_000), (0, 5000), (1000, 100)] {
+            config.set(ClusterSettings { request_timeout_ms, ..Default::default() }, at_ms);
+        }
+        let longest_ms = |at_s: u64| config.longest_request_timeout_ms(at_s * 1000);
+        assert_eq!([2, 250, 260].map(longest_ms), [200_000, 10_000, 100]);
     }
 }

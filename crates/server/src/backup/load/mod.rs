@@ -68,15 +68,13 @@ pub enum Begun {
 }
 
 pub async fn prepare(server: &Server) -> Result<Readiness> {
-    let first_gate = Gates::of(server)?.states().await?[0];
+    let gates = Gates::of(server)?;
+    let (first_gate, date_ms) = (gates.states().await?[0], gates.runner.date_ms());
     let has_tokens = ask_all(server, Question::Report).await.into_values().any(|answer| {
         matches!(answer, Answer::Report(it) if it.replicas.iter().any(|it| it.status.has_tokens))
     });
-    Ok(Readiness {
-        first_gate,
-        has_tokens,
-        request_timeout_ms: server.cluster_config().settings.request_timeout_ms,
-    })
+    let request_timeout_ms = server.cluster_config().longest_request_timeout_ms(date_ms);
+    Ok(Readiness { first_gate, has_tokens, request_timeout_ms })
 }
 
 /// Readies every shard for the backup whose checksum is `file`.

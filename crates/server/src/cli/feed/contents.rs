@@ -38,7 +38,7 @@ pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
     ensure!(own.as_ref() == Some(cursor), CHANGED);
     let mut printer =
         Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
-    read_again(path, &file, "printing", |cells| {
+    read_again(file.reopen(path)?, &file, "printing", |cells| {
         cells.iter().for_each(|(name, value)| {
             plan.copy(name, value, |name, value| printer.add(name, value))
         });
