@@ -162,3 +162,37 @@ fn a_node_is_never_sure_of_a_map_that_a_majority_has_left_behind() {
     }
     assert!(confirmed_us(&world) + 1_500_000 > world.now_us);
 }
+
+/// Links are cut at random, each way by itself, and a change reaches only a majority of regions.
+#[test]
+fn a_node_is_sure_of_its_map_whenever_it_reaches_a_majority_and_never_of_an_old_one() {
+    for seed in 0..40 {
+        let (regions, per_region) = [(3, 1), (3, 2), (5, 1), (5, 2)][seed as usize % 4];
+        let mut world = World::running(regions, per_region, seed);
+        let nodes = 0..world.hosts.len();
+        let links = nodes.clone().flat_map(|from| nodes.clone().map(move |to| (from, to)));
+        world.cut = links.filter(|_| world.draw() % 10 < 2 + seed % 7).collect();
+        world.jitter_us = 200_000;
+        world.run_ms(3000);
+
+        let map = world.node(0).map().unwrap().with_config(ConfigText("revoked".into()));
+        for id in nodes.clone().filter(|id| id % regions <= regions / 2) {
+            world.step(id, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
+        }
+        let changed_us = world.now_us;
+        for _ in 0..300 {
+            world.run_ms(10);
+            for id in nodes.clone() {
+                let confirmed_us = world.node(id).map_confirmed_us(world.now_us).unwrap_or(0);
+                let has_change = world.node(id).map() == Some(&map);
+                assert!(confirmed_us <= changed_us || has_change, "seed {seed}, node {id}");
+
+                let is_cut = |to| world.cut.contains(&(id, to)) || world.cut.contains(&(to, id));
+                let reached = nodes.clone().filter(|&to| to == id || !is_cut(to));
+                let reached = BTreeSet::from_iter(reached.map(|to| to % regions));
+                let is_recent = confirmed_us + 2_000_000 > world.now_us;
+                assert!(is_recent || reached.len() <= regions / 2, "seed {seed}, node {id}");
+            }
+        }
+    }
+}
