@@ -1,6 +1,7 @@
 //! What a restore leaves of a cluster's earlier life, and what users see meanwhile.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use onetrip_lab::cluster::id_to_confirm;
 use onetrip_lab::process::spawn_tied;
@@ -207,4 +208,26 @@ fn a_cluster_that_was_created_for_a_restore_waits_for_it_through_restarts() {
     run(&cluster, "restore --from backup").unwrap();
     assert_eq!(call(&cluster, "GET {ana}:gold").bytes(), Some(&b"100"[..]));
     cluster.assert_settles();
+}
+
+#[test]
+fn a_send_from_before_a_restore_does_not_run_after_it() {
+    let cluster = TestCluster::start();
+    let others = ["us-east-1", "us-west-1", "eu-1"];
+    let run = |args: &[&str]| outcome(&mut cluster.tool(&others, args)).unwrap();
+    assert_eq!(call(&cluster, "ONCE gift INCRBY gold 100").int(), Some(100));
+    run(&["backup", "--to", "backup"]);
+    let pay = ["ONCE", "paid", "INCRBY", "gold", "500"];
+    let mut held_up = cluster.client("sa-1");
+    cluster.apply(Fault::cut(["sa"], false));
+    held_up.send(&pay);
+    held_up.flush().unwrap();
+    assert_eq!(cluster.insist("eu-1", &pay).int(), Some(600));
+
+    run(&["restore", "--from", "backup", "--replace"]);
+    cluster.apply(Fault::Heal);
+    held_up.set_timeout(Duration::from_secs(60)).unwrap();
+    assert!(is_unsettled(&held_up.receive().unwrap()));
+    cluster.assert_settles();
+    assert_eq!(call(&cluster, "GET gold").bytes(), Some(&b"100"[..]));
 }
