@@ -30,7 +30,7 @@ mod take;
 mod uploads;
 
 use bytes::Bytes;
-pub use load::{Begun, Readiness};
+pub use load::{Begun, OVERTAKEN, Readiness};
 use onetrip_commands::restore::GateState;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};

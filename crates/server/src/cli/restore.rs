@@ -17,7 +17,7 @@ use super::connection::{Rejection, Target};
 use super::progress::{Notice, bytes_bar};
 use super::starting;
 use crate::backup::file::{Reader, Summary};
-use crate::backup::{Begun, Readiness, Request};
+use crate::backup::{Begun, OVERTAKEN, Readiness, Request};
 use crate::shards::chunks::{self, Chunk};
 
 /// A chunk ends with the cell that takes it past this. If that makes its request long, it goes in
@@ -279,7 +279,11 @@ fn pack(by_shard: &mut [Vec<Chunk>]) -> Vec<Chunks> {
 
 /// Rides out elections and restarts. The requests of a restore may all be repeated.
 fn keep_trying(target: &Target, request: &Request) -> Result<()> {
-    target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(request).map_err(as_passing))
+    let judge = |error: anyhow::Error| match error.to_string() == OVERTAKEN {
+        true => error,
+        false => as_passing(error),
+    };
+    target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(request).map_err(judge))
 }
 
 #[cfg(test)]
@@ -301,13 +305,13 @@ mod tests {
         target: Target,
     }
 
-    #[test]
-    fn a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates() {
+    /// The node gives these answers in turn, and the restore has only to be finished.
+    fn finish(answers: impl FnOnce(Vec<u8>, Vec<u8>) -> [Vec<u8>; 3]) -> Result<()> {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let at = listener.local_addr().unwrap().to_string();
         let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
         let begun = codec::encode(&Begun::Finish { restore: 1 });
-        let answers = [b"-UNKNOWN no confirmation\r\n".to_vec(), bulk(&begun), bulk(b"")];
+        let answers = answers(bulk(&begun), bulk(b""));
         std::thread::spawn(move || {
             let mut answers = answers.into_iter();
             for mut connection in listener.incoming().flatten() {
@@ -319,7 +323,17 @@ mod tests {
         let target = Program::parse_from(["", "--at", &at]).target;
         let ready =
             Readiness { first_gate: GateState::Unused, has_tokens: false, request_timeout_ms: 0 };
-        load(&target, &ready, false, 1, |_| panic!("all the cells are written")).unwrap();
+        load(&target, &ready, false, 1, |_| panic!("all the cells are written"))
+    }
+
+    #[test]
+    fn a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates() {
+        finish(|begun, done| [b"-UNKNOWN no confirmation\r\n".to_vec(), begun, done]).unwrap();
+    }
+
+    #[test]
+    fn a_restore_that_another_has_overtaken_does_not_try_again() {
+        finish(|begun, done| [begun, format!("-ERR {OVERTAKEN}\r\n").into(), done]).unwrap_err();
     }
 
     #[test]

@@ -42,7 +42,7 @@ const HAS_KEYS: &str = "this cluster already has keys; nothing was changed. Pass
 const IS_RESTORED: &str = "this cluster already has keys, and the last restore into it ran to its \
                            end; nothing was changed. Pass --replace to delete them all and \
                            restore this backup in their place";
-const OVERTAKEN: &str = "another restore has begun here";
+pub const OVERTAKEN: &str = "another restore has begun here";
 /// One request clears the shards for about this long.
 const CLEAR_FOR: Duration = Duration::from_secs(5);
 
