@@ -471,6 +471,21 @@ fn a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded() {
 }
 
 #[test]
+fn neither_an_empty_command_nor_an_editor_loses_a_cursors_changes() {
+    let cluster = TestCluster::on("single-node");
+    let (nodes, path) = (cluster.names(), cluster.dir().join("cursor"));
+    let feed = |command| {
+        outcome(&mut cluster.tool(&nodes, &["feed", "--cursor", "cursor", "--exec", command]))
+    };
+    feed("cat").unwrap();
+    assert!(cluster.insist(&nodes[0], &["ONCE", "t", "SET", "gold", "1"]).is_ok());
+    assert!(feed(" ").unwrap_err().contains("needs a command"));
+    let cursor = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("\u{feff}{}\r\n", cursor.trim())).unwrap();
+    assert_eq!(feed("cat").unwrap().lines().count(), 1);
+}
+
+#[test]
 fn a_file_gets_each_change_once_over_many_runs() {
     let cluster = TestCluster::on("single-node");
     let (nodes, path) = (cluster.names(), cluster.dir().join("changes"));

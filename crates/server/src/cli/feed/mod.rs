@@ -8,7 +8,6 @@
 mod contents;
 mod output;
 
-use std::fs;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -86,6 +85,8 @@ pub fn run(args: Args) -> Result<u8> {
 
 fn print(args: &Args) -> Result<()> {
     let mut out = match &args.exec {
+        // A variable that is not set gives this. The shell would succeed, and the changes be lost.
+        Some(command) if command.trim().is_empty() => bail!("--exec needs a command"),
         Some(command) => Output::to_command(command),
         None => Output::to_file(io::stdout().as_fd().try_clone_to_owned()?.into())?,
     };
@@ -204,9 +205,9 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
         "{} is a backup, and saving the cursor would replace it. Rename one of them",
         draft.display()
     );
-    let cursor = match fs::read(path) {
+    let cursor = match onetrip_transport::read_text_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        text => text.map_err(Into::into).and_then(|text| Cursor::parse(&text)),
+        text => text.map_err(Into::into).and_then(|text| Cursor::parse(text.as_bytes())),
     };
     cursor.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
 }
@@ -238,7 +239,7 @@ mod tests {
     fn saving_a_cursor_syncs_its_name_though_the_file_was_there_before() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("cursor");
-        fs::write(&path, "").unwrap();
+        std::fs::write(&path, "").unwrap();
         let cursor = Cursor::new(1, vec![crate::feed::Place { index: 1, history: 1 }]);
         let synced = crate::syncs::made_by(|| save(&path, &cursor).unwrap());
         assert_eq!(synced.last(), Some(&dir.path().canonicalize().unwrap()));
