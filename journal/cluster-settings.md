@@ -80,7 +80,7 @@ Moving users out of the files made a new hazard: a cluster that is created again
 begins with whatever the old files say. So a backup records the users and settings, and a restore
 lengthens the promised times to match. Taking over the backup's users was rejected, since it may be
 older than a revocation too, and would end the admin's own connection half way. The restore names
-the differences instead, which still leaves the mending to the operator.
+the differences instead. The review below added that it revokes what the backup knows to be revoked.
 
 ## The first values of an old cluster
 
@@ -88,3 +88,41 @@ Its configs may disagree already. Taking the first node's would make the result 
 that nobody chose. A vote among all nodes lets added nodes, with their revoked passwords, outvote
 the first ones. Keeping only the users that all list would lock the game out. So the users are the
 commonest list among the first nodes, and promised times take the longest value.
+
+## Review
+
+The operators' cases were run again by the guide: rotating a password and the authority, adding a
+node, a restore in place and into emptied nodes, and a lost majority. These faults were found.
+
+- **A restore into emptied nodes brought a revoked password back,** and with `--replace` it also
+  lost the longer `once_ttl_s`. Nothing told an old config's password from one that the operator had
+  just written there. So the map remembers each hash that came from a file, and a restore revokes
+  those that the backup no longer lists. Remembering every revoked hash would have grown with each
+  rotation. A revocation after the last backup is still lost with the cluster.
+- **A change could run late.** The tool turns to another node after a minute of silence, and a
+  paused node runs the first copy when it wakes. That could add a user again who had been removed
+  since. This was found by reading. A deadline would have needed the tool's clock, so a change names
+  the version of the map that the tool saw.
+- **The lease kept the feed from a minority,** although 0.1.0 documents that it goes on, and after a
+  disaster it is the only way to the writes since the backup. An admin may read it again, which is
+  an exception to the promise. Opening it to all would have made that exception cover the game's
+  users.
+- **A restore waited only for the lowered `request_timeout_ms`.**
+- **A restore from a pipe with `--replace`** would have deleted the data before its second reading
+  failed. Refusing pipes by their type would have broken the test that holds a restore halfway with
+  one, so the file is opened again first.
+- **`feed --exec ""`** moved the cursor past changes that nobody had read.
+- **A restore that another had overtaken** went on asking for two minutes.
+
+The lease was tried on five regions of two nodes, with a write through every gateway for 10 s of
+each fault. It refused nothing under a stalled log, with the disks of two regions hung, or with two
+of a region's links down. Under cuts, one-way or not, it refused only in the regions that were cut
+off. A starved node was not tried.
+
+One loss remains. A node saves a new map before it goes on, so a change of the map while its disk
+hangs stops its heartbeats, and 5 s later its gateway. That node fails `/readyz` already. Saving in
+the background would let it confirm a change, crash, and then vouch for the old map.
+
+The lease has no deliberate break, since the simulator has neither gateways nor users. A test of the
+nodes alone now cuts links at random, and checks both that a node never vouches for an old map and
+that one which reaches a majority always has its lease.
