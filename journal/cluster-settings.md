@@ -113,6 +113,8 @@ node, a restore in place and into emptied nodes, and a lost majority. These faul
   one, so the file is opened again first.
 - **`feed --exec ""`** moved the cursor past changes that nobody had read.
 - **A restore that another had overtaken** went on asking for two minutes.
+- **Correcting `--peer` while a node ran at the first address** made two machines one node, and the
+  move never ended. That is now refused.
 
 The lease was tried on five regions of two nodes, with a write through every gateway for 10 s of
 each fault. It refused nothing under a stalled log, with the disks of two regions hung, or with two

@@ -141,4 +141,11 @@ fn a_mistyped_peer_address_is_corrected_by_asking_again() {
         let refusal = correct(&format!("add {taken} --region eu --peer {typo}")).unwrap_err();
         assert!(refusal.contains("belongs to"), "{refusal}");
     }
+
+    // A node that runs keeps its name even while it holds no shard.
+    assert!(cluster.insist("us-east-1", &["ONETRIP", "NODE", "DRAIN", "eu-2"]).int().is_some());
+    eventually("it is refused for running", || {
+        let refusal = change(&format!("add eu-2 --region eu --peer {typo} --no-wait")).unwrap_err();
+        refusal.contains("runs at").then_some(())
+    });
 }

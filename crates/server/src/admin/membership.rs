@@ -72,10 +72,16 @@ async fn confirm_is_no_voter(server: &Server, node: &Member) -> anyhow::Result<(
         usize::from(node.id) >= server.config.nodes.len(),
         "the name {name} belongs to a node that `nodes` lists at {address}; choose a new one"
     );
-    let shards = ClusterStatus::gather(server).await?.shards;
+    let ClusterStatus { shards, nodes, .. } = ClusterStatus::gather(server).await?;
     ensure!(
         !shards.iter().flat_map(|shard| &shard.voters).any(|voter| voter.node == *name),
         "the name {name} belongs to a node at {address}, which holds shards; choose a new one"
+    );
+    // It would go on dialling the others, and two machines would be one node.
+    ensure!(
+        !nodes.iter().any(|node| node.name == *name && node.up),
+        "the name {name} belongs to a node that runs at {address}; stop that one for good, or \
+         choose a new name"
     );
     ensure!(
         shards.iter().all(|shard| shard.serving),
