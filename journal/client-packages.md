@@ -77,6 +77,8 @@ nobody twice, and showed no error. These were the faults:
   decode. It also ran a block unguarded if a cancelled command had ended its `WATCH`, and waited out
   an outage eleven times.
 - **A script's `UNKNOWN_ITEM` was repeated for a minute,** and then reported as a node's `UNKNOWN`.
+- **Reads of one tag could swap.** Those at the end of a batch run singly, with no token. If only the
+  first failed, its repeat saw a later state than the second had. Those behind it now fail with it.
 - **Long pipelines did not finish.** The packages gave up after a minute although replies were
   coming. And a repeat of a halved group went through all its blocks again, so 400 heavy scripts on
   one key had not finished after 130 s. The halves are now a fixed tree, of which a repeat skips the
@@ -87,9 +89,6 @@ where plain redis-py took 0.1 s. It was the same for 300 commands under the appl
 and 46 s against 0.6 s for 300 times `SET a`, `SET b` and `MGET a b` on fresh keys. Merging the groups
 that a command links would cure the last. We did not, since with ioredis one caller's `MGET` would
 then turn other callers' writes into one transaction across shards.
-
-Two reads of one tag at the end of a batch have no token, and run singly. If only the first fails,
-its repeat can see a later value than the second did.
 
 The examples had tests that an order which was once `UNKNOWN` does not end as `TRYAGAIN`, or with the
 error of a full node. The packages' test lacked those cases, and now has them.

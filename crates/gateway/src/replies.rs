@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ pub enum Purpose {
     Answer,
     /// Its items answer this command of a batch, and some of the following ones.
     Group(Box<Members>),
+    /// It answers one of a batch's reads that share a tag and have no token. The flag is set once
+    /// one of them has failed, since its repeat could see a later state than those behind it.
+    OrderedRead(Arc<AtomicBool>),
     /// The bulk string is a part of an answer that is in the Redis protocol already.
     Encoded,
     /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been
@@ -180,7 +184,7 @@ impl Replies {
         let key_bytes =
             command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES).sum();
         let expected_bytes = match purpose {
-            Purpose::Answer | Purpose::Group(_) => {
+            Purpose::Answer | Purpose::Group(_) | Purpose::OrderedRead(_) => {
                 self.usual_bytes.saturating_sub(bytes).max(key_bytes)
             }
             _ => key_bytes,

@@ -6,6 +6,7 @@
 //! more begins. The packages in `clients/` then need to know nothing of commands or keys.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -229,9 +230,11 @@ impl Session {
                 by_place[at] = Some((block, Purpose::Group(Box::new(members))));
                 continue;
             }
+            let has_failed = (ops.len() > 1).then(Arc::default);
             for (op, place) in ops.iter().zip(places) {
                 let single = Command::single(op, once.as_ref(), moment());
-                by_place[place - first] = Some((single, Purpose::Answer));
+                let purpose = has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
+                by_place[place - first] = Some((single, purpose));
             }
         }
         for request in by_place {

@@ -28,7 +28,7 @@ use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words
 use onetrip_transport::Access;
 use tokio::time::timeout;
 
-use self::batch::not_begun;
+use self::batch::{invites_repeat, not_begun};
 use self::block::Block;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
@@ -86,6 +86,10 @@ impl Session {
                     None => continue,
                     answer => answer,
                 },
+                Purpose::OrderedRead(has_failed) => {
+                    let is_behind_failure = has_failed.fetch_or(invites_repeat(&reply), Relaxed);
+                    Some(if is_behind_failure { not_begun() } else { reply })
+                }
                 Purpose::Encoded => {
                     let Reply::Bulk(part) = reply else {
                         unreachable!("it was pushed as a bulk string")

@@ -57,6 +57,18 @@ fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
 }
 
 #[test]
+fn a_read_is_not_answered_ahead_of_a_failed_read_of_its_tag() {
+    let cluster = Cluster::start("single-node", |options| options);
+    open(&cluster, 0).expect(&[
+        ("BATCH t 4", "+OK"),
+        ("GET {a}gold", "$-1"),
+        ("EVAL_RO \"return redis.error_reply('TRYAGAIN no')\" 1 {a}version", "-TRYAGAIN"),
+        ("GET {a}save", "-TRYAGAIN"),
+        ("GET other", "$-1"),
+    ]);
+}
+
+#[test]
 fn a_block_whose_watch_was_lost_gets_its_first_reply_or_is_aborted() {
     let cluster = Cluster::start("three-regions", |options| options);
     let block =
