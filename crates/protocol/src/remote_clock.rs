@@ -38,8 +38,7 @@ struct Reading {
 #[derive(Default)]
 struct Leap {
     gained_ms: u64,
-    /// A deadline before this was set before we noticed.
-    until_us: u64,
+    noticed_us: u64,
     /// The other clock has leapt too, or cannot tell. Otherwise only the date was changed.
     is_freeze: bool,
 }
@@ -59,7 +58,8 @@ impl RemoteClock {
         let same = self.best.filter(|best| best.of == of);
         let expected_ms = same.map(|best| best.reached_ms(now.mono_us));
         self.hear_date(now, date_ms, timeout_us);
-        self.leap.is_freeze |= expected_ms.is_none_or(|it| ms > it + SHORTEST_FREEZE_MS);
+        let has_leapt = expected_ms.is_none_or(|it| ms > it + SHORTEST_FREEZE_MS);
+        self.leap.is_freeze |= has_leapt && self.leap.gained_ms > 0;
         let is_recent = same.is_some_and(|best| now.mono_us < best.heard_us + 2 * READ_EVERY_US);
         if !(is_recent && expected_ms > Some(ms)) {
             self.best = Some(Reading { of, ms, heard_us: now.mono_us });
@@ -72,12 +72,12 @@ impl RemoteClock {
         // Our own date shows when a reading was only slow. But it must not hide a leap, as it would
         // if it was corrected before the first fresh reading came.
         self.date_ms = Some(theirs_ms.max(own_ms.min(last_ms)));
-        if now.mono_us >= self.leap.until_us {
+        if now.mono_us >= self.leap.noticed_us.saturating_add(timeout_us) {
             self.leap = Leap::default();
         }
         if theirs_ms > last_ms + SHORTEST_FREEZE_MS as i64 {
             self.leap.gained_ms = self.leap.gained_ms.saturating_add(theirs_ms.abs_diff(last_ms));
-            self.leap.until_us = now.mono_us.saturating_add(timeout_us);
+            self.leap.noticed_us = now.mono_us;
         }
     }
 
@@ -86,10 +86,10 @@ impl RemoteClock {
         (self.best, self.ask_at_us) = (None, 0);
     }
 
-    /// A deadline on our own clock, less any time for which that has stood still since it was set.
-    pub fn corrected_us(&self, deadline_us: u64) -> u64 {
-        let Leap { gained_ms, until_us, is_freeze } = self.leap;
-        match is_freeze && deadline_us < until_us && !broken(Break::FreezeRenewsDeadline) {
+    /// A deadline on our own clock, less any time for which that has stood still since `since_us`.
+    pub fn corrected_us(&self, since_us: u64, deadline_us: u64) -> u64 {
+        let Leap { gained_ms, noticed_us, is_freeze } = self.leap;
+        match is_freeze && since_us < noticed_us && !broken(Break::FreezeRenewsDeadline) {
             true => deadline_us.saturating_sub(gained_ms.saturating_mul(1000)),
             false => deadline_us,
         }
@@ -152,8 +152,8 @@ mod tests {
             for (ms, (reading, ahead_ms)) in (0..).step_by(2_000).zip(readings) {
                 hear(&mut clock, ms, reading, ahead_ms);
             }
-            assert_eq!(clock.corrected_us(4_000_000 + TIMEOUT_US), 4_000_000 + TIMEOUT_US);
-            (TIMEOUT_US - clock.corrected_us(TIMEOUT_US)) / 1000
+            assert_eq!(clock.corrected_us(4_000_000, TIMEOUT_US), TIMEOUT_US, "a later write");
+            (TIMEOUT_US - clock.corrected_us(0, TIMEOUT_US)) / 1000
         };
         let (first, second) = (((7, 50_000), [0, 0]), ((7, 52_000), [0, 0]));
         assert_eq!(lost_ms([first, second, ((7, 59_000), [0, 5_000])]), 5_000, "frozen");

@@ -200,6 +200,11 @@ impl ClientSettings {
         self.give_up_after_us.saturating_add_signed(sent_us)
     }
 
+    /// The reverse of [`ClientSettings::deadline_us`].
+    pub(crate) fn sent_us(&self, deadline_us: u64) -> u64 {
+        deadline_us.saturating_sub(self.give_up_after_us)
+    }
+
     /// The [grace](late) of a token with the usual life.
     pub fn grace_ms(&self) -> u64 {
         late::grace_ms(late::kept_ms(self.once_ttl_ms))

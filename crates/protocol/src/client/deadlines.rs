@@ -13,6 +13,8 @@ use crate::remote_clock::RemoteClock;
 
 /// One write's deadline, by our clock and by the leader's.
 pub struct WriteDeadline {
+    /// From when it counts on our clock.
+    since_us: u64,
     pub at_us: u64,
     /// As the encoded request has it.
     pub sent: Deadline,
@@ -20,21 +22,25 @@ pub struct WriteDeadline {
 
 impl WriteDeadline {
     /// That of a new write, which must not take effect after `at_us`.
-    pub fn new(now: Now, at_us: u64, leader_clock: &RemoteClock) -> WriteDeadline {
-        let mut deadline = WriteDeadline { at_us, sent: Deadline::None };
+    pub fn new(
+        now: Now,
+        (since_us, at_us): (u64, u64),
+        leader_clock: &RemoteClock,
+    ) -> WriteDeadline {
+        let mut deadline = WriteDeadline { since_us, at_us, sent: Deadline::None };
         deadline.update(now, leader_clock);
         deadline
     }
 
     fn update(&mut self, now: Now, leader_clock: &RemoteClock) {
-        let at_us = leader_clock.corrected_us(self.at_us);
+        let at_us = leader_clock.corrected_us(self.since_us, self.at_us);
         let by_leader =
             |at_us| leader_clock.reached_by(at_us).map(|(term, ms)| TermTime { term, ms });
         let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(at_us)) else {
             return;
         };
         self.sent = match self.sent {
-            _ if at_us == NEVER_US => Deadline::None,
+            _ if self.at_us == NEVER_US => Deadline::None,
             _ if at_us <= now.mono_us => Deadline::Passed,
             Deadline::First(at) | Deadline::Extended(at) if at.term == latest.term => {
                 if at.is_reached_by(leaders_now) { Deadline::Extended(latest) } else { self.sent }

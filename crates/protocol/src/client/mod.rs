@@ -328,8 +328,13 @@ impl<T> ShardClient<T> {
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
         let needs_other_shards = Step::needs_other_shards(&command);
         let deadline_us = if command.read_only { NEVER_US } else { deadline_us };
+        let since_us = match waiter {
+            // That gateway may have another timeout.
+            Waiter::Gateway(gateway, _) if gateway != session.client => now.mono_us,
+            _ => self.settings.sent_us(deadline_us),
+        };
         let (deadline, region) =
-            (WriteDeadline::new(now, deadline_us, &self.leader_clock), self.region);
+            (WriteDeadline::new(now, (since_us, deadline_us), &self.leader_clock), self.region);
         let request = Request {
             id,
             completed_below,

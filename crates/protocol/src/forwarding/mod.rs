@@ -214,7 +214,8 @@ impl<T> Forwarder<T> {
             completed_below,
             follows,
         });
-        let deadline_us = self.owners_clock.corrected_us(entry.deadline_us);
+        let sent_us = self.settings.sent_us(entry.deadline_us);
+        let deadline_us = self.owners_clock.corrected_us(sent_us, entry.deadline_us);
         let deadline = match self.owners_clock.reached_by(deadline_us) {
             Some((owner, ms)) if !entry.is_local => {
                 OwnersTime { owner, us: ms.saturating_mul(1000) }
