@@ -51,8 +51,8 @@ served would grow with the traffic, so the backlog's ids are logged, as runs.
 
 `crates/model/src/deadline.rs` has seven breaks. The simulator's judge puts each write before all
 that is sent after its deadline, in the half of the schedules whose monotonic clocks run right. Of
-its first ten breaks, 1,500 random schedules caught seven. A fast read without a cutoff, a growing backlog
-and an extended deadline on the fast path needed scenarios.
+its first ten breaks, 1,500 random schedules caught seven. A fast read without a cutoff, a growing
+backlog and an extended deadline on the fast path needed scenarios.
 
 Seed 99 then found what the model, with its one write, could not. After a restart of all nodes, two
 conflicting writes both passed by doubted lists, and were replayed in the order of their ids. The
@@ -71,3 +71,37 @@ With the defaults, a deadline of 10 s refuses a send long before its token's gra
 so random schedules hardly reach the stamps' refusal any more. The stamps still matter when the
 timeout exceeds the grace, and for records from 0.1.0. They could go if the grace were never less
 than the longest timeout that a later send may have.
+
+## Review
+
+**`ONCEUSED` did without a cutoff.** Only reads of users' keys waited for one. In a stall it could
+answer 0 after a send's deadline, and the next leader could still replay that send.
+
+**A frozen gateway renewed its deadlines.** It woke with its writes' time unspent, and put that on a
+new reading of the leader's clock. In the scenario the old save came back after 12 s.
+
+| Option | Why not, or why |
+|---|---|
+| Give up the writes when the node notices the freeze. | The view may come before the heartbeat that shows it. |
+| The leader refuses a write whose date is too old. | A gateway with a wrong date could write nothing. |
+| Never extend a deadline. | A new term needs a new one all the same. |
+| **The date in each reading** (chosen) | A write is overdue by the old reading, so the evidence cannot come too late. A step of the date alone changes nothing, since the other clock does not leap with it. |
+
+Our first version told the writes from before the freeze by their deadlines. Fourteen of 4,000 fresh
+schedules then did not settle, since an owner with a long timeout refused the fresh writes of a
+gateway with a short one.
+
+**A frozen leader that nobody can replace** loses the time from its term's clock, and that stays
+open. Until it hears anybody it cannot know. It could make up the time afterwards, but a suspension
+looks to it like a step of the date, and every such step would then fail writes. A gateway that
+still runs gives its writes up in time, so this takes a copy that was already on its way.
+
+We found no way to lose a completed write. A rival that a replay drops lacks all the witnesses of a
+completed one, which is more than doubted lists are forgiven. A flush is never replayed, and a read
+across shards is confirmed by an entry that has a cutoff.
+
+On five regions, clients had no error through a kill, a clean stop and changes of the timeout to
+60 s and 1.5 s. In a stall of 20 s, writes stayed at the floor, and reads went from 178 to 319 ms
+once the cutoff had lapsed. One pipeline of 800,000 `SET`s had no error. The first write after a
+pause of its node may get `TRYAGAIN`, since its socket cannot show when it came. An idle shard's
+entries count towards the retained log like any others, so that stays bounded.

@@ -36,3 +36,14 @@ fn four_regions_that_serve_without_the_fifth_can_lose_a_write() {
     assert_eq!(verdict("wait 1s"), Ok(()));
     assert_eq!(verdict("trust-disk n1 n2 n3 n4"), Err(Promise::Durable));
 }
+
+/// A known issue. No other leader can be elected, so the term's clock loses the time of the freeze.
+#[test]
+#[should_panic(expected = "Deadline")]
+fn a_frozen_leader_of_a_bare_majority_runs_no_overdue_write() {
+    let script = "cluster regions=3 idle_cutoffs=yes\ncrash n2\nwait 3s\n\
+                  hold Execute from=c1\ndrop Record from=c1\nc1 append old to x\nwait 100ms\n\
+                  crash c1\nfreeze n0 12s\nwait 1500ms\nc0 append new to x\nwait 1500ms\n\
+                  allow Execute\nwait 1s\nend\n";
+    scenario::perform(script, false).verdict.unwrap();
+}
