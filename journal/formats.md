@@ -47,3 +47,15 @@ fields of one type in both directions still gets past them. Only the released da
 Cells and programs are laid out by hand, so they are pinned by running short stories of commands.
 Each release's commands are also run again by today's executor and must give the same replies, since
 a witness may hold a write that an older program acknowledged.
+
+## Review
+
+Somebody who had not written this had 0.1.0 serve 90 clients and the market workload, stalled its
+log, killed every node, and started this program on the folders. In six runs, with five regions and
+with three of two nodes, every acknowledged write was there. Repeated tokens got their first
+replies, also from scripts that read `TIME`, and every wallet had the sum of its trades.
+
+We then changed numbers in the code one at a time. The pins missed those that no story uses: the
+prefixes of flush marks and restored tokens, several kinds of program, and the steps of a restore.
+By reading we also found the watermark's file and the history that follows a snapshot. All are
+pinned now. A number that is added by hand must be added to `crates/commands/src/pins.rs` too.

@@ -65,3 +65,27 @@ A change of leader still starts a copy anew. In the first run the crowded leader
 handed its shards off, and one copy that was just ending was made again: that is the 33rd snapshot.
 A shard that changes its leader more often than one copy takes is never rebuilt. Copying two shards
 at a time makes each copy four times shorter, which helps. The cure is a copy that resumes.
+
+## Review
+
+Somebody who had not written this ran it with five regions, 16 shards of 14 MB, `log_mb = 16`, and
+5,000 to 6,000 writes a second.
+
+| Story | Whole, with the load on | Snapshots installed | Too late |
+|---|---|---|---|
+| The usual leader's node is wiped, and leaders place themselves | After 41 s | 16 | 0 |
+| All leaders are moved every 11 s, where a copy takes 5.5 s | After 95 s | 23 | 0 |
+| A leader is killed, and later the receiver is paused for 8 s | After 94 s | 24 | 0 |
+
+In the second story each extra snapshot was one that ended within a second of a change of leader.
+The new leader had already asked for its own, and does not notice that the old one has arrived. In
+the third, so small a `log_mb` keeps no log for an outage, so the pause probably cost shards that
+were whole. No shard starved.
+
+We also gave a leader a disk of 1 GB, and a receiver that took 1 MB/s, under 14,000 writes a second.
+The first time that room ran short, the log was given up as designed, with 39 MB to spare. The
+second time the store had grown to 640 MB, and the disk filled and the node exited. 0.1.0 did the
+same 8 s later. A disk that is short of room still keeps 64 allowances for a rebuild, and those
+entries hold on to files that are mostly other shards' dead entries: we reckon that 40 MB held 370
+MB. We left that, since without those allowances a nearly full disk could rebuild less than in
+0.1.0. The cure is to refuse writes before a disk is full.

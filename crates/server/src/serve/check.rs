@@ -16,7 +16,7 @@ use crate::shards::check_note;
 pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     config.security()?;
     let is_running = check_folder(config)?;
-    check_note(&config.note_places())?;
+    check_note(&config.note_places()).map_err(anyhow::Error::msg)?;
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::AddrInUse)
     };

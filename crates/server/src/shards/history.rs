@@ -163,3 +163,12 @@ pub async fn receive(
     }
     Ok(Some(backfill).filter(|backfill| backfill.last == Some(last)))
 }
+
+#[test]
+fn pins_history() {
+    let mut pins = onetrip_pins::Pins::new("history", &[onetrip_pins::WIRE]);
+    pins.bytes("time-left", "none", codec::encode(&super::FeedUse::default().left()));
+    let entries: Vec<Sent> = vec![(300, 2, -1, Bytes::from("data"))];
+    pins.bytes("entries", "one", codec::encode(&entries));
+    pins.check();
+}

@@ -63,19 +63,19 @@ impl Contents {
 }
 
 /// Fails if a start would, because of a note that can be neither replaced nor deleted.
-pub fn check_note(places: &[PathBuf]) -> Result<(), StorageError> {
+pub fn check_note(places: &[PathBuf]) -> Result<(), String> {
     let mut notes = places.iter().filter(|place| matches!(Contents::read(place), Ok(Some(_))));
     notes.try_for_each(|place| {
         access(folder_of(place), AccessFlags::W_OK).map_err(|error| stuck_note(place, error.into()))
     })
 }
 
-fn stuck_note(place: &Path, error: io::Error) -> StorageError {
-    StorageError::Io(format!(
+fn stuck_note(place: &Path, error: io::Error) -> String {
+    format!(
         "{} can be neither kept up to date nor deleted ({error}); let the node write in its \
          folder, or delete the file",
         place.display()
-    ))
+    )
 }
 
 pub struct NoteFile {
@@ -145,7 +145,9 @@ impl NoteFile {
         }
         let may_count = |place: &Path| !matches!(Contents::read(place), Ok(None));
         let mut stale = places.iter().filter(|&place| Some(place) != saved && may_count(place));
-        stale.try_for_each(|place| remove_file(place).map_err(|error| stuck_note(place, error)))
+        stale
+            .try_for_each(|place| remove_file(place).map_err(|error| stuck_note(place, error)))
+            .map_err(StorageError::Io)
     }
 }
 

@@ -160,3 +160,11 @@ fn encode_watermark(lsn: u64) -> [u8; 12] {
     bytes[8..].copy_from_slice(&crc32fast::hash(&lsn.to_le_bytes()).to_le_bytes());
     bytes
 }
+
+#[test]
+fn pins_watermark() {
+    let mut pins = onetrip_pins::Pins::new("watermark", &[onetrip_pins::DATA]);
+    pins.bytes("watermark", "plain", encode_watermark(258));
+    pins.reads("watermark", |bytes| decode_watermark(bytes) == Some(258));
+    pins.check();
+}

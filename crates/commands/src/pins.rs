@@ -1,0 +1,29 @@
+//! Pins the numbers that are given out by hand. The stories in `tests/pins.rs` use only some.
+
+use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
+
+use crate::keyspace::layout;
+use crate::program::kind;
+use crate::restore::Gate;
+
+macro_rules! pin_numbers {
+    ($pins:ident, $module:ident: $($name:ident)*) => {$(
+        let (module, name) = (stringify!($module), stringify!($name));
+        $pins.line(format!("variant {module} {} {name}", $module::$name));
+    )*};
+}
+
+#[test]
+fn pins_numbers() {
+    let mut pins = Pins::new("numbers", &[BACKUP, DATA, WIRE]);
+    pin_numbers!(pins, layout: TAGS EXPIRY_INDEX LEDGER HORIZON TIMER_INDEX);
+    pin_numbers!(pins, layout: TOKEN_PACKS RESTORED_TOKEN);
+    pin_numbers!(pins, layout: FLUSH FLUSH_MARKS GARBAGE_INDEX TOLD_TIME GATE NOTES);
+    pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED);
+    pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP);
+    let gate = Gate::new(0, 1);
+    pins.bytes("gate", "inspect", gate.inspect(b"from").program);
+    pins.bytes("gate", "clear", gate.clear(258).program);
+    pins.bytes("gate", "write", gate.write(258, vec![(b"cell", b"value")]).program);
+    pins.check();
+}
