@@ -1,6 +1,7 @@
 //! The settings that belong to the cluster, and configs that disagree with it.
 
 use std::fs;
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use onetrip_lab::{Fault, Lab, UpOptions};
@@ -193,6 +194,7 @@ fn a_restore_from_the_old_configs_brings_back_no_revoked_password() {
         fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
     }
     FIRST_NODES.iter().for_each(|node| cluster.serve(node));
+    eventually("a-1 listens", || TcpStream::connect(cluster.address("a-1", 7001)).ok());
 
     fs::write(cluster.path("admin.password"), first_password).unwrap();
     fails(
