@@ -119,7 +119,8 @@ node, a restore in place and into emptied nodes, and a lost majority. These faul
 The lease was tried on five regions of two nodes, with a write through every gateway for 10 s of
 each fault. It refused nothing under a stalled log, with the disks of two regions hung, or with two
 of a region's links down. Under cuts, one-way or not, it refused only in the regions that were cut
-off. A starved node was not tried.
+off. It also refused nothing at nodes that had a twentieth of their cores, or 1.5 s more on their
+links.
 
 One loss remains. A node saves a new map before it goes on, so a change of the map while its disk
 hangs stops its heartbeats, and 5 s later its gateway. That node fails `/readyz` already. Saving in
