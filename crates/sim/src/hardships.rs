@@ -28,6 +28,9 @@ pub struct Hardships {
     /// One shard has all the leases and nothing else, and is flushed now and then. It is never
     /// drawn, only asked for.
     pub flushes: bool,
+    /// Half the operations within one tag go through scripts that build their keys' names. It too
+    /// is only asked for.
+    pub built_keys: bool,
     /// Tokens last only a little longer than their repeats go on, and some sends are held back
     /// beyond that. The schedule draws it by itself.
     pub outlasted_tokens: bool,
@@ -48,6 +51,7 @@ impl Hardships {
             long_faults: draw(0.01, 0.15),
             deep_queues: draw(0.5, 0.5),
             flushes: false,
+            built_keys: false,
             outlasted_tokens: false,
         }
     }

@@ -33,6 +33,9 @@ struct Arguments {
     /// Keeps the leases in one shard, and flushes it now and then.
     #[arg(long, global = true)]
     flushes: bool,
+    /// Has scripts build the names of keys, in half the operations that stay within one tag.
+    #[arg(long, global = true, conflicts_with = "assorted")]
+    built_keys: bool,
     /// Lets every schedule's crashes leave old copies of disks behind, not only some schedules'.
     #[arg(long, global = true)]
     forgetful: bool,
@@ -100,12 +103,22 @@ fn main() -> ExitCode {
     let threads = arguments
         .threads
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let Arguments { restless, harsh, flushes, forgetful, meddling, assorted, lists, .. } =
-        arguments;
+    let Arguments {
+        restless,
+        harsh,
+        flushes,
+        built_keys,
+        forgetful,
+        meddling,
+        assorted,
+        lists,
+        ..
+    } = arguments;
     let options = Options {
         restless,
         harsh,
         flushes,
+        built_keys,
         forgetful,
         meddling,
         assorted,

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
-use onetrip_commands::{Command, Moment, Once, Op, Reply, Watch};
+use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, Watch};
 
-use crate::history::{Action, History, KeyKind, OpId, Seen, Step};
+use crate::history::{Action, History, KeyKind, KeySpec, OpId, Seen, Step};
 
 /// The digits of an operation's number in a value.
 const WIDTH: usize = 4;
@@ -54,7 +54,7 @@ pub enum Form {
     Script {
         is_long: bool,
     },
-    /// Of one step, by a script that is given another key with the same tag.
+    /// Within one tag. Each step but those on hashes is a script that is given another key.
     Built,
     /// Of reads of text.
     Mget,
@@ -95,14 +95,11 @@ pub fn command(
             Command::single(&op(&words), once.as_ref(), moment)
         }
         Form::Built => {
-            let key = &*history.keys[steps[0].key].name;
-            let (verb, call) = match steps[0].action {
-                Action::Read => ("EVAL_RO", vec!["GET", key]),
-                _ => ("EVAL", vec!["APPEND", key, &value]),
-            };
-            let given = format!("{{{key}}}given");
-            let words = [vec![verb, "return redis.call(unpack(ARGV))", "1", &given], call].concat();
-            Command::single(&op(&words), once.as_ref(), moment)
+            let ops = Vec::from_iter(steps.iter().map(|&step| built_op(history, step, &value)));
+            match &ops[..] {
+                [op] => Command::single(op, once.as_ref(), moment),
+                ops => Command::block(ops, &[], once.as_ref(), moment),
+            }
         }
         Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
         Form::Mget => Command::single(
@@ -115,6 +112,23 @@ pub fn command(
 }
 
 fn step_op(history: &History, step: Step, value: &str) -> Op {
+    step_as(history, step, value, op)
+}
+
+/// The script is given a key that no other operation has, so the witnesses see no conflict.
+fn built_op(history: &History, step: Step, value: &str) -> Op {
+    let KeySpec { name, kind } = &history.keys[step.key];
+    if *kind == KeyKind::Hash {
+        return step_op(history, step, value);
+    }
+    let given = format!("{{{}}}given{value}", Key::user(name.as_bytes()).tag().escape_ascii());
+    let verb = if step.action.writes() { "EVAL" } else { "EVAL_RO" };
+    let script = [verb, "return redis.call(unpack(ARGV))", "1", &given];
+    step_as(history, step, value, |words| op(&[&script, words].concat()))
+}
+
+/// Gives the words of the step's command to `op`.
+fn step_as(history: &History, step: Step, value: &str, op: impl Fn(&[&str]) -> Op) -> Op {
     let key = &*history.keys[step.key].name;
     match (history.keys[step.key].kind, step.action) {
         (KeyKind::Hash, Action::Read) => op(&["HGETALL", key]),
@@ -148,7 +162,7 @@ pub fn read_reply(
 ) -> Option<Vec<Seen>> {
     let steps = &history.operations[operation].steps;
     let replies = match (form, reply) {
-        (Form::Plain | Form::Built, reply) => std::slice::from_ref(reply),
+        (Form::Plain | Form::Built, reply) if steps.len() == 1 => std::slice::from_ref(reply),
         (Form::Flush { .. }, reply) => {
             return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
         }

@@ -77,6 +77,13 @@ fn flushes_keep_every_promise() {
 }
 
 #[test]
+fn scripts_that_build_keys_keep_every_promise() {
+    let options = Options { built_keys: true, ..Options::default() };
+    run_all(0..200, options);
+    run_all(200..300, Options { flushes: true, ..options });
+}
+
+#[test]
 fn old_disks_of_any_age_break_no_promise() {
     let coverage = run_all(0..300, Options { forgetful: true, ..Options::default() });
     assert!(coverage.total(Stat::RollBacksUnseen) > 100);

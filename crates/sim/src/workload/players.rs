@@ -1,6 +1,6 @@
 //! Whose keys there are, and what is done to them.
 
-use onetrip_commands::shard_of_tag;
+use onetrip_commands::{Key, shard_of_tag};
 
 use crate::check::leases::MAX_USES;
 use crate::dice::Dice;
@@ -27,6 +27,7 @@ pub struct Players {
     pub all: Vec<Player>,
     shapes: Vec<(Shape, u64)>,
     read_chance: f64,
+    builds_keys: bool,
     /// By key.
     uses: Vec<usize>,
 }
@@ -74,6 +75,7 @@ impl Players {
             all,
             shapes,
             read_chance: dice.pick(&[0.1, 0.3, 0.5]),
+            builds_keys: setup.hardships.built_keys,
             uses: vec![0; history.keys.len()],
         }
     }
@@ -118,10 +120,15 @@ impl Players {
                         ),
                     }
                 };
-                (
-                    keys.iter().map(step).collect(),
-                    if keys.len() == 1 { Form::Plain } else { Form::Block },
-                )
+                let steps = keys.iter().map(step).collect();
+                let name = |key: KeyId| Key::user(history.keys[key].name.as_bytes());
+                let has_one_tag = keys.iter().all(|&key| name(key).tag() == name(keys[0]).tag());
+                let form = match keys.len() {
+                    _ if self.builds_keys && has_one_tag && dice.chance(0.5) => Form::Built,
+                    1 => Form::Plain,
+                    _ => Form::Block,
+                };
+                (steps, form)
             }
         }
     }
