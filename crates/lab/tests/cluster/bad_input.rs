@@ -23,7 +23,7 @@ fn bad_commands_get_errors_and_change_nothing() {
     let spend_then = |script| format!("redis.call('DEL', KEYS[1]) {script}");
     let looping = spend_then("while true do end");
     let greedy = spend_then("local s = 'x' while true do s = s .. s end");
-    let trespassing = spend_then("redis.call('SET', '{a}other', 1)");
+    let trespassing = spend_then("redis.call('SET', '{b}other', 1)");
     let cases: [(&[&str], &str); 13] = [
         (&["SWAPDB", "0", "1"], "swapdb"),
         (&["SET", "{a}gold"], "wrong number of arguments"),
@@ -51,7 +51,7 @@ fn bad_commands_get_errors_and_change_nothing() {
             "case {number}"
         );
     }
-    assert_eq!(client.call(&["EXISTS", "{a}other"]).unwrap().int(), Some(0));
+    assert_eq!(client.call(&["EXISTS", "{b}other"]).unwrap().int(), Some(0));
 }
 
 /// Sends bytes, and returns all that comes back before the node hangs up.
