@@ -222,6 +222,21 @@ fn a_script_that_builds_keys_runs_once_under_a_token_and_is_undone_alone_in_a_bl
     assert_eq!(shard.run("MGET {a}n {a}m"), Reply::Array(vec![Reply::bulk("1"), Reply::Nil]));
 }
 
+/// It runs again for each key, and must draw the same each time.
+#[test]
+fn a_script_may_build_a_key_from_what_it_draws() {
+    let mut shard = Shard::default();
+    shard.run(&format!("SADD {{a}}jobs{}", String::from_iter((0..5_000).map(|n| format!(" {n}")))));
+    let take = "return redis.call('INCR', '{a}job' .. redis.call('SPOP', '{a}jobs'))";
+    let roll = "EVAL return(redis.call('INCR','{a}'..math.random(1e9))) 1 {a}";
+    for _ in 0..20 {
+        assert_eq!(shard.call(&["EVAL", take, "1", "{a}"]), Reply::Int(1));
+    }
+    let block =
+        onetrip_commands::Command::block(&common::ops(&[roll; 3]), &[], None, shard.moment());
+    assert_eq!(shard.submit(&block.unwrap()), Reply::Array(vec![Reply::Int(1); 3]));
+}
+
 /// Such a request may have completed with that error, and others may have followed it.
 #[test]
 fn a_request_of_the_first_release_is_replayed_without_building_keys() {

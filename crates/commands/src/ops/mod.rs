@@ -48,6 +48,8 @@ pub struct Scope<'s, 'a> {
     pub has_caught_up: bool,
     /// A key that a script has built, and for lack of which the request was halted.
     pub unnamed: Option<Key>,
+    /// Whether all the slots have one tag, once a script has built a key.
+    has_one_tag: Option<bool>,
     /// Each deadline that the request has given as a span, with the time from which that counted.
     spans: BTreeMap<u64, u64>,
 }
@@ -87,6 +89,7 @@ impl<'s, 'a> Scope<'s, 'a> {
             told_ms,
             has_caught_up,
             unnamed: None,
+            has_one_tag: None,
             spans,
         }
     }
@@ -135,8 +138,12 @@ impl<'s, 'a> Scope<'s, 'a> {
     /// that whether this works never depends on which tags share a shard.
     pub fn index_of_built(&mut self, name: &[u8]) -> Result<usize, Reply> {
         let key = Key::user(name);
-        self.meter.charge(self.slots.len() * (1 + cost::copying(key.tag().len())))?;
-        if self.slots.iter().any(|slot| slot.key.tag() != key.tag()) {
+        // This is not charged for. Random numbers are seeded by the steps so far, so a charge for
+        // each key would have the next run draw other ones, and perhaps build another key.
+        let has_one_tag = *self.has_one_tag.get_or_insert_with(|| {
+            self.slots.iter().all(|slot| slot.key.tag() == self.slots[0].key.tag())
+        });
+        if !has_one_tag || self.slots.first().is_none_or(|slot| slot.key.tag() != key.tag()) {
             return Err(self.meter.halt(undeclared(name)));
         }
         if let Some(index) = self.find(name) {
