@@ -89,3 +89,20 @@ commands held a thread for up to 66 ms, where an HKEYS of 100,000 fields held it
 changes. INCRBY took 1.44 to 1.57 µs and then 1.51 to 1.74, HSET 1.55 to 1.62 and then 1.61 to 1.76,
 and a purchase 12.9 to 13.3 and then 12.7 to 14.0. That is too noisy to rule out a tenth of a
 microsecond.
+
+## Review
+
+Nothing wrong was found. On three regions, a list of a million was moved from by twelve workers
+across shards, trimmed at both ends in a transaction, backed up while the sweep was at work, read by
+the feed from that backup, and restored in place. Pushes over its garbage then outlived a leader's
+death and the sweep. Twelve workers that moved elements both ways between two shards got 13 moves a
+second in all. The backup holds garbage that has not been swept, 28 MB for 15,000 live elements, and
+the restore in place took 116 s, on a crowded machine.
+
+The three cases that the comparison skips were tried against a fresh redis-server each. `SORT` of
+1e400 and 1e-400 agrees, as does an unsorted set where Redis gives it an order. `SORT` takes 5e-324,
+which Redis refuses, and the lowest rank of `LPOS` differs as documented. So the skips hide no
+fault, and a test now pins our answers.
+
+`LRANGE` was left alone. It costs 17 times what it does in Redis where a `GET` costs 30 times, and
+the rest of its cost is RocksDB's step from cell to cell.

@@ -237,3 +237,17 @@ fn a_hash_that_follows_a_list_is_swept_from_its_first_field() {
     shard.sweep();
     assert!(shard.cells.is_empty());
 }
+
+/// The comparison with Redis leaves these out, since they upset Redis 7.0 or have no one answer.
+#[test]
+fn sort_refuses_numbers_out_of_range_and_gives_a_set_one_order() {
+    let mut shard = Shard::default();
+    for number in ["1e400", "1e-400"] {
+        shard.run(&format!("RPUSH {number} 1 {number}"));
+        assert_error(shard.run(&format!("SORT {number}")), "can't be converted into double");
+    }
+    shard.run("SADD s c a b 3");
+    assert_eq!(texts(shard.run("SORT s BY none DESC LIMIT 1 2")), ["b", "a"]);
+    shard.run("RPUSH q a b a");
+    assert_eq!(shard.run("LPOS q a RANK -9223372036854775808"), Reply::Nil);
+}
