@@ -73,3 +73,22 @@ much disk and network as writes. That is not needed while only reads follow. Eac
 the leader's place in its log, and the gateway could take a read again if it had seen an earlier
 place than the one before it. But a read that waits for the disk is often overtaken, so the leader
 would also have to hold reads behind it. That has not been built.
+
+## Review
+
+No command was found out of order. The gift and the unlock kept their order in all 400 tries, and a
+pipeline of 500 reads and writes on one tag took one round trip. The lab's sum of gold now skips a
+read of one wallet and its lock, which is right, since the linearizability check judges that read.
+
+But some pipelines that 0.1.0 answered at once now timed out. We sent 120 commands on different keys
+of one tag, in every pair of eleven kinds, and compared the two releases. There were three causes.
+
+| Pipeline | Why it took a round trip for each | Now |
+|---|---|---|
+| Writes between reads across shards | A read without locks takes no write along. | Reads between two writes take locks, and the attempt takes both kinds. |
+| A few commands for each key, then the next key | An attempt left out a job that shared a key with it, trusting that key to be hot. | It leaves such a job out only if one of its keys is busy. |
+| WATCH between commands across shards | No decision can run a WATCH. | [Open](bugs/H900-some-commands-join-no-batch.md). |
+
+In the simulator, 300 commands of the first kind were refused from the 58th on, and the first fix
+alone had them answered in 0.7 s. Of 450 of the second kind only 81 were answered with the first
+fix, and all in 0.9 s with both. `crates/sim/tests/mixed_pipelines.rs` has these.

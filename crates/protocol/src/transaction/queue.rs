@@ -58,7 +58,7 @@ pub struct Job<T> {
     /// lock the keys for so long that the other reads of them failed too.
     pub failed_reads: u8,
     /// It only reads, but peeks cannot get what it needs, or it is in a pipeline whose keys would
-    /// not stand still.
+    /// not stand still, or between writes.
     pub must_lock: bool,
     /// It will never run, and waits only for its ONCE token to say what its answer is.
     pub is_refused: bool,

@@ -16,7 +16,7 @@ use onetrip_commands::transaction::{AttemptId, Wanted, can_run};
 use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
-use super::queue::JobId;
+use super::queue::{Job, JobId};
 use super::{Context, Coordinator, Serial, stamp};
 use crate::client::{Failure, is_readers};
 use crate::ids::ShardId;
@@ -85,6 +85,7 @@ impl<T> Coordinator<T> {
         if let Placement::Shard(shard) = job.command.placement(self.shards)
             && self.queue.predecessors(id).next().is_none()
         {
+            self.lock_reads_between_writes(id);
             return self.pass_on(cx, id, shard);
         }
         if self.reads_without_locks(id) {
@@ -175,7 +176,7 @@ impl<T> Coordinator<T> {
     }
 
     /// Fills the attempt with the batch's first job, its [crowd](super::crowds), the waiting jobs
-    /// that want the same locks, and those that are [next in line](Self::next_on_other_keys).
+    /// that want the same locks, and those that are [next in line](Self::next_in_line).
     fn gather(
         &mut self,
         cx: &Context<T>,
@@ -209,7 +210,7 @@ impl<T> Coordinator<T> {
             attempt.wanted.add(&self.queue[id].wanted);
             self.queue.assign(id, Some(batch.serial));
             self.queue.wake_neighbours(id, &mut self.woken);
-            for next in self.next_on_other_keys(id) {
+            for next in self.next_in_line(id) {
                 candidates.insert(next);
                 next_in_line.insert(next);
             }
@@ -231,12 +232,16 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// The waiting jobs that are right behind this one in its lines, but have none of its keys. No
-    /// key is hot for their sake, so each would choose a home of its own, and cost a round trip.
-    fn next_on_other_keys(&self, id: JobId) -> impl Iterator<Item = JobId> {
+    /// The waiting jobs that are right behind this one in its lines. Each might choose a home of
+    /// its own, and cost a round trip. Those that share a key with it and have a busy one are left
+    /// out, since that key gives them their home.
+    fn next_in_line(&self, id: JobId) -> impl Iterator<Item = JobId> {
         let is_ours = move |key| self.queue[id].command.keys.binary_search(key).is_ok();
         BTreeSet::from_iter(self.queue.successors(id)).into_iter().filter(move |&next| {
-            self.queue[next].attempt.is_none() && !self.queue[next].command.keys.iter().any(is_ours)
+            let Job { attempt, command, .. } = &self.queue[next];
+            attempt.is_none()
+                && (!command.keys.iter().any(is_ours)
+                    || command.keys.iter().all(|key| self.hot_keys.is_cool(key)))
         })
     }
 

@@ -139,6 +139,25 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// Has the reads right behind a job take locks, if it writes and so does one behind them.
+    ///
+    /// Reads without locks share no attempt with writes, so a line in which the two take turns
+    /// would move by one command a round trip. An attempt that locks takes both kinds along.
+    pub(in crate::transaction) fn lock_reads_between_writes(&mut self, job: JobId) {
+        let is_read = |&job: &JobId| self.queue[job].command.read_only;
+        if is_read(&job) {
+            return;
+        }
+        let reads = Vec::from_iter(self.queue.successors(job).filter(is_read));
+        let mut behind = BTreeSet::from_iter(reads.iter().copied());
+        while let Some(next) = behind.pop_first() {
+            if !is_read(&next) {
+                return self.lock_pipeline(reads);
+            }
+            behind.extend(self.queue.successors(next));
+        }
+    }
+
     pub(super) fn handle_reading(&mut self, cx: &mut Context<T>, serial: Serial, answer: Answer) {
         self.reading(serial).expect("it only reads").answer = Some(answer);
         let mut ready = vec![serial];
