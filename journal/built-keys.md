@@ -47,3 +47,32 @@ In 0.1.0 such a script could complete by the fast path, with its error as the re
 would now drop that record as one that cannot have completed, and with it the completed writes that
 follow it. So a program has a flag which says that it may build keys, and one without the flag is
 replayed to the old error.
+
+## Review
+
+The random schedules had built keys only in one line of `--assorted --lists`, where no read is
+judged. With `--built-keys`, half the operations within one tag build their keys, and are given a
+key that nobody else has, so that witnesses see no conflict. They meet trades, locks, WATCH, ONCE,
+leases and flushes there. Random schedules now catch all three breaks, at seeds 4, 330 and 1.
+
+No hole was found in the protocol. Of 1,200 fresh seeds, run plainly and with each of `--harsh`,
+`--flushes`, `--restless`, `--meddling` and `--forgetful`, one run failed, for a cause that has
+nothing to do with built keys. It was seed 7000746 with `--forgetful`, before writes had deadlines.
+A node whose monotonic clock ran 13% fast was cut off for 7 s, and its date got 0.8 s ahead though
+every wall clock was right. A gateway took that date, so a plain `SET` with `PXAT` found its time
+already past. The promises assume that monotonic clocks run at the right speed, but the simulator
+lets them be 20% off, and its judge of leases allows for wrong dates only when a wall clock is
+wrong. The judge was left as it is, so other seeds may fail in this way.
+
+On five real regions, 60 connections
+mixed plain, built and cross-shard increments and reads of 20 counters while one or two nodes were
+killed six times. Of 20,774 answers none was lost, doubled, stale or out of its pipeline's order.
+
+One bug was found. A script that built a key from a random number, such as from `SPOP` of another
+built key, never finished, and got the error for 256 keys. Draws are seeded by the steps taken so
+far, and the check of the tags was charged for each key, so each run drew another number. That check
+is now made once and is free.
+
+Two limits remain. A long script runs once for each key, so 255 keys took 4.5 s, and one that names
+a key after the microsecond of `TIME` meets the limit. And such a script [joins no
+batch](bugs/H900-some-commands-join-no-batch.md).
