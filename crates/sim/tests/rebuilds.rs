@@ -54,7 +54,8 @@ fn all_that_is_logged_during_a_copy_is_kept_until_the_member_has_it() {
     let text = tell(&[
         COPYING,
         &load("a"),
-        "show-log n0\nheal\nwait 15s",
+        // The last writes are still on their way to the leader.
+        "wait 20ms\nshow-log n0\nheal\nwait 15s",
         &load("b"),
         "wait 1s\nshow-log n0",
     ]);
