@@ -92,3 +92,17 @@ of one tag, in every pair of eleven kinds, and compared the two releases. There 
 In the simulator, 300 commands of the first kind were refused from the 58th on, and the first fix
 alone had them answered in 0.7 s. Of 450 of the second kind only 81 were answered with the first
 fix, and all in 0.9 s with both. `crates/sim/tests/mixed_pipelines.rs` has these.
+
+## A hog's long reads held up a neighbour
+
+`a_bad_client_is_cut_off_and_others_carry_on` came to take 8.4 s, and then timed out. Its good client
+sends `STRLEN big` and `INCR {big}n`. The read is now logged for the write's sake, so it followed the
+hog's 600 logged reads of a megabyte. The `INCR` took 3.7 to 4.6 s, where 0.1.0 took 0.03 to 0.13.
+
+The first attempt cut long logged reads short after 2.5 s, where it had been 10. To spare the
+neighbour's own short read, it had to run each one, and the test was no quicker.
+
+So a logged read now passes other connections' logged reads, as a plain read did. One that has passed
+any is not followed by the key's later writes. The leader used to trust that a session's request
+waits for all its earlier ones on the key, and plain reads that passed had to pretend to be older.
+That trick is gone. A logged read that meets a conflict now conflicts with its own session too.

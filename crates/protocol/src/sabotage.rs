@@ -112,7 +112,7 @@ breaks! {
     ReplayDropsBehindStalled,
     /// A pipelined read gets no logged read, so its retry may see a later write.
     PipelinedReadNotLogged,
-    /// A read that passes a logged read counts on it all the same, to have waited for conflicts.
+    /// A logged read hides its own conflict from the requests of its session that pass it.
     PassedLoggedReadHidesConflict,
     /// A new leader asks no witnesses.
     SkipRecovery,

@@ -108,3 +108,36 @@ fn sixty_pipelined_reads_of_the_longest_value_are_all_answered() {
     pipeline(&["SET", "big", &value], 1, Reply::OK);
     pipeline(&["GET", "big"], 60, Reply::bulk(&value));
 }
+
+/// The short read is logged for the write's sake, and must not wait for the long ones.
+#[test]
+fn a_pipeline_of_long_reads_holds_up_no_other_connections_commands_on_its_tag() {
+    let (mut setup, mut executor) = (Setup::calm(1), Executor::default());
+    // The log has room for only a few long replies at a time.
+    setup.replica.tail_bytes = 1 << 20;
+    let mut world = World::new(&setup, Dice::new(1), &mut executor, false);
+    let submit = |world: &mut World, stream, words: &[&str], ticket| {
+        world.submit(0, stream, Command::parse(words, Moment::default()).unwrap(), ticket);
+    };
+    let mut answers = Vec::new();
+    let mut run_until = |world: &mut World, end_us| {
+        while world.env.now_us < end_us {
+            world.run_until(end_us);
+            for notice in std::mem::take(&mut world.env.notices) {
+                if let Notice::Answered(ticket, Ok(done)) = notice {
+                    answers.push((ticket, Reply::decode(&done.reply)));
+                }
+            }
+        }
+    };
+    run_until(&mut world, BEGIN_US);
+    submit(&mut world, 0, &["SET", "big", &"x".repeat(100_000)], 0);
+    run_until(&mut world, BEGIN_US + 1_000_000);
+    (0..150).for_each(|_| submit(&mut world, 0, &["GET", "big"], 0));
+    submit(&mut world, 1, &["STRLEN", "big"], 1);
+    submit(&mut world, 1, &["INCR", "{big}n"], 2);
+    run_until(&mut world, BEGIN_US + 10_000_000);
+    answers.truncate(75);
+    assert!(answers.contains(&(1, Reply::Int(100_000))));
+    assert!(answers.contains(&(2, Reply::Int(1))), "the write has waited for the long reads");
+}

@@ -12,7 +12,6 @@ use super::ShardClient;
 use super::pending::{Id, Kind, Pending};
 use crate::ids::Seq;
 use crate::line::Line;
-use crate::sabotage::{Break, broken};
 
 type Follows = SmallVec<[Seq; 2]>;
 
@@ -35,25 +34,20 @@ impl<T> ShardClient<T> {
         follows
     }
 
-    /// Also gives the read's `began_at`.
-    ///
-    /// A read of one key passes other streams' logged reads, which change nothing and may take
-    /// long. It then counts as begun before them, or the leader would rely on them to wait for what
-    /// they conflict with.
-    pub(super) fn read_follows(&self, stream: u64, command: &Command) -> (Follows, Seq) {
-        let (mut on_key, mut began_at) = (Follows::new(), self.next_seq);
-        let [key] = &command.keys[..] else { return (self.follows(stream, command), began_at) };
+    /// A read of one key, logged or not, passes other streams' logged reads, which change nothing
+    /// and may take long. Also says whether it has passed any.
+    pub(super) fn read_follows(&self, stream: u64, command: &Command) -> (Follows, bool) {
+        let [key] = &command.keys[..] else { return (self.follows(stream, command), false) };
+        let (mut on_key, mut has_passed) = (Follows::new(), false);
         for (seq, write) in self.chain(key) {
             if write.stream() == stream || !matches!(write.kind, Kind::Write { is_read: true, .. })
             {
                 on_key.push(seq);
                 break;
             }
-            if !broken(Break::PassedLoggedReadHidesConflict) {
-                began_at = seq;
-            }
+            has_passed = true;
         }
-        (self.with_line_ends(stream, command, on_key), began_at)
+        (self.with_line_ends(stream, command, on_key), has_passed)
     }
 
     /// The key's incomplete writes, newest first. All those before a complete one have run for

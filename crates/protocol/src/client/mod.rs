@@ -301,8 +301,8 @@ impl<T> ShardClient<T> {
             let lines = self.session.lines(stream, &command.keys);
             self.open_reads.extend(lines.map(|line| (line, ticket)));
         }
-        let ((follows, began_at), bytes) =
-            (self.read_follows(stream, &command), command.program.len());
+        let (follows, _) = self.read_follows(stream, &command);
+        let (began_at, bytes) = (self.next_seq, command.program.len());
         let (session, needs_other_shards) = (self.session.id(), Step::needs_other_shards(&command));
         let read = Read { session, ticket, began_at, follows: follows.clone(), origin, command };
         let kind = Kind::Read { read, stream, logged_as: None };
@@ -320,10 +320,17 @@ impl<T> ShardClient<T> {
         let (oldest, seq) = (self.oldest_write(), self.next_seq);
         let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
-        let follows = self.follows(stream, &command);
+        let (follows, has_passed) = match command.read_only {
+            true => self.read_follows(stream, &command),
+            false => (self.follows(stream, &command), false),
+        };
         // Recovery replays a session in the order of its numbers.
         assert!(follows.iter().all(|&earlier| earlier < seq));
-        self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), seq)));
+        // The key's next write must follow the reads that this one has passed. If that write
+        // overtakes this one, the leader finds them in conflict.
+        if !has_passed {
+            self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), seq)));
+        }
         self.line_ends.extend(self.session.lines(stream, &command.keys).map(|line| (line, seq)));
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
         let needs_other_shards = Step::needs_other_shards(&command);

@@ -189,7 +189,7 @@ impl Pipeline<'_, '_> {
     ) -> (Bytes, Position, Advice) {
         let (request, index) = (&write.request, self.shard.tail.open_index(self.core));
         self.shard.show_run(self.cx, request, Some(commit_rule), &executed.output);
-        let hot = self.note_keys(request.id, &executed, index);
+        let hot = self.note_keys(request, &executed, index);
         let was_at_home = executed.homes == HomeSet::default().with(Some(request.region));
         // A hot key has writers in several regions, and its home would only go back and forth.
         let came_home = !hot && self.move_homes(request, &mut executed, index);
@@ -234,7 +234,7 @@ impl Pipeline<'_, '_> {
 
     /// Notes that entry `index` has a write on these keys, and wakes what waits for them. Returns
     /// whether one of them is hot.
-    fn note_keys(&mut self, id: RequestId, executed: &Executed, index: Index) -> bool {
+    fn note_keys(&mut self, request: &Request, executed: &Executed, index: Index) -> bool {
         let Executed { keys, is_unwitnessed, output: Output { effects, .. }, .. } = executed;
         let changes_nothing = effects.is_empty();
         if !(changes_nothing && broken(Break::GrantPassesNoOp)) {
@@ -249,7 +249,12 @@ impl Pipeline<'_, '_> {
         // A client does not know to wait for its own write on a key that a script has built.
         let is_followed = (!is_unwitnessed || broken(Break::EarlyDecisionIsFollowed))
             && (!executed.has_built_keys || broken(Break::BuiltKeyIsFollowed));
-        let writer = is_followed.then_some(id);
+        // Nor does it always wait for its logged read, which therefore must hide no conflict.
+        let (id, committed) = (request.id, self.core.committed.index);
+        let would_hide = request.command.read_only
+            && self.shard.conflicts.last(keys, id.session, id.seq, committed).is_some()
+            && !broken(Break::PassedLoggedReadHidesConflict);
+        let writer = (is_followed && !would_hide).then_some(id);
         let mut is_hot = false;
         for key in *keys {
             if is_lock_or_release {
