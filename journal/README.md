@@ -111,7 +111,7 @@ repository.
 - [simulator](simulator.md): what a random schedule holds, and how it is judged.
 - [model-check](model-check.md): checking the rules exhaustively.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
-- [promises-list](promises-list.md): all that was promised at b542b10, as a frozen list.
+- [promises-list](promises-list.md): all that is promised, and how each promise is checked from outside.
 - [reproducers](reproducers.md): the cases that first showed those bugs, all run again.
 - [promise-checks](promise-checks.md): every run of an outside checker against that list.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
