@@ -68,10 +68,10 @@ On five real regions, 60 connections
 mixed plain, built and cross-shard increments and reads of 20 counters while one or two nodes were
 killed six times. Of 20,774 answers none was lost, doubled, stale or out of its pipeline's order.
 
-One bug was found. A script that built a key from a random number, such as from `SPOP` of another
-built key, never finished, and got the error for 256 keys. Draws are seeded by the steps taken so
-far, and the check of the tags was charged for each key, so each run drew another number. That check
-is now made once and is free.
+One bug was found. A block whose second script built a key from `math.random` never finished, and
+got the error for 256 keys. A script's draws are seeded by the steps taken so far, and the check of
+the tags was charged for each key, so each run drew another number. That check is now made once and
+is free.
 
 Two limits remain. A long script runs once for each key, so 255 keys took 4.5 s, and one that names
 a key after the microsecond of `TIME` meets the limit. And such a script [joins no
