@@ -112,18 +112,21 @@ impl Node {
     }
 
     fn obstacle_to_bootstrap(&self) -> Option<String> {
-        if let Some(names) =
-            self.names(|_, peer| peer.is_some_and(|it| self.would_begin_otherwise(it)))
-        {
+        // A node of an earlier cluster may have called, but only the bootstrap nodes have a say.
+        let listed = &self.settings.bootstrap_config.bootstrap_nodes;
+        let names = |wanted: &dyn Fn(Option<&Peer>) -> bool| {
+            self.names(|id, peer| listed.iter().any(|node| node.id == id) && wanted(peer))
+        };
+        if let Some(names) = names(&|peer| peer.is_some_and(|it| self.would_begin_otherwise(it))) {
             return Some(format!(
                 "`users`, `once_ttl_s`, `request_timeout_ms`, `write_path`, `leader_regions` or \
                  `feed_retention_s` differ between this config and that of: {names}"
             ));
         }
-        let silent = self.names(|_, peer| peer.is_none_or(|peer| !peer.has_answered));
+        let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));
         let differing =
-            self.names(|_, peer| peer.is_some_and(|peer| peer.config_hash != self.config_hash));
-        let unwilling = self.names(|_, peer| peer.is_some_and(|peer| !peer.may_bootstrap));
+            names(&|peer| peer.is_some_and(|peer| peer.config_hash != self.config_hash));
+        let unwilling = names(&|peer| peer.is_some_and(|peer| !peer.may_bootstrap));
         match (differing, silent, unwilling) {
             (Some(names), ..) => Some(format!(
                 "`regions`, `shards` or `[[nodes]]` differ between this config and that of: \
