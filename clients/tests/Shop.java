@@ -78,7 +78,7 @@ public final class Shop {
     }
 
     private static void giveUp(URI url) {
-        try (var store = repeatingFor(url, 1)) {
+        try (var store = repeatingFor(url, 4)) {
             store.incr("lost");
         } catch (JedisDataException error) {
             System.out.println(error.getMessage());

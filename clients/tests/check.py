@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import json
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -90,10 +91,12 @@ class Doubter(Cutter):
     """A proxy that answers a first batch of one command with UNKNOWN, and its repeats as given."""
 
     def __init__(self, node, refusal):
-        self.refusal = refusal
+        self.refusal, self.ages_ms = refusal, []
         super().__init__(node, share=1)
 
     def interfere(self, near, far, data, is_deaf):
+        self.ages_ms += map(int, re.findall(rb"AGAIN\r\n\$\d+\r\n(\d+)", data))
+        time.sleep(0.3 if self.cuts == 1 else 0)
         near.sendall(self.refusal if self.cuts > 1 else b"+OK\r\n-UNKNOWN lost\r\n")
         return False
 
@@ -166,9 +169,16 @@ class Packages(unittest.TestCase):
         }
         for name, trouble in itertools.product(SHOPS, proxies):
             with self.subTest(name, trouble=trouble):
-                command = [*SHOPS[name], proxies[trouble]().url, "give-up"]
+                proxy = proxies[trouble]()
+                command = [*SHOPS[name], proxy.url, "give-up"]
                 said = subprocess.check_output(command, text=True, timeout=120)
                 self.assertRegex(said, "^UNKNOWN it may or may not have been applied")
+                self.assertGreater(proxy.cuts, 1, "it was never repeated")
+                if trouble != "cut":
+                    # The node goes by this age when it refuses a repeat as too late.
+                    self.assertGreaterEqual(min(proxy.ages_ms), 290)
+                if trouble == "late":
+                    self.assertEqual(proxy.cuts, 2)
 
     def test_a_pipeline_that_outlasts_a_sends_deadline_and_the_time_for_repeats_finishes(self):
         url = Cutter(self.node, share=0).url

@@ -46,7 +46,7 @@ async function play(player) {
 }
 
 if (mode === "give-up") {
-  store.repeatForMs = 1000;
+  store.repeatForMs = 4000;
   while (store.status !== "ready") await new Promise((resolve) => setTimeout(resolve, 5));
   await store.incr("lost").catch((error) => console.log(error.message));
 } else if (mode === "long") {

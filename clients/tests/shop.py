@@ -57,7 +57,7 @@ async def play_async():
 
 if MODE == "give-up":
     try:
-        onetrip.from_url(URL, repeat_for_s=1).incr("lost")
+        onetrip.from_url(URL, repeat_for_s=4).incr("lost")
     except onetrip.UnknownOutcome as error:
         print(error)
 elif MODE == "long":

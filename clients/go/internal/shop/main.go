@@ -82,7 +82,7 @@ func main() {
 		log.Fatal(err)
 	}
 	if os.Args[2] == "give-up" {
-		fmt.Println(onetrip.NewClientRepeatingFor(options, time.Second).Incr(ctx, "lost").Err())
+		fmt.Println(onetrip.NewClientRepeatingFor(options, 4*time.Second).Incr(ctx, "lost").Err())
 		return
 	}
 	if os.Args[2] == "long" {
