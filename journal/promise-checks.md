@@ -5,8 +5,9 @@ process. It records what nearly 300 clients send and get while nodes fail, and j
 against [the list of promises](promises-list.md). Somebody who wrote none of the fixes made these
 runs. The failed ones are here too.
 
-All ran on 2 January 2027, on 32 cores that were shared with other work, at load averages of 50 to
-235. They say much about answers, and little about time limits.
+All ran on 32 cores that were shared with other work, the first of them on 2 January 2027 at load
+averages of 50 to 235. They say much about answers, and little about time limits. The newest runs
+are [those of 0.2.0](#release-020-on-a208580).
 
 ## Faults under load
 
@@ -489,3 +490,70 @@ regions, all episodes but `stop-in-turn`, 112 faults and 734,352 requests. **It 
 and the log named it. That is [O5](bugs/O5-four-regions-wait-for-the-fifth.md) again, so the checker
 fails in this episode whenever a region stays down for over 10 s and it does not blame the load. The
 run was not repeated.
+
+## Release 0.2.0, on a208580
+
+These ran on 8 January 2027, side by side and beside a build, at load averages of up to about 90.
+Each ran once on this commit, with a new seed if it takes one. We compared the wall clock with the
+monotonic one twenty times a second, and it never stepped by over 20 ms. **No write was lost or
+doubled, and no answer was wrong. The outside checker failed P14, by the known wait O5.**
+
+| Program | Seed | Regions x nodes | What it saw | Verdict |
+|---|---|---|---|---|
+| The outside checker | 140824 | 5 x 2, with leaders in us-east and asia; 5 x 1 for the four episodes that get a cluster of their own | All 36 episodes, 115 faults, 818,051 requests in 887,838 sends, and 23,235 left in doubt | **Failed:** P14 in `stop-in-turn`, and nothing else |
+| Operations, `check` | 140833 | 5 x 1 at first | 3,905 tracked writes, 1,314 mixed requests, 21,402 changes, 41 faults, 10 changes of members, 9 backups and 1,561 restored tokens. This seed sends no `FLUSHDB`. | Passed |
+| The third program | 140841 | 5 x 2, with leaders in us-east, eu and asia | 13 faults and 107,303 requests, [as below](#the-new-promises) | Passed |
+| The reproducer of a late save | | 5 x 1 | None of 14 saves in a cut-off region overwrote a later one. Only 2 got `UNKNOWN`, since such a node soon answers `TRYAGAIN`. | Passed |
+| The reproducer of a save and an unlock | | 5 x 1 | In none of 400 tries was the lock gone before the save, or before a gift across shards. | Passed |
+
+### The waits
+
+Three episodes restarted four regions without the fifth, and each time the probes got no write
+through until it was back. The log named the missing nodes. All three are
+[O5](bugs/O5-four-regions-wait-for-the-fifth.md), though the checker counted only one.
+
+| Episode | The fifth region stayed down for | The first write after its start | The checker |
+|---|---|---|---|
+| `stop-in-turn` | 21.8 s | 1.8 s | Failed P14 |
+| `stall-then-kill-all` | 11.5 s | 1.7 s | Made a note, and wrongly put it down to load |
+| `kill-all` | 10.1 s | 1.7 s | Said nothing |
+
+### The new promises
+
+The outside checker knows no deadline, no order across a tag's keys and no Redis lists. So we wrote
+a third program, which shares no code with the project either. Under its load, one or two regions at
+a time are killed, paused or cut off, some after a stall of the log. Its pauses and cuts last for 14
+to 18 s, which is longer than `request_timeout_ms`.
+
+| Promise | How | What it saw |
+|---|---|---|
+| P33, P39 | Each trial sends one write to fresh keys: plain, across shards, or by a script that builds its key, and half of them under `ONCE`. If the outcome is in doubt 10.02 s later, another connection overwrites the keys, reads them or asks `ONCEUSED`. The closing read must agree. | Of 5,138 writes, 895 were in doubt. We overwrote 385, read 367 and asked about 143. Of the last two kinds, 18 had taken effect. None changed afterwards. |
+| P34, P38 | A pipeline writes six keys of a tag, by `SET`, scripts that build their key, and blocks and `MSET` across shards. Another connection keeps reading all six. | Of 24,353 such reads of 1,722 pipelines, 10,523 showed only a part. Each was a prefix of what finally took effect. |
+| P37 | Three clients each push to a list, move its head to a list of another tag, and pop from that, all under `ONCE`, in three such queues. | All 3,589 elements came out once and in order, 1,449 by a pop and the rest in the closing read. |
+| P2, P9 | Several connections of one node pipeline reads and increments of one counter, so that logged reads can pass each other. | None of 37,522 replies went back in time, and no increment was lost. |
+
+It can fail. On 0.1.0, with seed 11 and three faults, it found 301 writes that took effect after
+their deadline and 725 reads out of order. The judges of the queue and the counter have had no such
+control. A trial run on a build from about d6431e9, with seed 21, 10 faults and 80,823 requests,
+also passed.
+
+**Not checked from outside on this commit:** three and seven regions, power loss, `FLUSHDB` (P21),
+P25, P27 to P30, P32, P35, P36, and P40 to P46.
+
+### Tests that were changed
+
+We read these changes, and did not run the tests.
+
+| Test | Verdict |
+|---|---|
+| `test_a_write_that_is_never_answered_ends_as_unknown`, in place of the examples' `Repeats` | **It was weaker.** A package would have passed if it never repeated after `UNKNOWN`, or gave a repeat's age as 0. Commit b89d102 asserts both, so it is now as strict. |
+| `a_restore_into_a_new_cluster_keeps_once_ttl_s_and_names_what_else_differs` | As strict. It expects a reworded message. |
+| `no_cell_is_restored_from_a_backup_that_has_taken_the_files_place` | As strict. The refusal now comes before any cell can be read, and the test names the error. |
+| `a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates` | As strict about its subject. It gives the same three answers, but to the loading step and no longer to the whole command. |
+| `a_restore_from_the_old_configs_brings_back_no_revoked_password` | As strict. It only waits until its node listens. |
+| `bad_commands_get_errors_and_change_nothing` | As strict. Its script now trespasses on another tag, since its own is allowed. |
+
+We also tried to break d6431e9 by reasoning, and could not. A logged read that passes others still
+follows the key's newest incomplete write. If a later write overtakes it at the leader, the read is
+in conflict and waits for that write's commit. Otherwise a replay runs the two in the order of their
+numbers. A logged read that has met a conflict hides it from nobody.
