@@ -128,8 +128,7 @@ repository.
 
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
-- [cost-of-0.2.0](cost-of-0.2.0.md): 0.1.0 against 0.2.0 just after the send deadline, on one
-  machine.
+- [cost-of-0.2.0](cost-of-0.2.0.md): two comparisons of 0.1.0 with 0.2.0, on one machine.
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
 - [data-path-baseline](data-path-baseline.md): the same workload before those three changes.
 - [earlier-results](earlier-results.md): every target, as measured over many earlier commits.
