@@ -299,3 +299,12 @@ No test was changed for these. The tests with real clusters need a disk that doe
 seconds at a time.
 
 At f02950e, four rounds passed, two at once, and so did all of CI.
+
+## Runaway scripts met their deadline
+
+`runaway_scripts_fail_nobody_else_and_unseat_no_leader` failed in one of two crowded rounds of 0.2.0.
+The hog's 62 scripts get a third of a thread, so they take nearly the 10 s of the timeout. The test
+has always let the last ones end as `UNKNOWN`. Since writes have deadlines, they can get `TRYAGAIN`
+instead, and the failure listed four. The log does not show whether the last of those was the good
+client's, so its failures are now labelled. The test accepts that one refusal for the hog alone, and
+requires that some script has met its limit. A second reader found it as strict as before.

@@ -109,11 +109,20 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
         hog.write(&requests).unwrap();
         let failure = (1..=20).find_map(|number| {
             let reply = good.call(&["EVAL", "return redis.call('INCR', KEYS[1])", "1", "{p}n"]);
-            (reply.text != format!(":{number}")).then_some(reply.text)
+            (reply.text != format!(":{number}"))
+                .then(|| format!("{} (the good client)", reply.text))
         });
-        let is_stopped = |it: &String| it.contains("over the limit") || it.starts_with("-UNKNOWN");
-        let replies = (0..62).map(|_| hog.read().unwrap().text);
-        (Vec::from_iter(replies.filter(|it| !is_stopped(it)).chain(failure)), elections())
+        // The hog's scripts take turns for about as long as their deadline allows, so its last
+        // ones may time out. No such reply is excused for the other client.
+        let is_stopped = |it: &String| {
+            it.contains("over the limit")
+                || it.starts_with("-UNKNOWN")
+                || it.ends_with(onetrip_protocol::deadline::REFUSAL)
+        };
+        let replies = Vec::from_iter((0..62).map(|_| hog.read().unwrap().text));
+        assert!(replies.iter().any(|it| it.contains("over the limit")), "none ran: {replies:?}");
+        let unexpected = replies.into_iter().filter(|it| !is_stopped(it));
+        (Vec::from_iter(unexpected.chain(failure)), elections())
     });
     if after == before {
         return assert!(failures.is_empty(), "{failures:?}");
