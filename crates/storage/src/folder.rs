@@ -8,7 +8,7 @@ use crate::StorageError;
 use crate::durable::{replace_file, sync_dir};
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
-pub const FORMAT_VERSION: u32 = 11;
+pub const FORMAT_VERSION: u32 = 12;
 /// Everything that was stored in this format, or in a later one, is still read as it is.
 const OLDEST_READ: u32 = 10;
 const FORMAT_FILE: &str = "FORMAT";

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Refusal, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
-pub const WIRE_VERSION: u8 = 14;
+pub const WIRE_VERSION: u8 = 15;
 pub(crate) const ADMIN_LANE: u8 = 5;
 /// Nobody is trusted with more memory than this before saying who they are.
 pub(crate) const MAX_HELLO_BYTES: usize = 4096;
