@@ -20,6 +20,9 @@ pub const DELETED_PER_PAUSE: u64 = 1024;
 /// See [`Cells::scan_resumably`].
 pub type VisitOrPause<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> bool;
 
+/// See [`Cells::scan_run`].
+pub type NextName<'a> = &'a dyn Fn(&mut Cell);
+
 /// A read-only view of one shard.
 ///
 /// A view that must not wait for the disk reports uncached cells as absent, and its owner then
@@ -34,6 +37,18 @@ pub trait Cells {
     /// unread.
     fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
         self.scan(from, until, &mut |cell, _| visit(cell));
+    }
+
+    /// As [`Cells::scan`], for a reader that knows every name in the range. The first is `from`,
+    /// and `next` turns each into the one after it. A cache can then answer.
+    fn scan_run(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        _next: NextName,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan(from, until, visit);
     }
 
     /// As [`Cells::scan`], for a reader that may stop anywhere and go on later.

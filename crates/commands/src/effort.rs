@@ -15,7 +15,7 @@ use bytes::Bytes;
 use crate::keyspace::layout::TAGS;
 use crate::meter::cost;
 use crate::program::kind;
-use crate::{Cells, Command, Postponed, VisitOrPause};
+use crate::{Cells, Command, NextName, Postponed, VisitOrPause};
 
 /// An amount of work in steps, and what becomes of a request that needs more.
 #[derive(Clone, Copy)]
@@ -100,6 +100,10 @@ impl<'a> Rationed<'a> {
         self.spend(from, cost::SEEK)
     }
 
+    fn spend_on_step(&self, cell: &[u8], value: &[u8]) -> bool {
+        self.spend(cell, cost::NEXT + cost::reading(cell.len() + value.len()))
+    }
+
     /// False once the ration is used up.
     fn spend(&self, cell: &[u8], steps: usize) -> bool {
         if !self.counts_only_keys || cell.first() == Some(&TAGS) {
@@ -128,8 +132,21 @@ impl Cells for Rationed<'_> {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         if self.spend_on_walk(from) {
             self.cells.scan(from, until, &mut |cell, value| {
-                self.spend(cell, cost::NEXT + cost::reading(cell.len() + value.len()))
-                    && visit(cell, value)
+                self.spend_on_step(cell, value) && visit(cell, value)
+            });
+        }
+    }
+
+    fn scan_run(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        next: NextName,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        if self.spend_on_walk(from) {
+            self.cells.scan_run(from, until, next, &mut |cell, value| {
+                self.spend_on_step(cell, value) && visit(cell, value)
             });
         }
     }
@@ -137,17 +154,15 @@ impl Cells for Rationed<'_> {
     fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {
         if self.spend_on_walk(from) {
             self.cells.scan_resumably(from, until, &mut |cell, value| {
-                let bytes = cell.len() + value.map_or(0, <[u8]>::len);
-                self.spend(cell, cost::NEXT + cost::reading(bytes)) && visit(cell, value)
+                self.spend_on_step(cell, value.unwrap_or_default()) && visit(cell, value)
             });
         }
     }
 
     fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
         if self.spend_on_walk(from) {
-            self.cells.scan_names(from, until, &mut |cell| {
-                self.spend(cell, cost::NEXT + cost::reading(cell.len())) && visit(cell)
-            });
+            self.cells
+                .scan_names(from, until, &mut |cell| self.spend_on_step(cell, &[]) && visit(cell));
         }
     }
 }

@@ -33,18 +33,26 @@ pub(crate) enum Space {
 
 impl Key {
     pub fn user(name: &[u8]) -> Key {
-        let mut bytes = SmallVec::with_capacity(1 + name.len());
-        bytes.push(Space::User as u8);
-        bytes.extend_from_slice(name);
-        Key(bytes)
+        Key::from_parts(&[&[Space::User as u8], name])
     }
 
     pub(crate) fn hidden(space: Space, tag: &[u8], name: &[u8]) -> Key {
-        let mut bytes = SmallVec::with_capacity(3 + tag.len() + name.len());
-        for part in [&[space as u8][..], &(tag.len() as u16).to_be_bytes(), tag, name] {
-            bytes.extend_from_slice(part);
+        let [high, low] = (tag.len() as u16).to_be_bytes();
+        Key::from_parts(&[&[space as u8, high, low], tag, name])
+    }
+
+    #[inline]
+    pub(crate) fn from_parts(parts: &[&[u8]]) -> Key {
+        let length = parts.iter().map(|part| part.len()).sum();
+        if length > INLINE_BYTES {
+            return Key(SmallVec::from_vec(parts.concat()));
         }
-        Key(bytes)
+        let (mut bytes, mut at) = ([0; INLINE_BYTES], 0);
+        for part in parts {
+            bytes[at..at + part.len()].copy_from_slice(part);
+            at += part.len();
+        }
+        Key(SmallVec::from_buf_and_len(bytes, length))
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Key {

@@ -12,7 +12,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 use bytes::Bytes;
 
-use crate::{Cells, Reply, VisitOrPause};
+use crate::{Cells, NextName, Reply, VisitOrPause};
 
 thread_local! {
     /// Whether a panic on this thread, at this moment, would be a command's. Unwinding leaves it as
@@ -75,6 +75,17 @@ impl Cells for Uncontained<'_> {
         with_flag(false, || {
             self.0.scan(from, until, &mut |cell, value| with_flag(true, || visit(cell, value)))
         });
+    }
+
+    fn scan_run(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        next: NextName,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        let visit = &mut |cell: &[u8], value: &[u8]| with_flag(true, || visit(cell, value));
+        with_flag(false, || self.0.scan_run(from, until, next, visit));
     }
 
     fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {

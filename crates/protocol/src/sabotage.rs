@@ -244,6 +244,8 @@ breaks! {
     DropTokensEarly,
     /// A new leader does not index the tokens in the uncommitted part of its log.
     InheritedTokensUnseen,
+    /// A leader's cache takes a key that was not in memory for one that does not exist.
+    MissIsCachedAsAbsent,
     /// A leader looks for a token only in packs, and not in a cell of its own.
     LooseTokensUnseen,
     /// A bootstrap node with an empty disk takes up its old replica ids.

@@ -17,6 +17,9 @@ pub const TOLD_TIME: u8 = 0x2d;
 pub const GATE: u8 = 0x2e;
 pub const NOTES: u8 = 0x2f;
 
+/// The first bytes of the indexes that a leader's sweeps walk.
+pub const SWEPT_INDEXES: [u8; 3] = [EXPIRY_INDEX, TIMER_INDEX, GARBAGE_INDEX];
+
 pub fn push_tag(cell: &mut Cell, tag: &[u8]) {
     cell.extend_from_slice(&before_tag(tag));
     cell.extend_from_slice(tag);
@@ -86,11 +89,22 @@ pub fn key_of_garbage_cell(cell: &[u8]) -> Key {
 
 /// The key that a header or field cell belongs to, and the length of its header's name.
 pub fn owner_of(cell: &[u8]) -> Option<(Key, usize)> {
+    let (key, rest) = parse(cell)?;
+    Some((Key::from_parts(&key), cell.len() - rest.len()))
+}
+
+/// The name of the header that a header or field cell belongs to, and the rest of its own name.
+/// That is empty for a header.
+pub fn split_cell(cell: &[u8]) -> Option<(&[u8], &[u8])> {
+    parse(cell).map(|(_, rest)| cell.split_at(cell.len() - rest.len()))
+}
+
+/// The parts of the cell's key, and what follows them.
+fn parse(cell: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
     let mut reader = Reader(cell.strip_prefix(&[TAGS])?);
     let tag_length = u16::from_be_bytes([reader.byte()?, reader.byte()?]);
     let tag = reader.take(tag_length.into())?;
-    let (before, after) = (reader.bytes()?, reader.bytes()?);
-    Some((Key::from_bytes(&[before, tag, after].concat()), cell.len() - reader.0.len()))
+    Some(([reader.bytes()?, tag, reader.bytes()?], reader.0))
 }
 
 pub fn expiry_cell(at_ms: u64, key: &[u8]) -> Cell {

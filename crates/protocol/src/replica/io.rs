@@ -24,6 +24,8 @@ pub trait Store: Cells {
     fn allow_disk_reads(&self, allow: bool);
     /// Whether any read has missed since the last call.
     fn take_missed(&self) -> bool;
+    /// What [`Store::take_missed`] would say.
+    fn has_missed(&self) -> bool;
 }
 
 /// Reads back log entries that were reported synced and have not been compacted.

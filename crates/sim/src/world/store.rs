@@ -160,4 +160,8 @@ impl replica::Store for Reader<'_> {
     fn take_missed(&self) -> bool {
         self.cache.missed.take()
     }
+
+    fn has_missed(&self) -> bool {
+        self.cache.missed.get()
+    }
 }

@@ -181,4 +181,8 @@ impl replica::Store for CellsView {
     fn take_missed(&self) -> bool {
         self.missed.take()
     }
+
+    fn has_missed(&self) -> bool {
+        self.missed.get()
+    }
 }

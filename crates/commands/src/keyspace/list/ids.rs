@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::limits;
 use crate::wire::{Put, Reader};
+use crate::{Cell, limits, scratch};
 
 /// Each run takes two or three bytes in a header that every push logs. With fewer, LREM would move
 /// more elements. `journal/lists.md` has the measurements.
@@ -167,9 +167,25 @@ impl Ids {
 /// The field of the element with this id: a byte for its sign and length, and then its digits.
 /// Fields sort as their ids do.
 pub fn field_of(id: i64) -> Bytes {
+    let (bytes, start) = encode_id(id);
+    scratch::copy(&bytes[start..])
+}
+
+/// Turns the name of an element's cell, whose field begins at `field_at`, into the next one's.
+pub fn advance(cell: &mut Cell, field_at: usize) {
+    let (bytes, start) = encode_id(id_of(&cell[field_at..]).expect("it is an element's") + 1);
+    cell.truncate(field_at);
+    cell.extend_from_slice(&bytes[start..]);
+}
+
+/// Bytes that end with the id's field, and where that starts.
+fn encode_id(id: i64) -> ([u8; 9], usize) {
     let length = (64 - (id ^ id >> 63).leading_zeros() as usize).div_ceil(8);
     let head = if id < 0 { 0x7f - length as u8 } else { 0x80 + length as u8 };
-    [&[head], &id.to_be_bytes()[8 - length..]].concat().into()
+    let mut bytes = [0; 9];
+    bytes[1..].copy_from_slice(&id.to_be_bytes());
+    bytes[8 - length] = head;
+    (bytes, 8 - length)
 }
 
 /// `None` for a field of the value that the list has replaced.

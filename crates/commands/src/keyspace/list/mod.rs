@@ -15,15 +15,15 @@ use std::ops::Range;
 use bytes::Bytes;
 
 pub use self::ids::{Ids, field_of, id_of};
-use self::ids::{Shift, size};
+use self::ids::{Shift, advance, size};
 use super::{Fields, Header, Slot, Value, layout, wrong_type};
 use crate::meter::{Meter, cost};
 use crate::{Reply, limits};
 
 /// Up to this many elements that leave at once are deleted by name, and more are left to the sweep.
 const DELETED_AT_ONCE: usize = 128;
-/// Up to this many neighbours are read by name, which the leader's cache can answer. More are read
-/// by a walk, which meets no deleted cell since it stays within one run.
+/// Up to this many neighbours are read by name. More are read by a walk, which meets no deleted
+/// cell since it stays within one run.
 const READ_BY_NAME: usize = 8;
 
 /// Is given elements in turn, for as long as it returns true.
@@ -134,7 +134,8 @@ impl<'s, 'a> List<'s, 'a> {
         };
         if size(&ids) > READ_BY_NAME {
             let mut is_going = meter.charge_store(cost::SEEK).is_ok();
-            slot.cells.scan(&cell(ids.start), &cell(ids.end), &mut |cell, element| {
+            let next = &|cell: &mut _| advance(cell, prefix.len());
+            slot.cells.scan_run(&cell(ids.start), &cell(ids.end), next, &mut |cell, element| {
                 if id_of(&cell[prefix.len()..]) != Some(ids.start) {
                     return false;
                 }

@@ -84,6 +84,10 @@ impl Store for Disk {
     fn take_missed(&self) -> bool {
         self.missed.take()
     }
+
+    fn has_missed(&self) -> bool {
+        self.missed.get()
+    }
 }
 
 impl LogReader for Disk {

@@ -148,6 +148,7 @@ impl Cells for Asked {
 fn a_dry_run_reads_only_what_the_leader_lacks() {
     let mut shard = Leading::serving();
     shard.write(request(id(1, 1), "HSET {ann}:bag sword 1"));
+    shard.leader.shard.tail.clear_cache();
     shard.host.disk.is_cold = true;
     let mut asked_by = |seq, line| {
         assert_eq!(shard.write(request(id(1, seq), line)), []);

@@ -213,6 +213,7 @@ impl Pipeline<'_, '_> {
         {
             self.shard.tail.log(self.core, Op::GateChanged);
             self.shard.peeked.forget_all();
+            self.shard.tail.clear_cache();
         }
 
         // The entry may stay open for more writes only if nobody is waiting for it to commit, which

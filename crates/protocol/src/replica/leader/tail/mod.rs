@@ -15,6 +15,8 @@ mod cache;
 pub mod cutoff;
 pub mod logged_reads;
 mod overlay;
+#[cfg(test)]
+mod overlay_tests;
 pub mod replies;
 #[cfg(test)]
 mod tests;
@@ -137,10 +139,16 @@ impl Tail {
         Overlay { cells: &self.cells, open: self.open.effects(), cache: &self.cache, store }
     }
 
-    /// A cell's value, if it can be had without asking the store. `Some(None)` if it was deleted.
+    /// A cell's value, if it can be had without asking the store. `Some(None)` if there is none.
     pub fn in_memory(&self, cell: &[u8]) -> Option<Option<Bytes>> {
-        let cached = self.cache.borrow_mut().get(cell).map(Bytes::copy_from_slice);
-        cached.map(Some).or_else(|| self.cells.get(self.open.effects(), cell))
+        let cached = self.cache.borrow_mut().get(cell).map(|it| it.map(Bytes::copy_from_slice));
+        cached.or_else(|| self.cells.get(self.open.effects(), cell))
+    }
+
+    /// Empties the cache. It takes a key with no header to have no fields, which need not be so in
+    /// the middle of a restore.
+    pub fn clear_cache(&mut self) {
+        self.cache.get_mut().clear();
     }
 
     /// The index that whatever is logged next will have.

@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use onetrip_commands::token::{self, Keep, TokenId};
-use onetrip_commands::{Cell, Cells, Effects, Key, VisitOrPause, late};
+use onetrip_commands::{Cell, Cells, Effects, Key, NextName, VisitOrPause, late};
 use smallvec::SmallVec;
 
 use super::Tail;
@@ -69,6 +69,16 @@ impl<C: Cells> Cells for Unpacked<'_, C> {
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.cells.scan(from, until, visit);
+    }
+
+    fn scan_run(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        next: NextName,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.cells.scan_run(from, until, next, visit);
     }
 
     fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {

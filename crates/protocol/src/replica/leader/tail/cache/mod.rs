@@ -8,9 +8,14 @@
 //! [queue](records), and each read earns a cell *credit*. When room is needed, the oldest cell
 //! either pays one credit and goes to the back, or has none and is evicted.
 //!
+//! It also knows of cells that do not exist: the headers of absent keys, the fields that a key's
+//! [directory] lacks, and the [gaps] in the sweeps' indexes.
+//!
 //! Invariant: what it holds is as of the end of the log. Only the leader writes, so only it
 //! can keep that up, and the cache goes with the term.
 
+pub mod directory;
+mod gaps;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -19,7 +24,10 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
+use onetrip_commands::split_cell;
 
+use self::directory::Directory;
+pub use self::gaps::Gaps;
 use self::records::{HEADER_BYTES, Location, Records};
 use crate::replica::spread;
 
@@ -42,13 +50,15 @@ const MIN_SWEPT_A_TICK: usize = 16 * MAX_SWEPT;
 
 /// A table of cells that is bounded in bytes.
 pub struct Cache {
+    pub gaps: Gaps,
+    /// No header is empty, so a header's record with an empty value says that there is none.
     records: Records,
     /// Invariant: it has one slot for each record that is not dead, with the hash of its name.
     index: Vec<HashTable<(u32, Location)>>,
     cells: usize,
     hasher: FixedState,
     max_bytes: usize,
-    /// Holds a record on its way from the front of the queue to the back.
+    /// Holds a record on its way to the back of the queue.
     moving: Vec<u8>,
     swept_since_tick: usize,
 }
@@ -64,6 +74,7 @@ impl Cache {
     /// An empty cache. The caller seeds the hash, so that a simulation can be repeated.
     pub fn new(max_bytes: usize, seed: u64) -> Cache {
         Cache {
+            gaps: Gaps::default(),
             records: Records::default(),
             index: vec![HashTable::new(); TABLES],
             cells: 0,
@@ -72,6 +83,11 @@ impl Cache {
             moving: Vec::new(),
             swept_since_tick: 0,
         }
+    }
+
+    /// Forgets everything.
+    pub fn clear(&mut self) {
+        *self = Cache { hasher: self.hasher.clone(), ..Cache::new(self.max_bytes, 0) };
     }
 
     /// About how much memory it takes.
@@ -92,54 +108,109 @@ impl Cache {
         self.swept_since_tick = 0;
     }
 
-    /// The cell's value, if it is here. A deleted cell never is.
-    pub fn get(&mut self, cell: &[u8]) -> Option<&[u8]> {
-        let at = self.find(self.hash(cell), cell)?;
+    /// The cell's value, if that is known. `Some(None)` if the cell is known not to exist.
+    pub fn get(&mut self, cell: &[u8]) -> Option<Option<&[u8]>> {
+        let Some(at) = self.find(self.hash(cell), cell) else {
+            let (header, field) = split_cell(cell).filter(|(_, field)| !field.is_empty())?;
+            return self.directory(header)?.lacks(field).then_some(None);
+        };
         let record = self.records.get(at);
         let earned = (CREDIT_BYTES / record.bytes()).clamp(1, MAX_CREDIT_PER_READ) as u8;
         *record.credit = (*record.credit + earned).min(REMEMBERED_READS * earned);
-        Some(record.value)
+        let is_absent = record.value.is_empty() && !record.directory.is_empty();
+        Some((!is_absent).then_some(record.value))
     }
 
-    /// Offers the newest value of a cell that [`Cache::get`] has just failed to find.
-    pub fn note_read(&mut self, cell: &[u8], value: &[u8]) {
+    /// The directory of the key with this header, if the header is here.
+    pub fn directory(&mut self, header: &[u8]) -> Option<Directory<&mut [u8]>> {
+        let at = self.find(self.hash(header), header)?;
+        Some(Directory(self.records.get(at).directory))
+    }
+
+    /// Replaces that directory.
+    pub fn set_directory(&mut self, header: &[u8], directory: &[u8]) {
+        let hash = self.hash(header);
+        if let Some(at) = self.find(hash, header) {
+            self.replace(hash, at, header, None, Some(directory));
+        }
+    }
+
+    /// Offers the newest value of a cell, or the news that it does not exist.
+    pub fn note_read(&mut self, cell: &[u8], value: Option<&[u8]>) {
+        let directory = match (value, new_directory(cell)) {
+            (Some(_), directory) => directory,
+            (None, []) => return,
+            // A key keeps its header for as long as it has any other cell.
+            (None, _) => &directory::EMPTY,
+        };
         let hash = self.hash(cell);
-        assert!(self.find(hash, cell).is_none(), "a second record would go stale");
-        self.add(hash, 0, cell, value);
+        if self.find(hash, cell).is_none() {
+            self.add(hash, 0, [cell, value.unwrap_or_default(), directory]);
+        }
     }
 
     /// Notes a cell's new value, or that it was deleted.
     ///
-    /// Commands read a cell before they change it, so one that is not here is probably new. Many
-    /// new cells, such as the items that players buy, are not read again for hours. They are
+    /// Commands read a cell before they change it, so one that is not here is probably a new field.
+    /// Many of those, such as the items that players buy, are not read again for hours. They are
     /// therefore added only while most of the room is free, and otherwise at their first read.
     pub fn note_write(&mut self, cell: &[u8], value: Option<&[u8]>) {
-        let hash = self.hash(cell);
-        let credit = match self.find(hash, cell) {
-            Some(at) => {
-                let old = self.records.get(at);
-                if let Some(value) = value.filter(|value| value.len() == old.value.len()) {
-                    return old.value.copy_from_slice(value);
+        match split_cell(cell) {
+            Some((_, [])) => {}
+            Some((header, field)) => {
+                let directory = self.directory(header);
+                if let Some(larger) =
+                    directory.and_then(|mut it| it.note_write(field, value.is_some()))
+                {
+                    self.set_directory(header, &larger.0);
                 }
-                let credit = *old.credit;
-                self.records.kill(at);
-                self.unindex(hash, at);
-                credit
             }
-            None if self.bytes() < self.max_bytes / 4 => 0,
-            None => return,
-        };
-        if let Some(value) = value {
-            self.add(hash, credit, cell, value);
+            None if value.is_some() => self.gaps.note_write(cell),
+            None => {}
+        }
+        let hash = self.hash(cell);
+        match (self.find(hash, cell), value) {
+            (Some(at), Some(value)) => match self.records.get(at).value {
+                old if old.len() == value.len() => old.copy_from_slice(value),
+                _ => self.replace(hash, at, cell, Some(value), None),
+            },
+            (Some(at), None) => self.remove(hash, at),
+            (None, Some(value)) if self.bytes() < self.max_bytes / 4 => {
+                self.add(hash, 0, [cell, value, new_directory(cell)])
+            }
+            (None, _) => {}
         }
     }
 
+    /// Gives a record either another value or another directory.
+    fn replace(
+        &mut self,
+        hash: Hash,
+        at: Location,
+        cell: &[u8],
+        value: Option<&[u8]>,
+        directory: Option<&[u8]>,
+    ) {
+        let (old, mut kept) = (self.records.get(at), std::mem::take(&mut self.moving));
+        let credit = *old.credit;
+        kept.clear();
+        kept.extend_from_slice(if value.is_some() { old.directory } else { old.value });
+        self.remove(hash, at);
+        self.add(hash, credit, [cell, value.unwrap_or(&kept), directory.unwrap_or(&kept)]);
+        self.moving = kept;
+    }
+
+    fn remove(&mut self, hash: Hash, at: Location) {
+        self.records.kill(at);
+        self.unindex(hash, at);
+    }
+
     /// Adds a cell that is not here, unless it is too large or no room is found for it.
-    fn add(&mut self, hash: Hash, credit: u8, cell: &[u8], value: &[u8]) {
-        let bytes = HEADER_BYTES + cell.len() + value.len() + SLOT_BYTES;
+    fn add(&mut self, hash: Hash, credit: u8, parts @ [cell, value, directory]: [&[u8]; 3]) {
+        let bytes = HEADER_BYTES + cell.len() + value.len() + directory.len() + SLOT_BYTES;
         let is_small = value.len() <= MAX_VALUE_BYTES && cell.len() <= usize::from(u16::MAX);
         if is_small && bytes <= self.max_bytes && self.make_room(bytes) {
-            let at = self.records.push(credit, cell, value);
+            let at = self.records.push(credit, parts);
             self.insert(hash, at);
         }
     }
@@ -184,14 +255,20 @@ impl Cache {
         if record.is_dead() {
             return self.records.pop();
         }
-        let (credit, cell_len) = (record.credit.checked_sub(price), record.cell.len());
+        let credit = record.credit.checked_sub(price);
+        let (cell_len, value_len) = (record.cell.len(), record.value.len());
         self.moving.clear();
         self.moving.extend_from_slice(record.cell);
-        self.moving.extend_from_slice(if credit.is_some() { record.value } else { &[] });
+        if credit.is_some() {
+            self.moving.extend_from_slice(record.value);
+            self.moving.extend_from_slice(record.directory);
+        }
         self.records.pop();
-        let (cell, value) = self.moving.split_at(cell_len);
+        let (cell, rest) = self.moving.split_at(cell_len);
         let hash = self.hash(cell);
-        let moved_to = credit.map(|credit| self.records.push(credit, cell, value));
+        let moved_to = credit.map(|credit| {
+            self.records.push(credit, [cell, &rest[..value_len], &rest[value_len..]])
+        });
         self.unindex(hash, oldest);
         if let Some(at) = moved_to {
             self.insert(hash, at);
@@ -223,4 +300,9 @@ impl Cache {
             table.shrink_to(2 * table.len(), |&(hash, _)| spread(hash));
         }
     }
+}
+
+/// What a cell that exists has for a directory when it enters the cache.
+fn new_directory(cell: &[u8]) -> &'static [u8] {
+    if matches!(split_cell(cell), Some((_, []))) { &directory::UNKNOWN } else { &[] }
 }

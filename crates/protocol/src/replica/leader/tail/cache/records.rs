@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-/// A record begins with its credit, and the lengths of its cell's name and value.
-pub const HEADER_BYTES: usize = 5;
+/// A record begins with its credit, and the lengths of its cell's name, value and directory.
+pub const HEADER_BYTES: usize = 7;
 /// In place of the credit of a record that was replaced or deleted.
 const DEAD: u8 = u8::MAX;
 const MAX_SEGMENT_BYTES: usize = 1 << 20;
@@ -39,11 +39,13 @@ pub struct Record<'a> {
     pub credit: &'a mut u8,
     pub cell: &'a [u8],
     pub value: &'a mut [u8],
+    /// A header's [directory](super::directory). Other cells have none.
+    pub directory: &'a mut [u8],
 }
 
 impl Record<'_> {
     pub fn bytes(&self) -> usize {
-        HEADER_BYTES + self.cell.len() + self.value.len()
+        HEADER_BYTES + self.cell.len() + self.value.len() + self.directory.len()
     }
 
     pub fn is_dead(&self) -> bool {
@@ -71,15 +73,16 @@ impl Records {
         let (header, rest) = segment[at.offset as usize..].split_at_mut(HEADER_BYTES);
         let length = |at: usize| usize::from(u16::from_le_bytes([header[at], header[at + 1]]));
         let (cell, rest) = rest.split_at_mut(length(1));
-        let value = &mut rest[..length(3)];
-        Record { credit: &mut header[0], cell, value }
+        let (value, rest) = rest.split_at_mut(length(3));
+        let directory = &mut rest[..length(5)];
+        Record { credit: &mut header[0], cell, value, directory }
     }
 
-    /// Adds a record. The name and the value must each be shorter than 64 KiB.
-    pub fn push(&mut self, credit: u8, cell: &[u8], value: &[u8]) -> Location {
+    /// Adds a record with a name, a value and a directory, each shorter than 64 KiB.
+    pub fn push(&mut self, credit: u8, parts: [&[u8]; 3]) -> Location {
         assert_ne!(credit, DEAD);
         let length = |part: &[u8]| u16::try_from(part.len()).expect("it is short").to_le_bytes();
-        let bytes = HEADER_BYTES + cell.len() + value.len();
+        let bytes = HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>();
         if self.segments.back().is_none_or(|last| last.capacity() - last.len() < bytes) {
             let usual_bytes = (self.bytes / MIN_SEGMENTS).next_power_of_two();
             let capacity = usual_bytes.min(MAX_SEGMENT_BYTES).max(bytes);
@@ -88,9 +91,9 @@ impl Records {
         let segment = self.front.segment.wrapping_add(self.segments.len() as u32 - 1);
         let last = self.segments.back_mut().expect("one has room");
         let at = Location { segment, offset: last.len() as u32 };
-        for part in [&[credit][..], &length(cell), &length(value), cell, value] {
-            last.extend_from_slice(part);
-        }
+        last.push(credit);
+        last.extend_from_slice(parts.map(length).as_flattened());
+        parts.iter().for_each(|part| last.extend_from_slice(part));
         self.bytes += bytes;
         at
     }

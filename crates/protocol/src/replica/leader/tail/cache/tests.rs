@@ -8,7 +8,7 @@ use crate::settings::TICK_US;
 fn read(cache: &mut Cache, cell: u32, value_bytes: usize) -> bool {
     let was_here = cache.get(&cell.to_le_bytes()).is_some();
     if !was_here {
-        cache.note_read(&cell.to_le_bytes(), &vec![0; value_bytes]);
+        cache.note_read(&cell.to_le_bytes(), Some(&vec![0; value_bytes]));
     }
     was_here
 }
@@ -32,8 +32,8 @@ fn it_never_gives_a_stale_value_nor_grows_beyond_its_bound() {
                 cache.note_write(&cell, Some(&value));
                 newest.insert(cell, value);
             }
-            _ => match (cache.get(&cell), newest.get(&cell)) {
-                (None, Some(value)) => cache.note_read(&cell, value),
+            _ => match (cache.get(&cell).flatten(), newest.get(&cell)) {
+                (None, Some(value)) => cache.note_read(&cell, Some(value)),
                 (found, expected) => {
                     assert_eq!(found, expected.map(|value| &value[..]), "turn {turn}");
                     hits += usize::from(found.is_some());
