@@ -11,8 +11,10 @@ use std::fmt;
 use bytes::Bytes;
 use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::key::Space;
+use crate::wire::Reader;
 use crate::{Command, Key};
 
 /// How many of a command's keys may point elsewhere.
@@ -55,6 +57,17 @@ impl<'a> Listed<'a> {
         Some(Listed::Token(earlier.iter().position(|key| key.tag() == tag)? as u8, name))
     }
 
+    #[inline]
+    fn read(from: &mut Reader<'a>) -> Option<Listed<'a>> {
+        match from.byte()? {
+            0 => Some(Listed::Whole(from.bytes()?)),
+            1 => Some(Listed::InProgram(from.number()?.try_into().ok()?)),
+            2 => Some(Listed::Token(from.byte()?, from.bytes()?)),
+            _ => None,
+        }
+    }
+
+    #[inline]
     fn resolve(self, earlier: &[Key], program: &[u8]) -> Option<Key> {
         match self {
             Listed::Whole(bytes) => Some(Key::from_bytes(bytes)),
@@ -91,15 +104,30 @@ impl Serialize for KeysOf<'_> {
     }
 }
 
-/// A decoded [`Command`] whose program is still in the message. A witness looks only at the keys,
-/// and need not pay for a copy of the rest.
+/// A [`Command`] whose program is still in the message. With a few short keys it allocates nothing.
+#[derive(Default)]
 pub struct CommandRef<'a> {
-    pub keys: Vec<Key>,
-    read_only: bool,
-    program: &'a [u8],
+    pub keys: SmallVec<[Key; 3]>,
+    pub read_only: bool,
+    pub program: &'a [u8],
 }
 
-impl CommandRef<'_> {
+impl<'a> CommandRef<'a> {
+    /// Takes an encoded command off the front of `bytes`. It fills in an empty `self`, which is too
+    /// large to be returned cheaply.
+    #[inline]
+    pub fn read(&mut self, bytes: &mut &'a [u8]) -> Option<()> {
+        let from = &mut Reader(bytes);
+        self.read_only = from.byte().filter(|&byte| byte <= 1)? == 1;
+        self.program = from.bytes()?;
+        for _ in 0..from.number()? {
+            let key = Listed::read(from)?.resolve(&self.keys, self.program)?;
+            self.keys.push(key);
+        }
+        *bytes = from.0;
+        Some(())
+    }
+
     /// As [`Command::clock_ms`].
     pub fn clock_ms(&self) -> u64 {
         crate::command::clock_ms(self.program)
@@ -114,7 +142,7 @@ impl CommandRef<'_> {
 
 impl From<CommandRef<'_>> for Command {
     fn from(CommandRef { keys, read_only, program }: CommandRef) -> Command {
-        Command { keys, read_only, program: Bytes::copy_from_slice(program) }
+        Command { keys: keys.into_vec(), read_only, program: Bytes::copy_from_slice(program) }
     }
 }
 
@@ -132,12 +160,6 @@ impl AsRef<[Key]> for Command {
 
 impl<'de> Deserialize<'de> for Command {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Command, D::Error> {
-        CommandRef::deserialize(deserializer).map(Command::from)
-    }
-}
-
-impl<'de> Deserialize<'de> for CommandRef<'de> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CommandRef<'de>, D::Error> {
         deserializer.deserialize_tuple(3, Parts)
     }
 }
@@ -145,18 +167,18 @@ impl<'de> Deserialize<'de> for CommandRef<'de> {
 struct Parts;
 
 impl<'de> Visitor<'de> for Parts {
-    type Value = CommandRef<'de>;
+    type Value = Command;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a command")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<CommandRef<'de>, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Command, A::Error> {
         let missing = || A::Error::custom("a part of the command is missing");
         let read_only = parts.next_element()?.ok_or_else(missing)?;
         let program: &[u8] = parts.next_element()?.ok_or_else(missing)?;
         let keys = parts.next_element_seed(KeysBeside(program))?.ok_or_else(missing)?;
-        Ok(CommandRef { keys, read_only, program })
+        Ok(Command { keys, read_only, program: Bytes::copy_from_slice(program) })
     }
 }
 
@@ -200,6 +222,13 @@ mod tests {
         postcard::to_allocvec(value).unwrap()
     }
 
+    /// Both readers must agree.
+    fn decode(bytes: &[u8]) -> Option<Command> {
+        let (owned, mut borrowed) = (postcard::from_bytes(bytes).ok(), CommandRef::default());
+        assert_eq!(borrowed.read(&mut &bytes[..]).map(|()| borrowed.into()), owned);
+        owned
+    }
+
     #[test]
     fn any_keys_read_back_and_usual_ones_are_not_repeated() {
         let once = Once { token: "first".into(), ttl_ms: 1 };
@@ -211,7 +240,7 @@ mod tests {
             let op = Op::parse(["DEL".into()].into_iter().chain(names).collect()).unwrap();
             let command = Command::single(&op, Some(&once), Moment::default()).unwrap();
             let bytes = encode(&command);
-            assert_eq!(postcard::from_bytes(&bytes), Ok(command.clone()));
+            assert_eq!(decode(&bytes), Some(command.clone()));
             assert!(padding != 20 || bytes.len() < command.program.len() + 20);
         }
         let mut random = fastrand::Rng::with_seed(1);
@@ -220,15 +249,14 @@ mod tests {
                 |most| (0..random.usize(..most)).map(|_| random.u8(..3)).collect::<Vec<_>>();
             let keys = (0..4).map(|_| Key::from_bytes(&bytes(7))).collect();
             let command = Command { keys, read_only: false, program: bytes(20).into() };
-            assert_eq!(postcard::from_bytes(&encode(&command)), Ok(command));
+            assert_eq!(decode(&encode(&command)), Some(command));
         }
     }
 
     #[test]
     fn keys_that_point_nowhere_are_refused() {
-        let decodes = |keys: Vec<Listed>| {
-            postcard::from_bytes::<Command>(&encode(&(false, &b"\x01k\x09"[..], keys))).is_ok()
-        };
+        let decodes =
+            |keys: Vec<Listed>| decode(&encode(&(false, &b"\x01k\x09"[..], keys))).is_some();
         let pointers = |count| (0..count).map(|_| Listed::InProgram(0)).collect();
         assert!(decodes(pointers(POINTING_KEYS)));
         assert!(!decodes(pointers(POINTING_KEYS + 1)));

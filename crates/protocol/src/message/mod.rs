@@ -98,8 +98,28 @@ impl Request {
     }
 }
 
-impl From<Request<CommandRef<'_>>> for Request {
-    fn from(request: Request<CommandRef>) -> Request {
+/// A [`Request`] that is read where it lies. A usual one allocates nothing.
+pub type RequestView<'a> = Request<CommandRef<'a>>;
+
+impl<'a> RequestView<'a> {
+    /// `None` unless `encoded` is exactly one request.
+    #[inline]
+    pub fn parse(encoded: &'a [u8]) -> Option<RequestView<'a>> {
+        let ((id, completed_below, follows, region, origin), mut rest) =
+            codec::decode_prefix(encoded).ok()?;
+        let (command, deadline) = Default::default();
+        let mut view = Request { id, completed_below, follows, region, origin, command, deadline };
+        CommandRef::read(&mut view.command, &mut rest)?;
+        // Onetrip 0.1.0 recorded requests without a deadline.
+        if !rest.is_empty() {
+            view.deadline = codec::decode(rest).ok()?;
+        }
+        Some(view)
+    }
+}
+
+impl From<RequestView<'_>> for Request {
+    fn from(request: RequestView) -> Request {
         let Request { id, completed_below, follows, region, origin, command, deadline } = request;
         Request { id, completed_below, follows, region, origin, command: command.into(), deadline }
     }

@@ -36,7 +36,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::CommandRef;
 
 use self::applying::Applier;
 use self::ballots::Tally;
@@ -60,7 +59,8 @@ use crate::deadline::TermTime;
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
 use crate::message::{
-    ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, Request, ToClient, ToReplica, View,
+    ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, RequestView, ToClient, ToReplica,
+    View,
 };
 use crate::sabotage::{Break, broken};
 use crate::settings::{LiveSettings, ReplicaSettings};
@@ -270,7 +270,7 @@ impl Replica {
             }
             ToReplica::Write { request: bytes, record, execute } => {
                 let bytes = bytes.as_ref();
-                let Ok(request) = codec::decode::<Request<CommandRef>>(bytes) else { return };
+                let Some(request) = RequestView::parse(bytes) else { return };
                 if !request.is_well_formed(core.settings.regions) {
                     return;
                 }
@@ -313,7 +313,7 @@ impl Replica {
 
     /// The witness's part in a write. A refusal is not sent: the write then completes by the
     /// ordered path, for which the client is waiting anyway.
-    fn record(&mut self, cx: &mut Context, request: &Request<CommandRef>, bytes: &[u8]) {
+    fn record(&mut self, cx: &mut Context, request: &RequestView, bytes: &[u8]) {
         let core = &mut self.core;
         let (id, term) = (request.id, core.term());
         // Nothing would ever drop the record of a request that is already committed.

@@ -20,14 +20,14 @@ mod pool;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use onetrip_commands::{CommandRef, Key};
+use onetrip_commands::Key;
 
 use self::arena::Arena;
 use self::pool::{Pool, Record};
 use super::Damaged;
 use crate::codec;
 use crate::ids::{Now, RequestId, SessionId, Term};
-use crate::message::{ListedRecord, Request};
+use crate::message::{ListedRecord, RequestView};
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::state::{MAX_SESSIONS, State};
@@ -114,7 +114,7 @@ impl Witness {
             while !rest.is_empty() {
                 let (term, body): (Term, &[u8]);
                 ((term, body), rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
-                let request: Request<CommandRef> = codec::decode(body).map_err(|_| damaged())?;
+                let request = RequestView::parse(body).ok_or_else(damaged)?;
                 let is_repeat =
                     witness.pools.get(&term).is_some_and(|pool| pool.get(request.id).is_some());
                 if term >= state.barrier_term
@@ -325,6 +325,7 @@ mod tests {
 
     use super::*;
     use crate::entry::Op;
+    use crate::message::Request;
 
     fn empty() -> Witness {
         let settings = ReplicaSettings { witness_bytes: 4 << 20, ..ReplicaSettings::new(3) };

@@ -7,15 +7,14 @@ use std::ops::Bound;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
-use onetrip_commands::{CommandRef, Key};
+use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::arena::{Arena, Span};
 use crate::bounds::hash_key;
 use crate::by_seq::BySeq;
-use crate::codec;
 use crate::ids::{RequestId, Seq, SessionId};
-use crate::message::Request;
+use crate::message::RequestView;
 use crate::replica::spread;
 
 const INLINE_HASHES: usize = 3;
@@ -43,8 +42,8 @@ impl Record {
     }
 
     pub fn keys(&self, arena: &Arena) -> Vec<Key> {
-        let request = codec::decode::<Request<CommandRef>>(arena.get(self.body));
-        request.expect("it was decoded before it was recorded").command.keys
+        let request = RequestView::parse(arena.get(self.body));
+        request.expect("it was decoded before it was recorded").command.keys.into_vec()
     }
 }
 
@@ -200,6 +199,8 @@ mod tests {
     use onetrip_commands::Command;
 
     use super::*;
+    use crate::codec;
+    use crate::message::Request;
 
     fn request(client: u64, seq: Seq, keys: &[&Key]) -> Request {
         let mut keys: Vec<_> = keys.iter().copied().cloned().collect();
