@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use super::pending::{Id, Kind, Waiter};
+use super::pending::{Id, Kind, Pending, Waiter};
 use super::voters::ByVoter;
 use super::{Completion, Failure, Outbox, Path, ShardClient};
 use crate::forwarding::Ending;
-use crate::ids::{Index, Now, ReplicaId, Seq, Term};
+use crate::ids::{Index, Now, ReplicaId, Seq, SessionId, Term};
 use crate::message::{ClientBody, CommitRule, FastPath, Position, ToClient, View, WriteResult};
 use crate::sabotage::{Break, broken};
 
@@ -46,13 +46,12 @@ impl<T> ShardClient<T> {
                 self.adopt(now, view, out)
             }
             ClientBody::Executed { id, result, position, advice } => {
-                let Some(Kind::Write { session, keys, .. }) =
-                    self.pending.get(Id::Write(id.seq)).map(|p| &p.kind)
-                else {
-                    return;
-                };
-                if session.born_ms == id.born_ms {
-                    self.hints.learn(keys, advice);
+                let Some(write) = self.pending.get(Id::Write(id.seq)) else { return };
+                if write.born_ms == id.born_ms {
+                    // Usually it is no news, and the keys need not be fetched from memory.
+                    if !matches!(write.kind, Kind::Write { hint, .. } if hint == advice.into()) {
+                        self.hints.learn(write.write().keys(), advice.into());
+                    }
                     self.admission.note_room();
                     self.take_answer(now, Id::Write(id.seq), result, position, out);
                     if !advice.hot {
@@ -61,15 +60,15 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::ReadValue { ticket, result, position, logged_up_to, should_be_logged } => {
-                let Some(Kind::Read { read, logged_as, .. }) =
-                    self.pending.get(Id::Read(ticket)).map(|p| &p.kind)
+                let Some(&Pending { kind: Kind::Read { logged_as }, born_ms, .. }) =
+                    self.pending.get(Id::Read(ticket))
                 else {
                     return;
                 };
                 // Once the copy of the read is logged, so may be the commands that were pipelined
                 // behind the read.
                 if logged_as.is_none_or(|logged_as| {
-                    read.session == self.session.id() && logged_up_to < logged_as
+                    born_ms == self.session.id().born_ms && logged_up_to < logged_as
                 }) {
                     self.take_answer(now, Id::Read(ticket), result, position, out);
                     self.confirm(Id::Read(ticket), from, position.view.term, out);
@@ -175,7 +174,7 @@ impl<T> ShardClient<T> {
         self.probed = Default::default();
         self.awaiting_order.clear();
         self.held_reply_bytes = 0;
-        self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream()));
+        self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream));
         self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
         self.send_again(now, out, |_, _| true);
     }
@@ -210,7 +209,6 @@ impl<T> ShardClient<T> {
             }
             position.commit_rule = CommitRule::LeaderOnly;
         }
-        self.awaiting_order.extend(position.awaited().map(|index| (index, id)));
         self.held_reply_bytes += result.reply_bytes();
         pending.answer = Some((result, position));
         // Admission judges overload by how long answers take, so it must not see misleading times.
@@ -224,12 +222,25 @@ impl<T> ShardClient<T> {
             self.admission.note_retry_answered();
         }
         self.admission.note_answer(
-            pending.stream(),
+            pending.stream,
             is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)),
         );
         let sent_us = (pending.retries == 0).then_some(pending.sent_us);
         self.answers.note(now.mono_us, sent_us, self.settings.retry_after_us);
         self.try_complete(id, out);
+        if self.pending.get(id).is_some() {
+            position.awaited().for_each(|index| self.await_order(index, id));
+        }
+    }
+
+    fn await_order(&mut self, index: Index, id: Id) {
+        let queue = &mut self.awaiting_order;
+        match queue.back() {
+            Some(&(last, _)) if last > index => {
+                queue.insert(queue.partition_point(|&(it, _)| it <= index), (index, id))
+            }
+            _ => queue.push_back((index, id)),
+        }
     }
 
     /// Notes that a witness has recorded the write, or that a voter has confirmed the read's term.
@@ -238,7 +249,9 @@ impl<T> ShardClient<T> {
             && let Some(pending) = self.pending.get_mut(id)
         {
             pending.confirmed[voter] = true;
-            self.try_complete(id, out);
+            if pending.answer.is_some() {
+                self.try_complete(id, out);
+            }
         }
     }
 
@@ -270,10 +283,12 @@ impl<T> ShardClient<T> {
 
     fn complete_ordered(&mut self, out: &mut Outbox<T>) {
         let through = self.progress.by_majority.max(self.progress.by_leader);
-        let reached = self.awaiting_order.iter().take_while(|&&(index, _)| index <= through);
-        for id in reached.map(|&(_, id)| id).collect::<Vec<_>>() {
+        let mut unfinished = Vec::new();
+        while let Some((index, id)) = self.awaiting_order.pop_front_if(|it| it.0 <= through) {
             self.try_complete(id, out);
+            unfinished.extend(self.pending.get(id).map(|_| (index, id)));
         }
+        unfinished.into_iter().rev().for_each(|it| self.awaiting_order.push_front(it));
     }
 
     /// By which path the request is complete, if by any.
@@ -290,7 +305,7 @@ impl<T> ShardClient<T> {
             && (conflict.is_none_or(is_committed) || broken(Break::ConflictNeedNotCommit))
             && (quorum.is_met_by(self.view.as_ref()?.regions_that(pending.confirmed))
                 || position.index.is_none() && broken(Break::ReadWithoutQuorum))
-            && (!pending.follows.iter().any(|&seq| self.pending.get(Id::Write(seq)).is_some())
+            && (!pending.follows.iter().any(|&seq| self.pending.has_write(seq))
                 || broken(Break::CompleteBeforeFollowed))
         {
             return Some(Path::Fast);
@@ -301,13 +316,14 @@ impl<T> ShardClient<T> {
 
     /// Completes `first` if it can, and then whatever was waiting only for it.
     fn try_complete(&mut self, first: Id, out: &mut Outbox<T>) {
-        let mut candidates = smallvec::SmallVec::<[Id; 4]>::from_slice(&[first]);
-        while let Some(id) = candidates.pop() {
+        let (mut first, mut followers) = (Some(first), smallvec::SmallVec::<[Id; 4]>::new());
+        while let Some(id) = first.take().or_else(|| followers.pop()) {
             let Some(path) = self.path(id) else { continue };
             let pending = self.remove(id).expect("it has a path");
-            candidates.extend(pending.followers);
+            pending.followers.iter().for_each(|&follower| followers.push(follower));
             let (result, _) = pending.answer.expect("it has a path");
-            if let Kind::Write { session, .. } = pending.kind {
+            if let Id::Write(_) = id {
+                let session = SessionId { born_ms: pending.born_ms, ..self.session.id() };
                 match result {
                     WriteResult::SessionClosed => self.end_session(session, None),
                     WriteResult::SessionExpired { horizon_ms } => {

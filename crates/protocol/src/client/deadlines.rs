@@ -4,7 +4,8 @@
 //! it is set once in each term. It changes within a term only if it has passed while the write is
 //! unanswered, and the write then completes by the ordered path alone.
 
-use super::pending::{Id, Kind};
+use bytes::Bytes;
+
 use super::{Outbox, ShardClient};
 use crate::deadline::{Deadline, NEVER_US, TermTime};
 use crate::ids::Now;
@@ -32,6 +33,15 @@ impl WriteDeadline {
         deadline
     }
 
+    /// Call this before the encoded `request` is sent again.
+    pub fn renew(&mut self, now: Now, leader_clock: &RemoteClock, request: &mut Bytes) {
+        let old = self.sent;
+        self.update(now, leader_clock);
+        if self.sent != old {
+            *request = Request::with_deadline(request, old, self.sent);
+        }
+    }
+
     fn update(&mut self, now: Now, leader_clock: &RemoteClock) {
         let at_us = leader_clock.corrected_us(self.since_us, self.at_us);
         let by_leader =
@@ -51,19 +61,6 @@ impl WriteDeadline {
 }
 
 impl<T> ShardClient<T> {
-    /// Call this before a request is sent.
-    pub(super) fn update_deadline(&mut self, now: Now, id: Id) {
-        if let Some(pending) = self.pending.get_mut(id).filter(|it| it.answer.is_none())
-            && let Kind::Write { request, deadline, .. } = &mut pending.kind
-        {
-            let old = deadline.sent;
-            deadline.update(now, &self.leader_clock);
-            if deadline.sent != old {
-                *request = Request::with_deadline(request, old, deadline.sent);
-            }
-        }
-    }
-
     /// Keeps the reading of the leader's clock fresh, so that no write need wait for one.
     pub fn ask_for_leaders_clock(&mut self, now: Now, out: &mut Outbox<T>) {
         if let Some(leader) = self.leader().filter(|_| self.leader_clock.take_turn_to_ask(now)) {

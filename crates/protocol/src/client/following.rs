@@ -5,30 +5,66 @@
 //! its keys, which in turn follows the one before. So it does in each of its [lines](crate::line).
 //! The leader holds a request back until those that it follows have run.
 
-use onetrip_commands::{Command, Key};
+use std::hash::BuildHasher;
+
+use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::ShardClient;
-use super::pending::{Id, Kind, Pending};
+use super::pending::{Id, Kind};
 use crate::ids::Seq;
 use crate::line::Line;
 
 type Follows = SmallVec<[Seq; 2]>;
 
+/// The hashes by which a command is ordered. Two keys with one hash are ordered as if they were one
+/// key, which only makes a command wait needlessly.
+pub struct Footprint {
+    pub stream: u64,
+    pub keys: SmallVec<[u64; 4]>,
+    pub lines: SmallVec<[Line; 2]>,
+}
+
 impl<T> ShardClient<T> {
+    pub(super) fn footprint(&self, stream: u64, keys: &[Key]) -> Footprint {
+        Footprint {
+            stream,
+            keys: keys.iter().map(|key| self.hash(key)).collect(),
+            lines: self.session.lines(stream, keys).collect(),
+        }
+    }
+
+    fn hash(&self, key: &Key) -> u64 {
+        self.key_hasher.hash_one(key.as_bytes())
+    }
+
     /// Whether a command of that line may yet run.
     pub fn is_busy(&self, line: Line) -> bool {
-        self.open_reads.contains_key(&line) || self.line_ends.contains_key(&line)
+        self.open_read(line).is_some() || self.line_end(line).is_some()
     }
 
-    pub(super) fn follows(&self, stream: u64, command: &Command) -> Follows {
-        let on_keys = command.keys.iter().filter_map(|key| self.newest_writes.get(key));
-        self.with_line_ends(stream, command, on_keys.copied().collect())
+    /// The ticket of the line's incomplete read, if it has one with no logged copy.
+    pub(super) fn open_read(&self, line: Line) -> Option<u64> {
+        let ticket = self.open_reads.get(line)?;
+        let read = self.pending.get(Id::Read(ticket))?;
+        matches!(read.kind, Kind::Read { logged_as: None }).then_some(ticket)
     }
 
-    fn with_line_ends(&self, stream: u64, command: &Command, mut follows: Follows) -> Follows {
-        let lines = self.session.lines(stream, &command.keys);
-        follows.extend(lines.filter_map(|line| self.line_ends.get(&line).copied()));
+    fn line_end(&self, line: Line) -> Option<Seq> {
+        self.line_ends.get(line).filter(|&seq| self.pending.has_write(seq))
+    }
+
+    fn newest_write(&self, key: u64) -> Option<Seq> {
+        self.newest_writes.get(key).filter(|&seq| self.pending.has_write(seq))
+    }
+
+    pub(super) fn follows(&self, footprint: &Footprint) -> Follows {
+        let on_keys = footprint.keys.iter().filter_map(|&key| self.newest_write(key));
+        self.with_line_ends(footprint, on_keys.collect())
+    }
+
+    fn with_line_ends(&self, footprint: &Footprint, mut follows: Follows) -> Follows {
+        follows.extend(footprint.lines.iter().filter_map(|&line| self.line_end(line)));
         follows.sort_unstable();
         follows.dedup();
         follows
@@ -36,29 +72,20 @@ impl<T> ShardClient<T> {
 
     /// A read of one key, logged or not, passes other streams' logged reads, which change nothing
     /// and may take long. Also says whether it has passed any.
-    pub(super) fn read_follows(&self, stream: u64, command: &Command) -> (Follows, bool) {
-        let [key] = &command.keys[..] else { return (self.follows(stream, command), false) };
-        let (mut on_key, mut has_passed) = (Follows::new(), false);
-        for (seq, write) in self.chain(key) {
-            if write.stream() == stream || !matches!(write.kind, Kind::Write { is_read: true, .. })
-            {
-                on_key.push(seq);
-                break;
-            }
-            has_passed = true;
-        }
-        (self.with_line_ends(stream, command, on_key), has_passed)
-    }
-
-    /// The key's incomplete writes, newest first. All those before a complete one have run for
-    /// good.
-    fn chain(&self, key: &Key) -> impl Iterator<Item = (Seq, &Pending<T>)> {
-        let on_key = move |&seq: &Seq| {
-            let write = self.pending.get(Id::Write(seq))?;
-            matches!(&write.kind, Kind::Write { keys, .. } if keys.binary_search(key).is_ok())
-                .then_some((seq, write))
+    pub(super) fn read_follows(&self, footprint: &Footprint) -> (Follows, bool) {
+        let [key] = footprint.keys[..] else { return (self.follows(footprint), false) };
+        let write = |seq| self.pending.get(Id::Write(seq));
+        let is_on_key = |&seq: &Seq| {
+            write(seq).is_some_and(|it| it.write().keys().iter().any(|it| self.hash(it) == key))
         };
-        let newest = self.newest_writes.get(key).and_then(on_key);
-        std::iter::successors(newest, move |(_, write)| write.follows.iter().rev().find_map(on_key))
+        // All the key's writes before a complete one have run for good.
+        let (mut on_key, mut has_passed) = (self.newest_write(key), false);
+        while let Some(newest) = on_key.and_then(write)
+            && newest.stream != footprint.stream
+            && matches!(newest.kind, Kind::Write { is_read: true, .. })
+        {
+            (on_key, has_passed) = (newest.follows.iter().copied().rfind(is_on_key), true);
+        }
+        (self.with_line_ends(footprint, on_key.into_iter().collect()), has_passed)
     }
 }

@@ -22,8 +22,18 @@ pub enum Hint {
     Hot = 3,
 }
 
+impl From<Advice> for Hint {
+    fn from(advice: Advice) -> Hint {
+        match advice {
+            Advice { hot: true, .. } => Hint::Hot,
+            Advice { at_home: true, .. } => Hint::AtHome,
+            _ => Hint::Unknown,
+        }
+    }
+}
+
 /// A hint, and fourteen bits of its tag's hash to tell that tag from others with the same slot. The
-/// two share 16 bits because each shard's table has a quarter of a million slots.
+/// two share 16 bits because a node's tables have millions of slots.
 fn slot(tag_hash: u64, hint: Hint) -> u16 {
     tag_hash as u16 & !0b11 | hint as u16
 }
@@ -39,34 +49,36 @@ impl Hints {
         Hints { slots: vec![0; slots.max(1)] }
     }
 
-    /// Returns the index of the slot for the key's tag, and the tag's hash.
-    fn locate(&self, key: &Key) -> (usize, u64) {
-        let hash = FixedState::default().hash_one(key.tag());
+    /// Returns the index of the tag's slot, and the tag's hash.
+    fn locate(&self, tag: &[u8]) -> (usize, u64) {
+        let hash = FixedState::default().hash_one(tag);
         ((hash >> 16) as usize % self.slots.len(), hash)
     }
 
     /// The most cautious hint among the keys' tags.
     pub fn get(&self, keys: &[Key]) -> Hint {
-        let hint_for = |key| {
-            let (at, hash) = self.locate(key);
+        let hint_for = |tag| {
+            let (at, hash) = self.locate(tag);
             let mut known = [Hint::AtHome, Hint::Hot].into_iter();
             known.find(|&hint| self.slots[at] == slot(hash, hint)).unwrap_or(Hint::Unknown)
         };
-        keys.iter().map(hint_for).max().unwrap_or(Hint::Unknown)
+        tags(keys).map(hint_for).max().unwrap_or(Hint::Unknown)
     }
 
-    pub fn learn(&mut self, keys: &[Key], advice: Advice) {
-        let hint = match advice {
-            // With several tags we cannot tell which is the hot one, and the others must not
-            // suffer.
-            Advice { hot: true, .. } if keys.iter().any(|key| key.tag() != keys[0].tag()) => return,
-            Advice { hot: true, .. } => Hint::Hot,
-            Advice { at_home: true, .. } => Hint::AtHome,
-            _ => Hint::Unknown,
-        };
-        for key in keys {
-            let (at, hash) = self.locate(key);
+    pub fn learn(&mut self, keys: &[Key], hint: Hint) {
+        // With several tags we cannot tell which is the hot one, and the others must not suffer.
+        if hint == Hint::Hot && tags(keys).count() > 1 {
+            return;
+        }
+        for tag in tags(keys) {
+            let (at, hash) = self.locate(tag);
             self.slots[at] = slot(hash, hint);
         }
     }
+}
+
+/// The keys' tags, with each run of one tag reduced to one.
+fn tags(keys: &[Key]) -> impl Iterator<Item = &[u8]> {
+    let mut last = None;
+    keys.iter().map(Key::tag).filter(move |&tag| last.replace(tag) != Some(tag))
 }

@@ -21,11 +21,14 @@ mod age;
 mod answers;
 mod completing;
 mod deadlines;
+mod encoder;
 mod following;
 mod hints;
+mod newest;
 mod outcome;
 mod owning;
 mod pending;
+mod probing;
 mod readers;
 mod requests;
 mod role;
@@ -35,12 +38,14 @@ mod session;
 mod tests;
 mod voters;
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use bytes::Bytes;
+use foldhash::HashSet;
+use foldhash::quality::RandomState;
+use onetrip_commands::Command;
 use onetrip_commands::transaction::Step;
-use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use self::admission::Admission;
@@ -48,10 +53,14 @@ use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
 use self::deadlines::WriteDeadline;
+use self::encoder::Encoder;
+use self::following::Footprint;
 use self::hints::Hints;
+use self::newest::Newest;
 pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
 use self::pending::{Id, Kind, Pending, Waiter};
+use self::probing::Reserve;
 pub use self::readers::FIRST_READERS_STREAM;
 pub(crate) use self::readers::ReadersPart;
 pub(crate) use self::readers::is_readers;
@@ -60,6 +69,7 @@ use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 use self::voters::ByVoter;
+use crate::codec;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
@@ -83,6 +93,7 @@ pub struct Outbox<T> {
     pub to_gateways: Vec<(ClientId, ToGateway)>,
     /// Requests that have ended, each with the token that it was submitted with.
     pub done: Vec<(T, Result<Completion, Failure>)>,
+    pub(crate) encoder: Encoder,
 }
 
 impl<T> Default for Outbox<T> {
@@ -92,6 +103,7 @@ impl<T> Default for Outbox<T> {
             to_owners: Vec::new(),
             to_gateways: Vec::new(),
             done: Vec::new(),
+            encoder: Encoder::default(),
         }
     }
 }
@@ -118,18 +130,22 @@ pub struct ShardClient<T> {
     readers: ReadersPart,
     /// The replies that have come for pending requests, and wait to be confirmed.
     held_reply_bytes: usize,
-    /// The current session's newest incomplete write on each key.
-    newest_writes: HashMap<Key, Seq>,
+    /// Its secret seed keeps users from making keys collide. No order depends on it.
+    key_hasher: RandomState,
+    /// The current session's newest write on each key.
+    newest_writes: Newest<u64>,
     /// The same in each line.
-    line_ends: HashMap<Line, Seq>,
-    /// The tickets of the incomplete reads that have no logged copy. Each is the last of its lines.
-    open_reads: HashMap<Line, u64>,
-    /// Answered requests, by the index that completes them.
-    awaiting_order: BTreeSet<(Index, Id)>,
+    line_ends: Newest<Line>,
+    /// The ticket of each line's newest read. While that is incomplete and has no logged copy, it
+    /// is the last of its lines.
+    open_reads: Newest<Line>,
+    /// Answered requests, sorted by the index that completes them. Some may be complete already.
+    awaiting_order: VecDeque<(Index, Id)>,
     progress: Progress,
     /// The highest ticket that each voter has confirmed in the view's term. Invariant: every
     /// pending read up to it has that voter in its `confirmed`.
     probed: ByVoter<u64>,
+    reserve: Reserve,
     hints: Hints,
     admission: Admission,
     answers: Answers,
@@ -167,10 +183,12 @@ impl<T> ShardClient<T> {
             pending_bytes: 0,
             readers: ReadersPart::default(),
             held_reply_bytes: 0,
-            newest_writes: HashMap::default(),
-            line_ends: HashMap::default(),
-            open_reads: HashMap::default(),
-            awaiting_order: BTreeSet::new(),
+            key_hasher: RandomState::default(),
+            newest_writes: Newest::default(),
+            line_ends: Newest::default(),
+            open_reads: Newest::default(),
+            awaiting_order: VecDeque::new(),
+            reserve: Reserve::default(),
             progress: Progress::default(),
             probed: Default::default(),
             admission: Admission::default(),
@@ -250,22 +268,22 @@ impl<T> ShardClient<T> {
         token: T,
         out: &mut Outbox<T>,
     ) {
-        self.log_open_reads(now, stream, &command, out);
+        let footprint = self.footprint(stream, &command.keys);
+        self.log_open_reads(now, &footprint, out);
+        let waiter = Waiter::Caller(token);
         if command.read_only {
-            self.begin_read(now, (stream, command), None, Waiter::Caller(token), out);
+            self.begin_read(now, (&footprint, command), None, waiter, out);
         } else {
-            self.begin_write(now, (stream, command, deadline_us), None, Waiter::Caller(token), out);
+            self.begin_write(now, (&footprint, &command, deadline_us), None, waiter, out);
         }
     }
 
-    /// Logs the stream's incomplete reads of the command's tags, since the command must not
-    /// overtake them.
-    fn log_open_reads(&mut self, now: Now, stream: u64, command: &Command, out: &mut Outbox<T>) {
-        if !self.open_reads.is_empty() && !broken(Break::PipelinedReadNotLogged) {
-            for line in self.session.lines(stream, &command.keys) {
-                if let Some(&ticket) = self.open_reads.get(&line) {
-                    self.log_read(now, ticket, out);
-                }
+    /// Logs the stream's incomplete reads of a command's tags, since the command must not overtake
+    /// them.
+    fn log_open_reads(&mut self, now: Now, footprint: &Footprint, out: &mut Outbox<T>) {
+        for &line in footprint.lines.iter().filter(|_| !broken(Break::PipelinedReadNotLogged)) {
+            if let Some(ticket) = self.open_read(line) {
+                self.log_read(now, ticket, out);
             }
         }
     }
@@ -275,21 +293,20 @@ impl<T> ShardClient<T> {
     /// first.
     fn log_read(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
         let pending = self.pending.get_mut(Id::Read(ticket)).expect("an open read is pending");
-        let Kind::Read { read, stream, logged_as } = &mut pending.kind else {
+        let Kind::Read { logged_as } = &mut pending.kind else {
             unreachable!("tickets name reads")
         };
         assert!(logged_as.replace(self.next_seq).is_none(), "a read is logged once");
-        for line in self.session.lines(*stream, &read.command.keys) {
-            self.open_reads.remove(&line);
-        }
-        let (stream, command) = (*stream, read.command.clone());
-        self.begin_write(now, (stream, command, NEVER_US), None, Waiter::Read(ticket), out);
+        let read: Read = codec::decode(&pending.request).expect("the client has encoded it");
+        let (stream, waiter) = (pending.stream, Waiter::Read(ticket));
+        let footprint = self.footprint(stream, &read.command.keys);
+        self.begin_write(now, (&footprint, &read.command, NEVER_US), None, waiter, out);
     }
 
     fn begin_read(
         &mut self,
         now: Now,
-        (stream, command): (u64, Command),
+        (footprint, command): (&Footprint, Command),
         origin: Option<Origin>,
         waiter: Waiter<T>,
         out: &mut Outbox<T>,
@@ -298,42 +315,45 @@ impl<T> ShardClient<T> {
         self.next_ticket += 1;
         // A gateway logs its own reads when it must, since its next command may not come this way.
         if matches!(waiter, Waiter::Caller(_)) {
-            let lines = self.session.lines(stream, &command.keys);
-            self.open_reads.extend(lines.map(|line| (line, ticket)));
+            let is_incomplete = |ticket| self.pending.get(Id::Read(ticket)).is_some();
+            self.open_reads.set(footprint.lines.iter().copied(), ticket, is_incomplete);
         }
-        let (follows, _) = self.read_follows(stream, &command);
-        let (began_at, bytes) = (self.next_seq, command.program.len());
-        let (session, needs_other_shards) = (self.session.id(), Step::needs_other_shards(&command));
-        let read = Read { session, ticket, began_at, follows: follows.clone(), origin, command };
-        let kind = Kind::Read { read, stream, logged_as: None };
-        self.begin(now, Id::Read(ticket), (kind, bytes, needs_other_shards), follows, waiter, out);
+        let (follows, _) = self.read_follows(footprint);
+        let (session, began_at) = (self.session.id(), self.next_seq);
+        let read = Read { session, ticket, began_at, follows, origin, command };
+        let request = out.encoder.encode(&read, read.command.program.len());
+        let (id, kind) = (Id::Read(ticket), Kind::Read { logged_as: None });
+        self.begin(now, id, (kind, request, &read.command), (footprint, read.follows), waiter);
+        self.send_request(now, id, out);
+        self.probe_for_new_read(out);
     }
 
     fn begin_write(
         &mut self,
         now: Now,
-        (stream, command, deadline_us): (u64, Command, u64),
+        (footprint, command, deadline_us): (&Footprint, &Command, u64),
         origin: Option<Origin>,
         waiter: Waiter<T>,
         out: &mut Outbox<T>,
     ) {
+        let hint = self.hints.get(&command.keys);
         let (oldest, seq) = (self.oldest_write(), self.next_seq);
         let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
         let (follows, has_passed) = match command.read_only {
-            true => self.read_follows(stream, &command),
-            false => (self.follows(stream, &command), false),
+            true => self.read_follows(footprint),
+            false => (self.follows(footprint), false),
         };
         // Recovery replays a session in the order of its numbers.
         assert!(follows.iter().all(|&earlier| earlier < seq));
+        let is_incomplete = |seq| self.pending.has_write(seq);
         // The key's next write must follow the reads that this one has passed. If that write
         // overtakes this one, the leader finds them in conflict.
         if !has_passed {
-            self.newest_writes.extend(command.keys.iter().map(|key| (key.clone(), seq)));
+            self.newest_writes.set(footprint.keys.iter().copied(), seq, is_incomplete);
         }
-        self.line_ends.extend(self.session.lines(stream, &command.keys).map(|line| (line, seq)));
+        self.line_ends.set(footprint.lines.iter().copied(), seq, is_incomplete);
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
-        let needs_other_shards = Step::needs_other_shards(&command);
         let deadline_us = if command.read_only { NEVER_US } else { deadline_us };
         let since_us = match waiter {
             // That gateway may have another timeout.
@@ -351,37 +371,20 @@ impl<T> ShardClient<T> {
             command,
             deadline: deadline.sent,
         };
-        let encoded = request.encode();
-        let (bytes, is_read) = (encoded.len(), request.command.read_only);
-        let is_unwitnessed = Step::is_unwitnessed(&request.command);
-        let keys = request.command.keys;
-        let kind = Kind::Write {
-            session,
-            stream,
-            keys,
-            request: encoded,
-            deadline,
-            is_read,
-            is_unwitnessed,
-        };
-        self.begin(
-            now,
-            Id::Write(seq),
-            (kind, bytes, needs_other_shards),
-            request.follows,
-            waiter,
-            out,
-        );
+        let encoded = out.encoder.encode(&request, command.program.len());
+        let (is_read, is_unwitnessed) = (command.read_only, Step::is_unwitnessed(command));
+        let (id, kind) = (Id::Write(seq), Kind::Write { deadline, hint, is_read, is_unwitnessed });
+        self.begin(now, id, (kind, encoded, command), (footprint, request.follows), waiter);
+        self.send_request(now, id, out);
     }
 
     fn begin(
         &mut self,
         now: Now,
         id: Id,
-        (kind, bytes, needs_other_shards): (Kind, usize, bool),
-        follows: SmallVec<[Seq; 2]>,
+        (kind, request, command): (Kind, Bytes, &Command),
+        (&Footprint { stream, .. }, follows): (&Footprint, SmallVec<[Seq; 2]>),
         waiter: Waiter<T>,
-        out: &mut Outbox<T>,
     ) {
         if self.pending.is_empty() {
             self.leader_heard_us = now.mono_us;
@@ -393,8 +396,16 @@ impl<T> ShardClient<T> {
                 .followers
                 .push(id);
         }
+        let bytes = request.len() + PENDING_OVERHEAD;
+        self.pending_bytes += bytes;
+        self.readers.add(stream, bytes);
+        self.admission.note_begun(stream);
         let pending = Pending {
             kind,
+            request,
+            is_shared: true,
+            born_ms: self.session.id().born_ms,
+            stream,
             waiter,
             follows,
             followers: SmallVec::new(),
@@ -404,14 +415,10 @@ impl<T> ShardClient<T> {
             sent_us: now.mono_us,
             asked: Regions::NONE,
             retries: 0,
-            needs_other_shards,
-            bytes: bytes + PENDING_OVERHEAD,
+            needs_other_shards: Step::needs_other_shards(command),
+            bytes,
         };
-        self.pending_bytes += pending.bytes;
-        self.readers.add(pending.stream(), pending.bytes);
-        self.admission.note_begun(pending.stream());
         self.pending.insert(id, pending);
-        self.send(now, id, out);
     }
 
     fn oldest_write(&self) -> Option<Seq> {
@@ -430,52 +437,34 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// Takes a request out of every table that has it.
+    /// Takes a request out of the queue and the counts. The other tables forget it later.
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
         let pending = self.pending.remove(id)?;
         self.pending_bytes -= pending.bytes;
-        self.readers.remove(pending.stream(), pending.bytes);
-        self.held_reply_bytes -=
-            pending.answer.as_ref().map_or(0, |(result, _)| result.reply_bytes());
+        self.readers.remove(pending.stream, pending.bytes);
         match &pending.answer {
-            Some((_, position)) => {
-                position.awaited().for_each(|index| _ = self.awaiting_order.remove(&(index, id)))
-            }
-            None => self.admission.note_ended_unanswered(pending.stream()),
-        }
-        match &pending.kind {
-            Kind::Write { keys, stream, .. } => {
-                for line in self.session.lines(*stream, keys) {
-                    if self.line_ends.get(&line).is_some_and(|&seq| Id::Write(seq) == id) {
-                        self.line_ends.remove(&line);
-                    }
-                }
-                for key in keys {
-                    if self.newest_writes.get(key).is_some_and(|&seq| Id::Write(seq) == id) {
-                        self.newest_writes.remove(key);
-                    }
-                }
-            }
-            Kind::Read { read, stream, logged_as: None }
-                if matches!(pending.waiter, Waiter::Caller(_)) =>
-            {
-                for line in self.session.lines(*stream, &read.command.keys) {
-                    self.open_reads.remove(&line);
-                }
-            }
-            Kind::Read { .. } => {}
+            Some((result, _)) => self.held_reply_bytes -= result.reply_bytes(),
+            None => self.admission.note_ended_unanswered(pending.stream),
         }
         if self.pending.is_empty() {
-            self.assert_idle();
+            // A leak in the counts would in time refuse every request.
+            assert_eq!((self.pending_bytes, self.held_reply_bytes), (0, 0));
         }
         Some(pending)
     }
 
-    /// A leak in the counts would in time refuse every request, and one in the tables would make a
-    /// new request wait for one that is gone.
-    fn assert_idle(&self) {
-        assert_eq!((self.pending_bytes, self.held_reply_bytes), (0, 0));
-        assert!(self.newest_writes.is_empty() && self.open_reads.is_empty());
-        assert!(self.line_ends.is_empty() && self.awaiting_order.is_empty());
+    /// Gives back the memory that complete requests still take. Call this in each tick.
+    fn tidy(&mut self) {
+        let is_complete = |&mut (_, id): &mut (Index, Id)| self.pending.get(id).is_none();
+        while self.awaiting_order.pop_front_if(is_complete).is_some() {}
+        // While the log is stalled, one request that waits for it keeps all those behind it.
+        if self.awaiting_order.len() > 4 * self.pending.len() {
+            self.awaiting_order.retain_mut(|it| !is_complete(it));
+        }
+        if self.pending.is_empty() {
+            self.newest_writes.clear();
+            self.line_ends.clear();
+            self.open_reads.clear();
+        }
     }
 }

@@ -66,12 +66,13 @@ impl<T> ShardClient<T> {
             return out.to_gateways.push((gateway, ToGateway::Ended(id, Ending::Refused(why))));
         }
         self.forwarded.insert((gateway, id));
-        self.log_open_reads(now, stream, &command, out);
+        let footprint = self.footprint(stream, &command.keys);
+        self.log_open_reads(now, &footprint, out);
         let waiter = Waiter::Gateway(gateway, id);
         if id.is_logged {
-            self.begin_write(now, (stream, command, deadline_us), origin, waiter, out);
+            self.begin_write(now, (&footprint, &command, deadline_us), origin, waiter, out);
         } else {
-            self.begin_read(now, (stream, command), origin, waiter, out);
+            self.begin_read(now, (&footprint, command), origin, waiter, out);
         }
     }
 

@@ -1,14 +1,14 @@
 //! One incomplete request, and what has been heard about it.
 
 use bytes::Bytes;
-use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::deadlines::WriteDeadline;
+use super::hints::Hint;
 use super::voters::ByVoter;
 use crate::forwarding::ForwardId;
-use crate::ids::{ClientId, Regions, Seq, SessionId};
-use crate::message::{Position, Read, WriteResult};
+use crate::ids::{ClientId, Regions, Seq};
+use crate::message::{Position, RequestView, WriteResult};
 
 /// A write by its sequence number, or a read by its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,14 +28,22 @@ pub enum Waiter<T> {
     Nobody,
 }
 
-/// A request that has begun and is not complete.
+/// A request that has begun and is not complete. If nothing is lost, it completes without another
+/// look at its command.
 pub struct Pending<T> {
     pub kind: Kind,
+    /// An encoded `Request` or `Read`.
+    pub request: Bytes,
+    /// The request may be in a buffer that others share.
+    pub is_shared: bool,
+    /// The birth time of its session.
+    pub born_ms: u64,
+    pub stream: u64,
     pub waiter: Waiter<T>,
     /// The writes that it must stay behind.
     pub follows: SmallVec<[Seq; 2]>,
     /// The requests that follow it. They may be waiting only for it to complete.
-    pub followers: SmallVec<[Id; 2]>,
+    pub followers: SmallVec<[Id; 1]>,
     /// The leader's reply. Invariant: it is of the current view's term.
     pub answer: Option<(WriteResult, Position)>,
     /// Who has recorded the write, or confirmed the read, in the current view's term.
@@ -53,28 +61,23 @@ pub struct Pending<T> {
 }
 
 impl<T> Pending<T> {
-    pub fn stream(&self) -> u64 {
-        let (Kind::Write { stream, .. } | Kind::Read { stream, .. }) = self.kind;
-        stream
+    /// The request of a write.
+    pub fn write(&self) -> RequestView<'_> {
+        RequestView::parse(&self.request).expect("the client has encoded it")
     }
 }
 
 pub enum Kind {
     Write {
-        session: SessionId,
-        stream: u64,
-        keys: Vec<Key>,
-        /// An encoded `Request`.
-        request: Bytes,
         deadline: WriteDeadline,
+        /// What was known of its tags when it was last sent.
+        hint: Hint,
         /// It is the logged copy of a read.
         is_read: bool,
         /// It is a step of a transaction that the leader never lets complete by the fast path.
         is_unwitnessed: bool,
     },
     Read {
-        read: Read,
-        stream: u64,
         /// The sequence number of its logged copy, once a command is pipelined behind it.
         logged_as: Option<Seq>,
     },

@@ -95,6 +95,10 @@ impl<T> Requests<T> {
         }
     }
 
+    pub fn has_write(&self, seq: u64) -> bool {
+        self.writes.get(seq).is_some()
+    }
+
     pub fn get_mut(&mut self, id: Id) -> Option<&mut Pending<T>> {
         match id {
             Id::Write(seq) => self.writes.get_mut(seq),

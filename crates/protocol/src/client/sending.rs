@@ -5,6 +5,7 @@
 //! But timeouts often mean overload, which repeats make worse. So a request is sent again only if
 //! the leader's other answers do not explain the delay, and only within a budget for each tick.
 
+use super::encoder::unshare;
 use super::hints::Hint;
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::readers::is_readers;
@@ -17,62 +18,61 @@ use crate::settings::WritePath;
 const MAX_RETRY_DOUBLINGS: u32 = 1;
 
 impl<T> ShardClient<T> {
-    /// Sends whatever the request still needs. With no view it waits for one.
-    pub(super) fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
-        self.update_deadline(now, id);
+    /// Sends whatever a request that began earlier still needs.
+    fn send(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
+        let pending = self.pending.get_mut(id).expect("only pending requests are sent");
+        if self.view.is_some() {
+            pending.sent_us = now.mono_us;
+        }
+        // Otherwise the leader has it. Asking for the view tells us how far the log has committed.
+        if pending.answer.is_none() {
+            let newest_hint = match id {
+                Id::Write(_) => self.hints.get(pending.write().keys()),
+                Id::Read(_) => Hint::Unknown,
+            };
+            if let Kind::Write { deadline, hint, .. } = &mut pending.kind {
+                deadline.renew(now, &self.leader_clock, &mut pending.request);
+                *hint = newest_hint;
+            }
+            self.send_request(now, id, out);
+        }
+        if let Id::Read(_) = id {
+            self.probe_again(id, out);
+        }
+    }
+
+    /// Sends a request to the leader, and a write to its witnesses too. With no view it waits for
+    /// one.
+    pub(super) fn send_request(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
         let Some(view) = &self.view else { return self.ask_for_view(now, out) };
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
-        pending.sent_us = now.mono_us;
-        let class = if is_readers(pending.stream()) { Class::Readers } else { Class::Plain };
-        match &pending.kind {
-            // The leader has it. Asking for the view also tells us how far the log has committed.
-            Kind::Write { .. } if pending.answer.is_some() => {}
-            Kind::Write { keys, request, deadline, is_unwitnessed, .. } => {
-                let everyone = Regions::all(view.voters.len());
-                let witnesses = match (self.settings.write_path, self.hints.get(keys)) {
-                    _ if *is_unwitnessed || !deadline.sent.allows_fast_path(view.version.term) => {
-                        Regions::NONE
-                    }
-                    (WritePath::Raft | WritePath::Direct, _) | (WritePath::Best, Hint::Hot) => {
-                        Regions::NONE
-                    }
-                    (WritePath::Best, Hint::AtHome) => {
-                        view.witnesses.get(usize::from(self.region)).copied().unwrap_or(everyone)
-                    }
-                    (WritePath::Best, Hint::Unknown) | (WritePath::Textbook, _) => everyone,
-                };
-                pending.asked = witnesses;
-                let write = |record, execute| ToReplica::Write {
-                    request: request.clone(),
-                    record,
-                    execute,
-                };
-                let asked = view.counted().filter(|voter| witnesses.contains(voter.region()));
-                let leader_records = asked.clone().any(|voter| voter == view.leader);
-                let execute = Execute { view: view.version, witnesses };
-                out.to_nodes.push((
-                    view.leader.node(),
-                    write(leader_records, Some(execute)).in_class(class),
-                ));
-                let others = asked.filter(|&voter| voter != view.leader);
-                out.to_nodes.extend(others.map(|voter| (voter.node(), write(true, None))));
+        let class = if is_readers(pending.stream) { Class::Readers } else { Class::Plain };
+        let request = &pending.request;
+        let Kind::Write { hint, deadline, is_unwitnessed, .. } = &pending.kind else {
+            let read = ToReplica::Read { read: request.clone(), view: view.version };
+            return out.to_nodes.push((view.leader.node(), read.in_class(class)));
+        };
+        let witnesses = match (self.settings.write_path, hint) {
+            _ if *is_unwitnessed || !deadline.sent.allows_fast_path(view.version.term) => {
+                Regions::NONE
             }
-            Kind::Read { read, .. } => {
-                if pending.answer.is_none() {
-                    out.to_nodes.push((
-                        view.leader.node(),
-                        ToReplica::Read { read: read.clone(), view: view.version }.in_class(class),
-                    ));
-                }
-                // All are asked, not just the nearest, so that a dead one delays no read.
-                let voters = view
-                    .counted()
-                    .filter(|&voter| voter != view.leader || pending.answer.is_some());
-                // A probe may take the place of an earlier one, so even a repeat names the newest.
-                let probe = ToReplica::Probe { ticket: self.next_ticket - 1 };
-                out.to_nodes.extend(voters.map(|voter| (voter.node(), probe.clone())));
+            (WritePath::Raft | WritePath::Direct, _) | (WritePath::Best, Hint::Hot) => {
+                Regions::NONE
             }
-        }
+            (WritePath::Best, Hint::AtHome) => view.named_witnesses(self.region),
+            (WritePath::Best, Hint::Unknown) | (WritePath::Textbook, _) => {
+                Regions::all(view.voters.len())
+            }
+        };
+        pending.asked = witnesses;
+        let write =
+            |record, execute| ToReplica::Write { request: request.clone(), record, execute };
+        let asked = view.counted().filter(|voter| witnesses.contains(voter.region()));
+        let leader_records = asked.clone().any(|voter| voter == view.leader);
+        let execute = Some(Execute { view: view.version, witnesses });
+        out.to_nodes.push((view.leader.node(), write(leader_records, execute).in_class(class)));
+        let others = asked.filter(|&voter| voter != view.leader);
+        others.for_each(|voter| out.to_nodes.push((voter.node(), write(true, None))));
     }
 
     /// If our hint was wrong, the write's quorum names witnesses that we did not ask, so we ask
@@ -172,6 +172,8 @@ impl<T> ShardClient<T> {
     pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
         self.session.tick();
         self.admission.tick(now);
+        self.probe_reserve(out);
+        self.tidy();
         if self.view.is_none() && !self.pending.is_empty() {
             self.ask_for_view(now, out);
         }
@@ -191,6 +193,9 @@ impl<T> ShardClient<T> {
             && now.mono_us < self.answers.latest_us + self.settings.retry_after_us;
         for id in old {
             let pending = self.pending.get_mut(id).expect("just listed");
+            if std::mem::take(&mut pending.is_shared) {
+                unshare(&mut pending.request);
+            }
             if now.mono_us >= pending.began_us + self.settings.give_up_after_us {
                 if matches!(id, Id::Read(_)) {
                     let read = self.remove(id).expect("just listed");
@@ -243,10 +248,7 @@ fn ask_more_witnesses<T>(
     wanted: Regions,
     out: &mut Outbox<T>,
 ) -> bool {
-    let (Kind::Write { request, .. }, Some((_, position))) = (&pending.kind, &pending.answer)
-    else {
-        return false;
-    };
+    let Pending { request, answer: Some((_, position)), .. } = pending else { return false };
     let lacks_witnesses =
         matches!(position.commit_rule, CommitRule::Fast(quorum) if !quorum.is_met_by(so_far));
     if lacks_witnesses {

@@ -95,6 +95,28 @@ fn a_voter_that_confirmed_a_read_in_one_term_must_and_can_do_so_again_in_the_nex
 }
 
 #[test]
+fn a_voter_in_reserve_is_probed_once_a_tick_until_it_overtakes_a_named_witness() {
+    let mut reader = Reader::new();
+    let probed_by = |reader: &mut Reader, stream: Option<u64>| {
+        let (get, mut out) =
+            (Command::parse(&["GET", "gold"], Moment::default()), Outbox::default());
+        match stream {
+            Some(stream) => reader.0.submit(NOW, stream, (get.unwrap(), NEVER_US), (), &mut out),
+            None => reader.0.tick(NOW, &mut out),
+        }
+        out.to_nodes.retain(|(_, it)| matches!(it, ToReplica::Probe { .. }));
+        Vec::from_iter(out.to_nodes.into_iter().map(|(node, _)| node))
+    };
+    assert_eq!(probed_by(&mut reader, Some(2)), [1]);
+    assert_eq!(probed_by(&mut reader, None), [2]);
+    assert_eq!(probed_by(&mut reader, Some(3)), [1]);
+    reader.hear(2, ClientBody::Probed { ticket: 2, term: 1 });
+    assert_eq!(probed_by(&mut reader, Some(4)), [1, 2]);
+    reader.hear(1, ClientBody::Probed { ticket: 3, term: 1 });
+    assert_eq!(probed_by(&mut reader, Some(5)), [1]);
+}
+
+#[test]
 fn the_leader_is_told_which_requests_are_a_readers() {
     let (Reader(mut client), mut out) = (Reader::new(), Outbox::default());
     let get = Command::parse(&["GET", "gold"], Moment { now_ms: 0, seed: 0 }).unwrap();

@@ -4,7 +4,7 @@
 //! being replaced, the [`IncomingVoter`] has one more index. Once it counts, their region has
 //! answered only when both have.
 
-use crate::ids::{Index, MAX_REGIONS, Regions, ReplicaId, majority};
+use crate::ids::{Index, MAX_REGIONS, Region, Regions, ReplicaId, majority};
 use crate::message::View;
 use crate::sabotage::{Break, broken};
 use crate::state::IncomingVoter;
@@ -17,6 +17,12 @@ pub type ByVoter<T> = [T; MAX_REGIONS + 1];
 impl View {
     pub(super) fn counted(&self) -> impl Iterator<Item = ReplicaId> + Clone + '_ {
         self.voters.iter().copied().chain(self.incoming.map(|incoming| incoming.id))
+    }
+
+    /// The witnesses of the tags that are at home in `region`.
+    pub(super) fn named_witnesses(&self, region: Region) -> Regions {
+        let named = self.witnesses.get(usize::from(region));
+        named.copied().unwrap_or(Regions::all(self.voters.len()))
     }
 
     pub(super) fn voter_index(&self, id: ReplicaId) -> Option<usize> {

@@ -80,15 +80,9 @@ impl Origin {
 }
 
 impl Request {
-    /// As [`codec::encode`], but it guesses the size. Counting would search the program for the
-    /// keys a second time.
+    /// As clients send it and witnesses store it.
     pub fn encode(&self) -> Bytes {
-        const USUAL_OTHER_BYTES: usize = 96;
-        let mut buffer = Vec::with_capacity(self.command.program.len() + USUAL_OTHER_BYTES);
-        codec::encode_into(self, &mut buffer);
-        // A guess that was too low has doubled the buffer, and only its length is ever charged.
-        buffer.shrink_to(buffer.len() + USUAL_OTHER_BYTES);
-        buffer.into()
+        codec::encode(self)
     }
 
     /// The `encoded` request, which has the deadline `old`, with `new` in its place.
@@ -214,8 +208,8 @@ pub enum ToReplica<B = Bytes> {
     },
     /// Asks the leader to run a read.
     Read {
-        /// The read to run.
-        read: Read,
+        /// An encoded [`Read`].
+        read: B,
         /// The view that the client has. The leader sends its own first if that differs.
         view: ViewVersion,
     },
@@ -239,8 +233,8 @@ pub enum ToReplica<B = Bytes> {
     },
     /// A `Read` of a user who may not write.
     ReadersRead {
-        /// The read to run.
-        read: Read,
+        /// An encoded [`Read`].
+        read: B,
         /// The view that the client has.
         view: ViewVersion,
     },

@@ -21,7 +21,7 @@ use super::raft::{Entry, Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, Now, ReplicaId, Term};
-use crate::message::{Class, ClientBody, PeerBody, ToReplica};
+use crate::message::{Class, ClientBody, PeerBody, Read, ToReplica};
 use crate::sabotage::{Break, broken};
 
 /// How many ticks' worth of the log's growth a replica remembers.
@@ -169,8 +169,10 @@ impl Replica {
         };
         // A read asks the followers to confirm the term, and takes the leader's answer for the
         // leader's confirmation. The client took us for the leader, so we owe it ours.
-        if let ToReplica::Read { read, .. } = &message {
-            core.tell_client(cx, client, ClientBody::Probed { ticket: read.ticket, term });
+        if let ToReplica::Read { read, .. } = &message
+            && let Ok(Read { ticket, .. }) = crate::codec::decode(read)
+        {
+            core.tell_client(cx, client, ClientBody::Probed { ticket, term });
         }
         core.tell_peer(
             cx,

@@ -289,10 +289,15 @@ impl Replica {
                     (None, _) => {}
                 }
             }
-            ToReplica::Read { read, view } => match &mut self.leader {
-                Some(leader) => leader.handle_read(core, cx, read, view, class),
-                None => self.forward_to_transferee(cx, from, ToReplica::Read { read, view }, class),
-            },
+            ToReplica::Read { read, view } => {
+                let Some(leader) = &mut self.leader else {
+                    let read = ToReplica::Read { read: read.as_ref().to_vec().into(), view };
+                    return self.forward_to_transferee(cx, from, read, class);
+                };
+                if let Ok(read) = codec::decode(read.as_ref()) {
+                    leader.handle_read(core, cx, read, view, class)
+                }
+            }
             // It may have forgotten a later term.
             ToReplica::Probe { .. } if !core.is_sure() && !broken(Break::DoubtedConfirmsReads) => {}
             ToReplica::Probe { ticket } => {

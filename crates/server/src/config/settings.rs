@@ -66,6 +66,8 @@ impl Config {
     pub fn client_settings(&self, resources: &Resources) -> ClientSettings {
         ClientSettings {
             max_pending_bytes: resources.pending_bytes_per_shard,
+            // About one for each of a region's players, however many shards they are divided among.
+            hint_slots: ((1 << 23) / usize::from(self.shards())).min(1 << 18),
             ..ClientSettings::default()
         }
     }

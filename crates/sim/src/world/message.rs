@@ -6,7 +6,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::{
-    Ballot, ClientBody, PeerBody, PeerMessage, Request, ToClient, ToReplica,
+    Ballot, ClientBody, PeerBody, PeerMessage, Read, Request, ToClient, ToReplica,
 };
 use onetrip_protocol::node::Heartbeat;
 use onetrip_protocol::replica::raft::MessageType;
@@ -237,6 +237,7 @@ impl fmt::Display for Message {
                 write!(f, " record={record} execute={} keys={:?}", execute.is_some(), command.keys)
             }
             Message::Request(shard, _, ToReplica::Read { read, .. }) => {
+                let read: Read = codec::decode(read).map_err(|_| fmt::Error)?;
                 write!(
                     f,
                     "s{shard} Read ticket={} began_at={} follows={:?}",

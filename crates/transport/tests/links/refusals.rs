@@ -131,14 +131,14 @@ pub fn write(client: ClientId, command: Command) -> ToReplica {
 pub fn read(client: ClientId, command: Command) -> ToReplica {
     let session = SessionId { client, born_ms: 1 };
     ToReplica::Read {
-        read: Read {
+        read: codec::encode(&Read {
             session,
             ticket: 1,
             began_at: 1,
             follows: Default::default(),
             origin: None,
             command,
-        },
+        }),
         view: Default::default(),
     }
 }

@@ -352,7 +352,7 @@ mod tests {
     fn a_record_that_stays_keeps_only_so_many_later_ones_on_the_disk() {
         let (mut witness, id, follows) = (empty(), first_of(0), Default::default());
         let command = Command { read_only: true, program: vec![0; 100_000].into(), keys: vec![] };
-        let body = Request {
+        let body = codec::encode(&Request {
             id,
             completed_below: 0,
             follows,
@@ -360,8 +360,7 @@ mod tests {
             origin: None,
             command,
             deadline: Default::default(),
-        }
-        .encode();
+        });
         let passes = |witness: &mut Witness, client| {
             let is_taken = witness.record(1, first_of(client), &[], &body).is_ok();
             witness.take_unsaved(Now::default());

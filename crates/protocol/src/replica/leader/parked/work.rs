@@ -179,7 +179,9 @@ impl Work {
                     ToReplica::Write { request: codec::encode(&request), record: false, execute },
                 ))
             }
-            Work::Read(read, ..) => Some((read.session.client, ToReplica::Read { read, view })),
+            Work::Read(read, ..) => {
+                Some((read.session.client, ToReplica::Read { read: codec::encode(&read), view }))
+            }
             Work::Remote { .. } => None,
         }
     }
