@@ -4,7 +4,7 @@ use onetrip_protocol::codec::Malformed;
 use onetrip_storage::{Frozen, StorageError};
 use xxhash_rust::xxh3::Xxh3;
 
-const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: usize = 1 << 20;
 
 /// Whole cells, each as the lengths of its name and value (`u32`, little-endian) and then both.
 #[derive(Default)]

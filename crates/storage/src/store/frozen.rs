@@ -3,10 +3,12 @@
 use std::mem;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rust_rocksdb::{ReadOptions, Snapshot};
 
 use super::database::Database;
 use super::id::{CellsId, PREFIX_BYTES};
+use super::read_ahead::ReadAhead;
 use crate::StorageError;
 
 /// One set of cells as of one moment. It holds on to disk space, but not to memory.
@@ -15,6 +17,7 @@ pub struct Frozen {
     snapshot: Snapshot<'static>,
     db: Arc<Database>,
     cells: CellsId,
+    read_ahead: Mutex<ReadAhead>,
 }
 
 impl Frozen {
@@ -23,7 +26,13 @@ impl Frozen {
         // nor closes first, and the snapshot is never handed out.
         let snapshot =
             unsafe { mem::transmute::<Snapshot<'_>, Snapshot<'static>>(db.rocks.snapshot()) };
-        Frozen { snapshot, db, cells }
+        Frozen { snapshot, db, cells, read_ahead: Mutex::default() }
+    }
+
+    /// Takes the place of an `earlier` moment of the same cells in the middle of a walk.
+    pub fn replace(self, earlier: &mut Frozen) {
+        mem::swap(&mut *self.read_ahead.lock(), earlier.read_ahead.get_mut());
+        *earlier = self;
     }
 
     /// The value of one cell. It may wait for the disk.
@@ -32,8 +41,18 @@ impl Frozen {
     }
 
     /// Visits about `max_bytes` of cells in order from `from` on, and says where to go on from, if
-    /// anywhere. Reading in pieces lets go of write buffers that were flushed meanwhile.
+    /// anywhere. Reading in pieces lets go of write buffers that were flushed meanwhile. Each
+    /// piece costs a seek, so a long walk should take about a megabyte at a time.
     pub fn read(
+        &self,
+        from: &[u8],
+        max_bytes: usize,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        self.read_ahead.lock().during(|| self.read_piece(from, max_bytes, visit))
+    }
+
+    fn read_piece(
         &self,
         from: &[u8],
         max_bytes: usize,

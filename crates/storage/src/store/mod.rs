@@ -10,6 +10,7 @@
 //! - [`view`]: reads for a replica, which need not wait for the disk.
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`frozen`]: reading a whole set of cells as of one moment.
+//! - [`read_ahead`]: why that is quick on a cold disk.
 //! - [`staged`]: filling a new one.
 //! - [`reclaim`]: getting back the space of a set that was discarded, and removing deleted cells
 //!   that slow walks.
@@ -29,6 +30,7 @@ mod io_priority;
 mod manifest;
 mod page_cache;
 mod queue;
+mod read_ahead;
 mod reclaim;
 mod resumable;
 mod sorting;

@@ -99,6 +99,7 @@ unsafe extern "C" fn pread(
     offset: libc::off_t,
 ) -> isize {
     if MAY_WAIT.get() {
+        super::read_ahead::note_read(file, offset..offset + bytes as libc::off_t);
         return unsafe { libc::pread64(file, into, bytes, offset) };
     }
     let read = unsafe { read_cached(file, into, bytes, offset) };
