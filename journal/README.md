@@ -93,7 +93,8 @@ repository.
   built yet.**
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library
   repeats pipelines over the Redis port.
-- [pacing](pacing.md): one rule for how long threads and links gather work.
+- [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
+- [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
 - [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was

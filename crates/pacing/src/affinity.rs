@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::{Pid, gettid};
 
-use crate::thread_times::ThreadTimes;
+use crate::thread_times::{ThreadClock, ThreadTimes};
 
 /// Long enough that one slice of another thread's is no reason to move.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -24,20 +24,31 @@ pub struct Affinity {
     /// A socket name that only one thread on the machine can hold. So nodes that share a machine
     /// keep off each other's cores, and one that dies frees its own.
     claim: Option<UnixDatagram>,
+    clock: ThreadClock,
     reviewed: (Instant, ThreadTimes),
+    /// The share of its time in which the thread has lately waited for a core.
+    pub(crate) waiting: f32,
 }
 
 impl Affinity {
-    pub fn new(now: Instant, times: ThreadTimes) -> Affinity {
-        Affinity { claim: None, reviewed: (now, times) }
+    /// It must be used only on the calling thread.
+    pub fn of_this_thread() -> Affinity {
+        let clock = ThreadClock::of_this_thread();
+        Affinity { claim: None, reviewed: (Instant::now(), clock.read()), clock, waiting: 0.0 }
     }
 
-    /// Call often, with the share of a core that the thread uses.
-    pub fn review(&mut self, now: Instant, times: ThreadTimes, share: f32) {
-        if now < self.reviewed.0 + REVIEW_EVERY {
-            return;
+    /// Call often.
+    pub fn review(&mut self, now: Instant) {
+        if now >= self.reviewed.0 + REVIEW_EVERY {
+            let times = self.clock.read();
+            let (then, before) = std::mem::replace(&mut self.reviewed, (now, times));
+            self.follow(times.since(before), now - then);
         }
-        let recent = times.since(std::mem::replace(&mut self.reviewed, (now, times)).1);
+    }
+
+    fn follow(&mut self, recent: ThreadTimes, over: Duration) {
+        let share = recent.ran.div_duration_f32(over);
+        self.waiting = recent.waited.div_duration_f32(over);
         // Another program may be bound to the same core, or the host may be withholding it.
         let is_crowded = recent.waited > recent.ran;
         if self.claim.is_none() && share >= BUSY_SHARE {
@@ -92,12 +103,12 @@ mod tests {
     #[test]
     fn a_thread_that_goes_idle_gives_its_core_back() {
         let check = || {
-            let (everywhere, now, times) = (own_cores(), Instant::now(), ThreadTimes::default());
-            let mut affinity = Affinity::new(now, times);
-            affinity.review(now + REVIEW_EVERY, times, 1.0);
+            let (everywhere, idle) = (own_cores(), ThreadTimes::default());
+            let mut affinity = Affinity::of_this_thread();
+            affinity.follow(ThreadTimes { ran: REVIEW_EVERY, ..idle }, REVIEW_EVERY);
             // On a small or busy machine there may be no core to claim.
             assert_eq!(affinity.claim.is_some(), own_cores() != everywhere);
-            affinity.review(now + 2 * REVIEW_EVERY, times, 0.0);
+            affinity.follow(idle, REVIEW_EVERY);
             assert!(affinity.claim.is_none());
             assert_eq!(own_cores(), everywhere);
         };

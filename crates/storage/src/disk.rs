@@ -225,6 +225,17 @@ impl Disk {
         self.log.submit(saves.into_iter().map(Change::Save).collect(), Box::new(synced));
     }
 
+    /// As [`Disk::save`], but nothing need be written until [`Disk::wake_log`]. So several saves
+    /// can share one sync.
+    pub fn queue_save(&self, saves: Vec<ShardSave>, synced: impl FnOnce() + Send + 'static) {
+        self.log.enqueue(saves.into_iter().map(Change::Save).collect(), Box::new(synced));
+    }
+
+    /// Has the log write the saves that are queued, if there are any.
+    pub fn wake_log(&self) {
+        self.log.wake();
+    }
+
     /// Whether so much waits to be saved that callers should take on no more. If they do, `save`
     /// will soon block.
     pub fn is_log_behind(&self) -> bool {

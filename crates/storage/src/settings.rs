@@ -17,8 +17,6 @@ pub struct DiskSettings {
     pub log_bytes: u64,
     /// How often the log is looked at, to see whether it has outgrown that.
     pub purge_every: Duration,
-    /// Spaces out a busy log's fsyncs: see [`onetrip_pacing::Pacer`].
-    pub batch_interval: Duration,
     /// The store is flushed at least this often while it has unflushed writes.
     pub flush_after: Duration,
     /// Threads that apply apply batches, and threads that compact.
@@ -41,7 +39,6 @@ impl DiskSettings {
             // Room for two write buffers' entries, their witness records, and the retained log.
             log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,
             purge_every: Duration::from_millis(500),
-            batch_interval: Duration::ZERO,
             flush_after: Duration::from_secs(60),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,

@@ -1,21 +1,17 @@
-//! The threads that do network IO.
-//!
-//! Each runs its own connections in rounds. A round first runs every task that has input, and then
-//! the tasks that have been given something to write. So a socket is written once a round, with all
-//! that the round produced.
+//! The runtimes that do network IO. [`crate::rounds`] runs them.
 
-use std::cell::Cell;
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::{Poll, Waker};
-use std::time::{Duration, Instant};
+use std::task::Waker;
+use std::time::Duration;
 
-use onetrip_pacing::{Pacer, run_on_any_core};
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
-use tokio::task::{JoinHandle, yield_now};
+use onetrip_pacing::{Crew, Pacer};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::reactor::{Output, Reactor, ending_idleness};
+use crate::rounds;
 
 /// The network threads. Clones share them.
 #[derive(Clone)]
@@ -24,22 +20,40 @@ pub struct IoPool(Arc<Pool>);
 struct Pool {
     threads: Vec<IoThread>,
     next: AtomicUsize,
+    pacer: Arc<Pacer>,
+    crew: Option<Arc<Crew>>,
 }
 
 impl IoPool {
-    /// Starts `threads` threads for the life of the process. See [`Pacer`] for `batch_interval`.
+    /// Starts up to `threads` threads, for the life of the process. See [`Pacer`] for
+    /// `batch_interval`.
     pub fn start(threads: usize, batch_interval: Duration) -> io::Result<IoPool> {
-        let threads = (0..threads.max(1)).map(|number| IoThread::start(number, batch_interval));
-        threads.collect::<io::Result<_>>().map(IoPool::of)
+        let pacer = Arc::new(Pacer::new(batch_interval));
+        let reactors = (0..threads.max(1)).map(|_| Reactor::new(pacer.clone()));
+        let reactors = &*reactors.collect::<io::Result<Vec<_>>>()?.leak();
+        let threads = reactors
+            .iter()
+            .map(|it| IoThread { runtime: it.handle(), reactor: Some(it) })
+            .collect();
+        let crew = Crew::start("io", reactors.len(), |member| rounds::run(reactors, member))?;
+        Ok(IoPool(Arc::new(Pool { threads, next: AtomicUsize::new(0), pacer, crew: Some(crew) })))
     }
 
     /// Uses the caller's tokio runtime instead of threads of our own.
     pub fn current() -> IoPool {
-        IoPool::of(vec![IoThread { runtime: Handle::current(), writers: None }])
+        let threads = vec![IoThread { runtime: Handle::current(), reactor: None }];
+        let (next, pacer, crew) = Default::default();
+        IoPool(Arc::new(Pool { threads, next, pacer, crew }))
     }
 
-    fn of(threads: Vec<IoThread>) -> IoPool {
-        IoPool(Arc::new(Pool { threads, next: AtomicUsize::new(0) }))
+    /// What times the rounds of these threads, and of those that they feed.
+    pub fn pacer(&self) -> &Arc<Pacer> {
+        &self.0.pacer
+    }
+
+    /// How many of the system's threads it has now.
+    pub fn busy_threads(&self) -> usize {
+        self.0.crew.as_ref().map_or(0, |crew| crew.size())
     }
 
     /// All of its threads. There is at least one.
@@ -66,139 +80,49 @@ impl IoPool {
     }
 }
 
-/// One thread of the pool, or the runtime of a program that uses our client.
+/// A share of the pool's sockets and tasks, which run one at a time. While the load allows, one of
+/// the system's threads serves several of these.
 #[derive(Clone)]
 pub struct IoThread {
     runtime: Handle,
     /// None on a runtime that is not ours, which has no rounds.
-    writers: Option<Arc<Mutex<Writers>>>,
-}
-
-/// The tasks that have something to write at the end of the round. Tokio makes a system call for
-/// each task that is woken from another thread. This makes one for all of them, and only if the
-/// thread is idle.
-#[derive(Default)]
-struct Writers {
-    tasks: Vec<Waker>,
-    /// Starts a round. Set while the thread is idle.
-    idle: Option<Waker>,
-}
-
-thread_local! {
-    /// This thread's list, while it is at the end of a round. Only ever compared.
-    static WRITING: Cell<*const Mutex<Writers>> = const { Cell::new(std::ptr::null()) };
-    /// See [`Pacer::link_interval`].
-    static LINK_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// Starts a round. Set while the thread is idle, and taken by the first task that runs.
-    static IDLE: Cell<Option<Waker>> = const { Cell::new(None) };
+    reactor: Option<&'static Reactor>,
 }
 
 impl IoThread {
-    fn start(number: usize, batch_interval: Duration) -> io::Result<IoThread> {
-        // Tokio looks at its sockets after this many tasks, which is a system call.
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .event_interval(1024)
-            .on_thread_start(run_on_any_core)
-            .build()?;
-        let (handle, writers) = (runtime.handle().clone(), Arc::<Mutex<Writers>>::default());
-        // A task rather than the runtime's main future, so that it takes its turn among the others.
-        let rounds = runtime.spawn(run_rounds(writers.clone(), batch_interval));
-        std::thread::Builder::new()
-            .name(format!("io-{number}"))
-            .spawn(move || runtime.block_on(rounds))?;
-        Ok(IoThread { runtime: handle, writers: Some(writers) })
-    }
-
     /// Runs a task on this thread. The task shares it with sockets, so it must never block.
     pub fn spawn<F: Future<Output: Send> + Send + 'static>(
         &self,
         task: F,
     ) -> JoinHandle<F::Output> {
-        let mut task = Box::pin(task);
-        self.runtime.spawn(poll_fn(move |cx| {
-            IDLE.take().into_iter().for_each(Waker::wake);
-            task.as_mut().poll(cx)
-        }))
+        self.runtime.spawn(ending_idleness(task))
     }
 
-    /// Whether the calling task, which runs on this thread, should write now. If not, it asks to be
-    /// woken.
-    pub(crate) fn is_writing(&self) -> bool {
-        self.writers.as_ref().is_none_or(|writers| Arc::as_ptr(writers) == WRITING.get())
+    /// Whether the calling task should write to its link now. If not, it is woken to ask again.
+    /// `since_last` is the time since the last write, unless gathering more would save no packet.
+    pub(crate) fn may_write_link(&self, since_last: Option<Duration>, task: &Waker) -> bool {
+        let Some((reactor, since_last)) = self.reactor.zip(since_last) else { return true };
+        let is_allowed = reactor.pacer.allows_link_write(since_last);
+        if !is_allowed {
+            reactor.wake(Output::Link, task.clone());
+        }
+        is_allowed
     }
 
-    /// Puts off the calling task's write until the next round, if the thread is busy and the link
-    /// has just been written. Call it only while the thread [is writing](Self::is_writing).
-    ///
-    /// A node of a large cluster has a dozen busy links, and a packet costs its network as much as
-    /// several requests do. Writing each link every second round halves the packets, and delays no
-    /// reading.
-    pub(crate) fn postpones_write(&self, written_at: Instant, task: &Waker) -> bool {
-        let is_recent = || written_at.elapsed() < LINK_INTERVAL.get();
-        let writers = self.writers.as_ref().filter(|_| is_recent());
-        writers.inspect(|writers| writers.lock().tasks.push(task.clone())).is_some()
-    }
-
-    /// Wakes a task of this thread at the end of its round. It is cheap from any thread.
+    /// Wakes a task of this thread when it is time to write replies. It is cheap from any thread.
     pub fn wake(&self, task: Waker) {
-        let Some(writers) = self.writers.as_ref().filter(|_| !self.is_writing()) else {
-            return task.wake();
-        };
-        let idle = {
-            let mut writers = writers.lock();
-            writers.tasks.push(task);
-            writers.idle.take()
-        };
-        idle.into_iter().for_each(Waker::wake);
+        self.wake_for(Output::Replies, task);
     }
-}
 
-async fn run_rounds(writers: Arc<Mutex<Writers>>, batch_interval: Duration) {
-    let (mut pacer, mut tasks) = (Pacer::new(batch_interval), Vec::new());
-    loop {
-        if writers.lock().tasks.is_empty() {
-            wait_for_work(&writers).await;
-        } else {
-            // This looks at the sockets without waiting.
-            yield_now().await;
-        }
-        let_ready_tasks_run().await;
-        std::mem::swap(&mut writers.lock().tasks, &mut tasks);
-        WRITING.set(Arc::as_ptr(&writers));
-        tasks.drain(..).for_each(Waker::wake);
-        // Twice, since a link within the process hands what it is given to other writers.
-        let_ready_tasks_run().await;
-        let_ready_tasks_run().await;
-        WRITING.set(std::ptr::null());
-        pacer.end_round();
-        LINK_INTERVAL.set(pacer.link_interval());
+    /// The same for a link's task, which goes first.
+    pub(crate) fn wake_link(&self, task: Waker) {
+        self.wake_for(Output::Link, task);
     }
-}
 
-/// Returns once a task has run or has been given something to write.
-async fn wait_for_work(writers: &Mutex<Writers>) {
-    let mut has_waited = false;
-    poll_fn(|cx| {
-        let mut writers = writers.lock();
-        let waker = (!has_waited && writers.tasks.is_empty()).then(|| cx.waker().clone());
-        has_waited = true;
-        IDLE.set(waker.clone());
-        writers.idle = waker;
-        if writers.idle.is_some() { Poll::Pending } else { Poll::Ready(()) }
-    })
-    .await
-}
-
-/// Goes to the back of the runtime's queue. Unlike [`yield_now`], it makes no system call.
-async fn let_ready_tasks_run() {
-    let mut has_yielded = false;
-    poll_fn(|cx| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
+    fn wake_for(&self, output: Output, task: Waker) {
+        match self.reactor {
+            Some(reactor) => reactor.wake(output, task),
+            None => task.wake(),
         }
-        cx.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
+    }
 }

@@ -37,7 +37,9 @@ mod log_limiter;
 mod pair;
 #[cfg(test)]
 mod pins;
+mod reactor;
 mod receipts;
+mod rounds;
 mod security;
 mod socket;
 mod stream;

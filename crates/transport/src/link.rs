@@ -15,6 +15,7 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use foldhash::HashMap;
+use onetrip_pacing::Wait;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
@@ -56,12 +57,15 @@ struct Queue {
 pub(crate) struct Frames {
     pub bytes: Vec<u8>,
     starts: Vec<usize>,
+    /// When the first was begun.
+    begun: Option<Instant>,
     /// Where the last item of each series is. See [`Link::send_latest`].
     latest: HashMap<(ShardId, u8), Range<usize>>,
 }
 
 impl Frames {
     pub fn begin_frame(&mut self) {
+        self.begun.get_or_insert_with(Instant::now);
         self.starts.push(self.bytes.len());
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
     }
@@ -98,6 +102,7 @@ impl Frames {
     }
 
     pub fn clear(&mut self) {
+        self.begun = None;
         self.starts.clear();
         self.latest.clear();
         self.bytes.clear();
@@ -181,7 +186,7 @@ impl Link {
         let writer = queue.turns.take_waker();
         drop(queue);
         if let Some((thread, task)) = writer {
-            thread.wake(task);
+            thread.wake_link(task);
         }
         true
     }
@@ -257,16 +262,13 @@ impl Writer {
         let queued_bytes = queue.frames.bytes.len();
         if queued_bytes > 0 && queue.turns.is_turn_of(self.id) {
             let may_gather = queue.taken_at.filter(|_| queued_bytes < FULL_PACKET_BYTES);
-            if !self.thread.is_writing() {
-                self.thread.wake(cx.waker().clone());
-                return !queue.closed;
-            }
-            if may_gather.is_some_and(|taken_at| self.thread.postpones_write(taken_at, cx.waker()))
-            {
+            let now = Instant::now();
+            if !self.thread.may_write_link(may_gather.map(|taken_at| now - taken_at), cx.waker()) {
                 return !queue.closed;
             }
             std::mem::swap(&mut queue.frames, empty);
-            queue.taken_at = Some(Instant::now());
+            queue.taken_at = Some(now);
+            empty.begun.inspect(|&begun| Wait::Link.record(now - begun));
         }
         queue.turns.wait(self.id, cx.waker());
         !queue.closed

@@ -72,7 +72,7 @@ impl Turns {
         let (best_flow, best) = flows.zip(0..).min().expect("that writer is one");
         if std::mem::replace(&mut self.current, best) != best {
             // Senders wake only the writer whose turn it is, and something may be queued already.
-            self.take_waker().into_iter().for_each(|(thread, task)| thread.wake(task));
+            self.take_waker().into_iter().for_each(|(thread, task)| thread.wake_link(task));
         }
         best_flow
     }

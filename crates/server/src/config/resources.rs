@@ -81,7 +81,6 @@ impl Resources {
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.store_bytes_per_s = config.store_mb_per_s.map_or(disk_share, |mb| mb * MIB);
-        disk.batch_interval = config.batch_interval();
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
         // An operator who asks for less log than any default wants the disk spared.
         let outage_log_bytes =

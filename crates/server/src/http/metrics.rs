@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use onetrip_pacing::Wait;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::Regions;
 use onetrip_protocol::replica::{Counters, Status};
@@ -23,6 +24,7 @@ pub fn render(server: &Server, feed: &Feed) -> String {
         report: NodeReport::of(server),
         shards: server.shards.stats(),
         node_state: server.node_state(),
+        network_threads: server.endpoint.pool().busy_threads(),
         id: server.id,
         feed_reach: feed.retention.reach(),
         witness_bytes_per_shard: server.resources.witness_bytes_per_shard,
@@ -37,6 +39,7 @@ struct Reading {
     report: NodeReport,
     shards: ShardsStats,
     node_state: Arc<NodeState>,
+    network_threads: usize,
     id: u16,
     feed_reach: std::time::Duration,
     witness_bytes_per_shard: usize,
@@ -46,6 +49,7 @@ impl Collector for Reading {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut out = Out(encoder);
         self.gateway(&mut out)?;
+        self.waits(&mut out)?;
         self.replicas(&mut out)?;
         self.cluster(&mut out)?;
         self.machine(&mut out)
@@ -82,6 +86,24 @@ impl Reading {
         let failures = [("tryagain", stats.try_again), ("unknown", stats.unknown)];
         out.counters("request_failures", "Requests that got no answer.", "error", failures)?;
         out.gauge("requests_pending", "Requests under way.", stats.pending as f64)
+    }
+
+    fn waits(&self, out: &mut Out) -> fmt::Result {
+        let help = "Time that requests and their answers spend at each stage of this node.";
+        let mut family =
+            out.0.encode_descriptor("wait_seconds", help, None, MetricType::Histogram)?;
+        for wait in Wait::ALL {
+            let (counts, labels) = (wait.counts(), [("stage", wait.name())]);
+            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                counts.sum.as_secs_f64(),
+                counts.buckets.iter().map(|(_, count)| count).sum(),
+                &counts.buckets,
+                None,
+            )?;
+        }
+        let threads = [("network", self.network_threads), ("shard", self.shards.threads)];
+        let threads = threads.map(|(kind, count)| (kind, count as f64));
+        out.gauges("busy_threads", "Threads that the load is spread over.", "kind", threads)
     }
 
     fn replicas(&self, out: &mut Out) -> fmt::Result {

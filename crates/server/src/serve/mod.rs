@@ -280,7 +280,6 @@ fn start_shards(
         shards: config.shards(),
         workers: resources.workers,
         own_shards: resources.own_shards,
-        batch_interval: config.batch_interval(),
         replica: config.replica_settings(resources),
         ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,

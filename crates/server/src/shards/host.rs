@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
 
 use onetrip_driver::Clock;
 use onetrip_protocol::assignment;
@@ -40,8 +39,6 @@ pub struct ShardsSettings {
     pub workers: usize,
     /// About how many of the shards this node has.
     pub own_shards: usize,
-    /// See [`onetrip_pacing::Pacer`].
-    pub batch_interval: Duration,
     pub replica: ReplicaSettings,
     /// The size that the process should not exceed, on account of its leaders' caches.
     pub ceiling_bytes: usize,
@@ -78,7 +75,6 @@ pub struct Host {
     /// By worker.
     pub reports: Vec<Mutex<Report>>,
     pub malformed: AtomicU64,
-    pub is_stopping: AtomicBool,
     pub warmers: Warmers,
     pub cache_budget: CacheBudget,
     pub digests: Arc<Digests>,
@@ -92,7 +88,7 @@ pub struct Host {
 }
 
 impl Host {
-    /// How many threads run the workers, not counting extra ones.
+    /// How many threads the workers may fill before the node counts as full.
     pub fn threads(&self) -> usize {
         self.inboxes.len() / WORKERS_A_THREAD
     }

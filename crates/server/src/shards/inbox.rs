@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::Instant;
 
+use onetrip_pacing::Pacer;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_transport::{Addressee, Frame};
@@ -107,22 +108,23 @@ impl Waiting {
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
+    pacer: Arc<Pacer>,
 }
 
 impl Inbox {
-    pub fn new(bound_bytes: usize) -> Inbox {
+    pub fn new(bound_bytes: usize, pacer: Arc<Pacer>) -> Inbox {
         // Clients let a queue of over a second build up before they refuse, and a dropped request
         // costs more.
         let [control, log, clients] =
             [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
         let waiting = Waiting { events: Vec::new(), control, log, clients, sleeper: None };
-        Inbox { waiting: Mutex::new(waiting) }
+        Inbox { waiting: Mutex::new(waiting), pacer }
     }
 
     pub fn tell(&self, event: Event) {
         let mut waiting = self.waiting.lock();
         waiting.events.push(event);
-        wake(waiting);
+        self.wake(waiting);
     }
 
     fn push(&self, arrival: Arrival) {
@@ -132,7 +134,7 @@ impl Inbox {
             Source::Peer(..) => waiting.log.push(arrival),
             Source::Client(_) => waiting.clients.push(arrival),
         }
-        wake(waiting);
+        self.wake(waiting);
     }
 
     /// Whether there is nothing for `round`. If so, the next input unparks the calling thread.
@@ -162,12 +164,12 @@ impl Inbox {
         stats.dropped_client_batches += waiting.clients.dropped;
         stats.dropped_peer_batches += waiting.control.dropped + waiting.log.dropped;
     }
-}
 
-fn wake(mut waiting: MutexGuard<Waiting>) {
-    let sleeper = waiting.sleeper.take();
-    drop(waiting);
-    sleeper.iter().for_each(Thread::unpark);
+    fn wake(&self, mut waiting: MutexGuard<Waiting>) {
+        let sleeper = waiting.sleeper.take();
+        drop(waiting);
+        sleeper.into_iter().for_each(|thread| self.pacer.wake_for_work(thread));
+    }
 }
 
 /// Gives `frame` to each worker that has a message in it.
@@ -195,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_requests_neither_drops_nor_delays_a_heartbeat() {
-        let inboxes = [Arc::new(Inbox::new(2 << 20))];
+        let inboxes = [Arc::new(Inbox::new(2 << 20, Arc::default()))];
         let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
         (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7), &request));
         deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());

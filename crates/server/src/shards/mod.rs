@@ -12,7 +12,7 @@
 //!
 //! - [`worker`]: a worker's round. [`inbox`] and [`event`] are its input, and [`outgoing`] its
 //!   output.
-//! - [`threads`] and [`lending`]: which thread runs which workers.
+//! - [`threads`]: which thread runs which workers.
 //! - [`hosted`]: one replica, and how each of its tasks is carried out.
 //! - [`host`]: what all workers share.
 //! - [`note_file`]: what the node remembers of its replicas if their disk is lost.
@@ -33,7 +33,6 @@ mod history;
 mod host;
 mod hosted;
 mod inbox;
-mod lending;
 mod milestones;
 mod note_file;
 mod outgoing;
@@ -52,12 +51,13 @@ mod worker;
 mod worker_time;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread::{self, JoinHandle};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
 use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_driver::Clock;
+use onetrip_pacing::Crew;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
@@ -97,7 +97,7 @@ pub use self::worker_time::WorkerTime;
 /// The node's handle on its replicas. No call blocks unless it says so.
 pub struct Shards {
     host: Arc<Host>,
-    threads: Mutex<Vec<JoinHandle<()>>>,
+    threads: Arc<Crew>,
     /// Held from seeing that a shard has no replica until its new one runs.
     creating: Mutex<()>,
 }
@@ -113,6 +113,7 @@ impl Shards {
         let most_threads = usize::from(settings.shards).min(inbox::MAX_WORKERS / WORKERS_A_THREAD);
         let threads = settings.workers.clamp(1, most_threads);
         let count = threads * WORKERS_A_THREAD;
+        let pacer = endpoint.pool().pacer().clone();
         let host = Arc::new(Host {
             disk,
             cache_budget: CacheBudget::new(
@@ -123,11 +124,10 @@ impl Shards {
             on_stop,
             clock: Arc::default(),
             inboxes: (0..count)
-                .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count)))
+                .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count, pacer.clone())))
                 .collect(),
             reports: (0..count).map(|_| Mutex::default()).collect(),
             malformed: AtomicU64::new(0),
-            is_stopping: AtomicBool::new(false),
             warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
             backups: Backups::default(),
@@ -138,8 +138,7 @@ impl Shards {
             note_file: NoteFile::open(settings.note_places.clone()),
             settings,
         });
-        let threads =
-            Mutex::new((0..threads).map(|number| threads::start(&host, number)).collect());
+        let threads = threads::start(&host);
         Arc::new(Shards { threads, host, creating: Mutex::default() })
     }
 
@@ -265,7 +264,8 @@ impl Shards {
 
     pub fn stats(&self) -> ShardsStats {
         let malformed = self.host.malformed.load(Ordering::Relaxed);
-        let mut stats = ShardsStats { malformed, ..ShardsStats::default() };
+        let mut stats =
+            ShardsStats { malformed, threads: self.threads.size(), ..ShardsStats::default() };
         for (inbox, report) in self.host.inboxes.iter().zip(&self.host.reports) {
             inbox.count_drops(&mut stats);
             let report = report.lock();
@@ -276,11 +276,7 @@ impl Shards {
 
     /// Stops the workers and flushes the store, so that the next start replays little. Blocks.
     pub fn stop(&self) {
-        self.host.is_stopping.store(true, Ordering::Relaxed);
-        self.threads
-            .lock()
-            .drain(..)
-            .for_each(|thread| thread.join().expect("a panic ends the process"));
+        self.threads.stop();
         // A failure has been reported through the disk's alarm, and the log has everything anyway.
         let _ = self.host.disk.flush();
     }

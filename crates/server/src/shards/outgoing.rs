@@ -3,8 +3,10 @@
 use std::hash::Hash;
 use std::mem;
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
+use onetrip_pacing::Wait;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
 use onetrip_storage::{CellsId, ShardSave};
@@ -109,7 +111,9 @@ impl Outgoing {
             let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
             let noting = changes_members.then(|| host.clone());
             // On the log's thread, so that no later save is reported first.
-            host.disk.save(mem::take(&mut self.saves), move || {
+            let queued = Instant::now();
+            host.disk.queue_save(mem::take(&mut self.saves), move || {
+                Wait::Log.record(queued.elapsed());
                 if let Some(host) = noting
                     && let Err(error) = host.note_file.save()
                 {

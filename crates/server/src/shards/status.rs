@@ -25,6 +25,8 @@ pub struct ShardsStats {
     pub dropped_client_batches: u64,
     pub dropped_peer_batches: u64,
     pub malformed: u64,
+    /// How many threads run the workers now.
+    pub threads: usize,
     /// The longest that a client's message waited for a worker during the last tick.
     pub queue_delay_us: u64,
 }

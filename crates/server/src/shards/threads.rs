@@ -1,127 +1,77 @@
 //! The threads that run the workers.
 //!
-//! A thread normally runs two workers in turn, because each wake-up costs as much as several
-//! requests do. At peak it leads the shards of one and follows those of the other, which takes
-//! under half of a core. But when another node fails, it comes to lead both, one of them with a
-//! cold cache and a backlog. That is more than a core, on a machine that has cores to spare. So a
-//! thread that two busy workers fill lends one of them to an extra thread, until the need is over.
-//!
-//! A worker moves whole, with its inbox, so no message is lost or overtaken.
+//! A thread runs several workers in turn, and there are only as many as the load needs: see
+//! [`Crew`]. The [pacer](onetrip_pacing::Pacer) says when they work.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
-use onetrip_pacing::{Pacer, run_on_any_core};
+use onetrip_pacing::{Crew, Member, Wait};
+use parking_lot::Mutex;
 
 use super::host::Host;
-use super::lending::Lending;
 use super::worker::Worker;
+use super::worker_time::WorkerTime;
 
+/// There are this many workers for each thread that the node is meant to fill. When another node
+/// fails, this one comes to lead twice as many shards, half of them with a cold cache and a
+/// backlog, and it then needs whatever cores the machine has to spare.
 pub const WORKERS_A_THREAD: usize = 2;
+/// A worker's round takes at least this long if it runs a costly request.
+const COSTLY_FROM: Duration = Duration::from_millis(1);
 
-/// Starts the thread with this number. It ends once the host is stopping.
-pub fn start(host: &Arc<Host>, number: usize) -> JoinHandle<()> {
+pub fn start(host: &Arc<Host>) -> Arc<Crew> {
+    let disk = Arc::downgrade(&host.disk);
+    host.endpoint
+        .pool()
+        .pacer()
+        .set_log(move || disk.upgrade().iter().for_each(|it| it.wake_log()));
+    let count = host.inboxes.len();
+    let workers = Vec::from_iter((0..count).map(|it| Mutex::new(Worker::new(host.clone(), it))));
     let host = host.clone();
-    spawn(format!("shard-{number}"), move || {
-        let running = || workers_of(number).map(|it| host.reports[it].lock().time_spent.running);
-        let mut lending = Lending::default();
-        run(&host, number, || lending.review(host.clock.started().elapsed(), running));
-    })
+    Crew::start("shard", count, move |member| run(&host, &workers, member))
+        .expect("the system can start threads")
 }
 
-fn workers_of(thread: usize) -> [usize; WORKERS_A_THREAD] {
-    [0, 1].map(|side| thread * WORKERS_A_THREAD + side)
-}
-
-fn spawn<T: Send + 'static>(
-    name: String,
-    run: impl FnOnce() -> T + Send + 'static,
-) -> JoinHandle<T> {
-    // Scripts recurse on the thread's own stack.
-    let builder = thread::Builder::new().name(name).stack_size(8 << 20);
-    builder.spawn(run).expect("the system can start threads")
-}
-
-/// After each round, `should_lend` says where the second worker belongs.
-pub(super) fn run(host: &Arc<Host>, number: usize, mut should_lend: impl FnMut() -> bool) {
-    let mut workers = Vec::from(workers_of(number).map(|it| Worker::new(host.clone(), it)));
-    let (mut rounds, mut extra) = (Rounds::new(host), None);
-    while !host.is_stopping.load(Relaxed) {
-        rounds.run_one(&mut workers);
-        match (should_lend(), &extra) {
-            (true, None) => {
-                extra = workers.pop().map(|worker| ExtraThread::start(host, number, worker))
+fn run(host: &Host, workers: &[Mutex<Worker>], mut member: Member) {
+    let (pacer, mut executor) = (host.endpoint.pool().pacer(), Executor::paced());
+    let (mut jobs, mut began) = (Vec::new(), Instant::now());
+    while member.take_jobs(&mut jobs) {
+        let called = pacer.begin_work().filter(|&called| called > began);
+        began = Instant::now();
+        let (mut has_more, mut now) = (false, began);
+        for (job, took) in &mut jobs {
+            has_more |= workers[*job].lock().work(&mut executor);
+            let before = std::mem::replace(&mut now, Instant::now());
+            *took = now - before;
+            // Costly requests get only a share of a thread, so they would never fill this one.
+            if *took > COSTLY_FROM
+                && !(executor.has_time_for_heavy() && executor.has_time_for_long())
+            {
+                member.set_apart(*job);
             }
-            (false, Some(_)) => workers.extend(extra.take().map(ExtraThread::end)),
-            _ => {}
         }
-    }
-    extra.map(ExtraThread::end);
-}
+        pacer.end_work();
+        executor.end_round();
+        Wait::Worker.record(now - called.unwrap_or(began));
 
-/// Runs one worker until that is taken back.
-struct ExtraThread {
-    thread: JoinHandle<Worker>,
-    is_ending: Arc<AtomicBool>,
-}
-
-impl ExtraThread {
-    fn start(host: &Arc<Host>, number: usize, mut worker: Worker) -> ExtraThread {
-        let is_ending = Arc::new(AtomicBool::new(false));
-        let (host, must_end) = (host.clone(), is_ending.clone());
-        let thread = spawn(format!("shard-extra-{number}"), move || {
-            run_on_any_core();
-            let mut rounds = Rounds::new(&host);
-            while !must_end.load(Relaxed) {
-                rounds.run_one(std::slice::from_mut(&mut worker));
+        let (ran, _) = member.end_round(now, &jobs);
+        let on_core = ran.div_duration_f32(now - began).min(1.0);
+        let (mut has_input, mut due_us) = (false, u64::MAX);
+        for &(job, busy) in &jobs {
+            let mut worker = workers[job].lock();
+            let running = busy.mul_f32(on_core);
+            worker.time_spent = worker.time_spent + WorkerTime { busy, running };
+            // Under the lock, or a thread that has lost the worker could take its next wake-up.
+            if member.has(job) {
+                has_input |= !worker.awaits_input();
             }
-            worker
-        });
-        ExtraThread { thread, is_ending }
-    }
-
-    /// Waits for the round that is under way, as the caller would if it had run that itself.
-    fn end(self) -> Worker {
-        self.is_ending.store(true, Relaxed);
-        self.thread.thread().unpark();
-        self.thread.join().expect("a panic ends the process")
-    }
-}
-
-/// What a thread keeps from one round to the next.
-struct Rounds<'a> {
-    host: &'a Host,
-    executor: Executor,
-    pacer: Pacer,
-}
-
-impl Rounds<'_> {
-    fn new(host: &Host) -> Rounds<'_> {
-        Rounds {
-            host,
-            executor: Executor::paced(),
-            pacer: Pacer::new(host.settings.batch_interval),
+            due_us = due_us.min(worker.due_us());
         }
-    }
-
-    /// Waits until any of the workers has something to do, and gives each a round.
-    fn run_one(&mut self, workers: &mut [Worker]) {
-        if workers.iter_mut().all(Worker::awaits_input) {
-            let due_us = workers.iter().map(Worker::due_us).min().expect("a thread has a worker");
-            thread::park_timeout(Duration::from_micros(
-                due_us.saturating_sub(self.host.now().mono_us),
-            ));
-        }
-        let mut has_more = false;
-        for worker in workers {
-            has_more |= worker.work(&mut self.executor);
-        }
-        self.executor.end_round();
         if !has_more {
-            self.pacer.end_round();
+            let due = host.clock.started() + Duration::from_micros(due_us);
+            pacer.wait_for_work(began, has_input, due.saturating_duration_since(now));
         }
     }
 }

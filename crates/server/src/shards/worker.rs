@@ -23,7 +23,7 @@ use super::hosted::{HostedReplica, Step};
 use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
 use super::status::Report;
-use super::worker_time::{RoundTimer, WorkerTime};
+use super::worker_time::WorkerTime;
 
 /// A worker takes one portion of log traffic for each fsync. If fsyncs take longer than this, that
 /// would never keep up with the leaders, so it takes one this often.
@@ -45,7 +45,8 @@ pub struct Worker {
     saves_in_flight: usize,
     /// When [`RoundInput::log_bytes`] was last set to zero.
     log_taken_from_us: u64,
-    time_spent: WorkerTime,
+    /// Its thread keeps this.
+    pub time_spent: WorkerTime,
     /// The most that a client's message has waited since the last tick.
     queue_delay_us: u64,
 }
@@ -95,9 +96,7 @@ impl Worker {
         let has_input =
             !round.events.is_empty() || !round.arrivals.is_empty() || round.log_bytes > 0;
         if has_input || self.due_us() <= self.now.mono_us {
-            let clock = RoundTimer::start();
             self.run_round(&mut round, executor);
-            clock.stop(&mut self.time_spent);
         }
         self.round = round;
         is_behind || self.due_us() <= self.now.mono_us

@@ -1,9 +1,7 @@
 //! Measures how busy a worker is, and how much of that time it really had a core.
 
 use std::ops::Add;
-use std::time::{Duration, Instant};
-
-use onetrip_pacing::thread_cpu_time;
+use std::time::Duration;
 
 /// Totals over a worker's rounds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,20 +18,5 @@ impl Add for WorkerTime {
 
     fn add(self, other: WorkerTime) -> WorkerTime {
         WorkerTime { busy: self.busy + other.busy, running: self.running + other.running }
-    }
-}
-
-/// The start of one round.
-pub struct RoundTimer(Instant, Duration);
-
-impl RoundTimer {
-    pub fn start() -> RoundTimer {
-        RoundTimer(Instant::now(), thread_cpu_time())
-    }
-
-    /// Call on the thread that started it.
-    pub fn stop(self, total: &mut WorkerTime) {
-        total.running += thread_cpu_time().saturating_sub(self.1);
-        total.busy += self.0.elapsed();
     }
 }

@@ -127,10 +127,8 @@ impl Log {
             alarm,
         });
         let writer = Writer::new(shared.clone(), catalog, watermark);
-        let (purged, batch_interval) = (shared.clone(), settings.batch_interval);
-        let writer = thread::Builder::new()
-            .name("log-write".into())
-            .spawn(move || writer.run(batch_interval));
+        let purged = shared.clone();
+        let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run());
         let writer = Some(writer.expect("the system can start a thread"));
         let settings = settings.clone();
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
@@ -196,17 +194,29 @@ impl Log {
     /// Each shard's save is atomic, and so is a list of other changes. If saving fails, `synced` is
     /// dropped uncalled.
     pub fn submit(&self, changes: Vec<Change>, synced: Synced) {
+        self.enqueue(changes, synced);
+        self.wake();
+    }
+
+    /// Has the writer take what is queued.
+    pub fn wake(&self) {
+        if !self.shared.queue.lock().waiters.is_empty() {
+            self.shared.has_work.notify_one();
+        }
+    }
+
+    /// As [`Log::submit`], but an idle writer sleeps on until [`Log::wake`].
+    pub fn enqueue(&self, changes: Vec<Change>, synced: Synced) {
         let bytes: usize = changes.iter().map(Change::bytes).sum();
         let mut queue = self.shared.queue.lock();
         while queue.bytes >= MAX_QUEUED_BYTES && !queue.closed {
+            self.shared.has_work.notify_one();
             self.shared.has_room.wait(&mut queue);
         }
         if !queue.closed {
             queue.changes.extend(changes);
             queue.waiters.push(synced);
             queue.bytes += bytes;
-            drop(queue);
-            self.shared.has_work.notify_one();
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_pacing::Pacer;
+use onetrip_pacing::Affinity;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::replica::raft::Entry;
 use raft_engine::{Command, LogBatch};
@@ -55,16 +55,16 @@ impl Writer {
         Writer { shared, catalog, watermark, batch, last_sync: Duration::ZERO, sizes, history }
     }
 
-    pub fn run(mut self, batch_interval: Duration) {
+    pub fn run(mut self) {
         let (mut changes, mut waiters) = (Vec::new(), Vec::new());
-        let mut pacer = Pacer::new(batch_interval);
+        let mut affinity = Affinity::of_this_thread();
         while self.take_work(&mut changes, &mut waiters) {
             if let Err(error) = self.commit(&mut changes) {
                 self.shared.alarm.raise(error);
                 return;
             }
             waiters.drain(..).for_each(|synced| synced());
-            pacer.end_round();
+            affinity.review(Instant::now());
         }
     }
 

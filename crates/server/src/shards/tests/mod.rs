@@ -74,7 +74,6 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
         shards,
         workers: 1,
         own_shards: shards.into(),
-        batch_interval: Duration::ZERO,
         replica: ReplicaSettings::new(nodes.into()),
         ceiling_bytes: 1 << 30,
         inbox_bytes: 1 << 20,
@@ -162,37 +161,28 @@ fn probe(shards: &Shards, ticket: u64) {
 fn a_worker_that_moves_to_an_extra_thread_and_back_loses_no_message() {
     let dir = tempfile::tempdir().unwrap();
     let shards = start_empty(dir.path(), 0, 1, 2);
-    // The thread is replaced by one that stands still after each round until it is told whether to
-    // lend its second worker, which has shard 1.
-    shards.stop();
-    shards.host.is_stopping.store(false, Ordering::Relaxed);
-    let (host, (lend, told)) = (shards.host.clone(), mpsc::sync_channel(0));
-    let run = move || threads::run(&host, 0, || told.recv().unwrap_or(true));
-    shards.threads.lock().push(thread::spawn(run));
     let (tell, probed) = mpsc::channel();
     shards.host.endpoint.host_client(Arc::new(Probes(tell)));
     create_replica(&shards, 1, 1);
-    eventually(|| lend.send(false).is_ok() && serves(&shards));
+    eventually(|| serves(&shards));
 
     let (mut sent, mut answered) = (Vec::new(), Vec::new());
-    for is_lent in [true, false].repeat(10) {
+    for thread_of_second_worker in [1, 0].repeat(10) {
         for number in 0..200 {
             if number == 100 {
-                lend.send(is_lent).unwrap();
+                shards.threads.assign(&[0, thread_of_second_worker]);
             }
             probe(&shards, sent.len() as u64);
             sent.push(sent.len() as u64);
         }
-        // While the worker is lent, its own thread stands still, so only another can answer.
         eventually(|| {
             answered.extend(probed.try_iter());
-            (is_lent || lend.send(false).is_ok()) && answered.len() >= sent.len()
+            answered.len() >= sent.len()
         });
         assert_eq!(answered, sent);
     }
-    // The node stops with the worker lent.
-    lend.send(true).unwrap();
-    drop(lend);
+    // The node stops with both threads running.
+    shards.threads.assign(&[0, 1]);
     shards.stop();
 }
 

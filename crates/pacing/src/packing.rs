@@ -1,0 +1,91 @@
+//! Decides which thread of a [crew](crate::Crew) runs which jobs.
+
+use std::time::Duration;
+
+/// A thread's queue grows quickly once it runs for more than this share of its time.
+const FULL_SHARE: f32 = 0.7;
+/// Jobs are spread so that no thread has more than this, which leaves room for their ups and downs.
+const PLANNED_SHARE: f32 = 0.55;
+/// A thread is given up once it has been needless for this long.
+const NEEDLESS_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Packing {
+    needless_for: Duration,
+}
+
+impl Packing {
+    /// A thread for each job, if `present` will no longer do. The jobs have taken these `shares` of
+    /// a core in the time since the last call.
+    pub fn review(
+        &mut self,
+        elapsed: Duration,
+        shares: &[f32],
+        present: &[usize],
+    ) -> Option<Vec<usize>> {
+        let plan = (1..=shares.len())
+            .map(|threads| spread(shares, threads))
+            .find(|plan| fits(shares, plan, PLANNED_SHARE))?;
+        let is_smaller = plan.iter().max() < present.iter().max();
+        self.needless_for = if is_smaller { self.needless_for + elapsed } else { Duration::ZERO };
+        (self.needless_for >= NEEDLESS_FOR || !fits(shares, present, FULL_SHARE)).then(|| {
+            self.needless_for = Duration::ZERO;
+            plan
+        })
+    }
+}
+
+/// Gives each job, largest first, to the thread that has least so far.
+fn spread(shares: &[f32], threads: usize) -> Vec<usize> {
+    let mut jobs = Vec::from_iter(0..shares.len());
+    jobs.sort_by(|&one, &other| shares[other].total_cmp(&shares[one]));
+    let (mut loads, mut plan) = (vec![0.0_f32; threads], vec![0; shares.len()]);
+    for job in jobs {
+        let lightest = (0..threads).min_by(|&one, &other| loads[one].total_cmp(&loads[other]));
+        plan[job] = lightest.expect("there is a thread");
+        loads[plan[job]] += shares[job];
+    }
+    plan
+}
+
+/// A thread with one job fits, however large that is.
+fn fits(shares: &[f32], plan: &[usize], most: f32) -> bool {
+    let mut threads = vec![(0, 0.0); shares.len()];
+    for (&thread, share) in plan.iter().zip(shares) {
+        threads[thread] = (threads[thread].0 + 1, threads[thread].1 + share);
+    }
+    threads.iter().all(|&(jobs, load)| jobs == 1 || load <= most)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The plan at the end of each phase, which is so many tenths of a second with the jobs at
+    /// these percentages of a core.
+    fn plans_after(phases: &[(u32, [u8; 4])]) -> Vec<Vec<usize>> {
+        let (mut packing, mut plan) = (Packing::default(), vec![0; 4]);
+        let after = |&(tenths, percent): &(u32, [u8; 4])| {
+            let shares = percent.map(|it| f32::from(it) / 100.0);
+            for _ in 0..tenths {
+                let new = packing.review(Duration::from_millis(100), &shares, &plan);
+                new.into_iter().for_each(|new| plan = new);
+            }
+            plan.clone()
+        };
+        phases.iter().map(after).collect()
+    }
+
+    #[test]
+    fn threads_are_added_at_once_and_given_up_slowly() {
+        let (light, heavy) = ([10, 10, 10, 10], [40, 30, 20, 10]);
+        let plans = plans_after(&[(50, light), (1, heavy), (50, [16; 4]), (5, light), (9, light)]);
+        let (one, two) = ([0, 0, 0, 0], [0, 1, 1, 0]);
+        assert_eq!(plans, [one, two, two, two, one]);
+    }
+
+    #[test]
+    fn a_job_that_fills_a_thread_has_it_to_itself() {
+        assert_eq!(plans_after(&[(1, [0, 95, 1, 0])]), [[1, 0, 1, 1]]);
+    }
+}
