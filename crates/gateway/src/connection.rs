@@ -1,5 +1,6 @@
 //! One Redis client's socket, and the bounds on what it can make us hold.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -9,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_since};
+use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
@@ -23,8 +24,8 @@ use crate::shared::Shared;
 use crate::shedding::Backlog;
 use crate::users::Login;
 
-/// The room for output that a connection keeps while it has none.
-const SPARE_OUTPUT_BYTES: usize = 4 << 10;
+/// The most room that [`SPARE_OUTPUT`] keeps.
+const SPARE_OUTPUT_BYTES: usize = 64 << 10;
 /// No more commands are read while this much output is unread. It is generous because many
 /// libraries write a whole pipeline before they read any of it.
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
@@ -41,6 +42,11 @@ const REFUSED_PER_STARTED: usize = 8;
 const WORDS_A_STEP: usize = 32;
 /// and for this many bytes of its own, or of a reply that the gateway makes up itself.
 const BYTES_A_STEP: usize = 4 << 10;
+
+thread_local! {
+    /// Each connection makes its replies here, and keeps the buffer only if its socket is full.
+    static SPARE_OUTPUT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct Connection {
     shared: Arc<Shared>,
@@ -159,6 +165,7 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
+        self.session.now = Instant::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
         if allowed > 0 && self.session.is_logged_in() {
@@ -166,7 +173,7 @@ impl Connection {
         }
         let (bytes, unread_bytes) =
             ((self.parsed_bytes(), self.received_bytes), || self.socket.most_unread_bytes() as u64);
-        self.arrival.end_turn(Instant::now(), bytes, starved, unread_bytes);
+        self.arrival.end_turn(self.session.now, bytes, starved, unread_bytes);
         self.input.shrink();
         if self.session.is_logged_in() && !Arc::ptr_eq(&self.limiter, &self.users_limiter) {
             (self.limiter, self.ticket) = (self.users_limiter.clone(), Ticket::default());
@@ -180,8 +187,7 @@ impl Connection {
         if is_out_of_time {
             self.session.give_up(cx);
         }
-        self.session.write_replies(cx, &mut self.output);
-        let flushed = self.write(cx)?;
+        let flushed = self.write_replies(cx)?;
         let is_owed = !flushed || self.session.is_waiting();
         // A client that does not read has had its time by then.
         let is_debt = if is_out_of_time { self.session.is_waiting() } else { is_owed };
@@ -252,7 +258,7 @@ impl Connection {
         allowed: usize,
         end_bytes: u64,
     ) -> io::Result<bool> {
-        let began = Instant::now();
+        let began = self.session.now;
         self.session.resume(cx);
         let (mut steps, mut starved) = (0, false);
         while steps < allowed
@@ -280,9 +286,10 @@ impl Connection {
             if !starved {
                 steps += 1;
                 self.session.resume(cx);
+                self.session.now = Instant::now();
             }
             // Some short commands are costly, such as those that ask every shard.
-            steps = steps.max(commands_since(began));
+            steps = steps.max(commands_in(self.session.now - began));
         }
         if steps > 0 {
             self.limiter.turns.note_started(steps);
@@ -295,6 +302,9 @@ impl Connection {
         if self.input_ended {
             return Ok(false);
         }
+        if self.session.is_logged_in() {
+            self.input.borrow(self.read_bytes);
+        }
         self.input.reserve(self.read_bytes);
         let read = match pin!(self.socket.read_buf(&mut self.input.bytes)).poll(cx) {
             Poll::Pending => return Ok(false),
@@ -303,12 +313,29 @@ impl Connection {
             Poll::Ready(read) => read?,
         };
         if self.session.is_logged_in() {
-            self.read_bytes = (read * 2).clamp(self.read_bytes, MAX_READ_BYTES);
+            self.read_bytes =
+                (read * 2).max(self.read_bytes / 8 * 7).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         }
         self.input_ended = read == 0;
         self.received_bytes += read as u64;
         self.made_progress = true;
         Ok(read > 0)
+    }
+
+    /// True if nothing is left to write.
+    fn write_replies(&mut self, cx: &mut Context) -> io::Result<bool> {
+        let is_borrowed = self.output.is_empty();
+        if is_borrowed {
+            self.output = SPARE_OUTPUT.take();
+        }
+        self.session.write_replies(cx, &mut self.output);
+        let flushed = self.write(cx)?;
+        if flushed {
+            SPARE_OUTPUT.set(std::mem::take(&mut self.output));
+        } else if is_borrowed {
+            self.output.shrink_to(2 * self.output.len());
+        }
+        Ok(flushed)
     }
 
     /// True if nothing is left to write.

@@ -37,14 +37,14 @@ impl Lease {
         }
     }
 
-    pub(crate) fn holds(&self) -> bool {
-        self.made.elapsed() < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
+    pub(crate) fn holds_at(&self, now: Instant) -> bool {
+        now - self.made < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
     }
 
     pub(crate) async fn wait(&self) {
         loop {
             let renewal = self.renewal.notified();
-            if self.holds() {
+            if self.holds_at(Instant::now()) {
                 return;
             }
             renewal.await;

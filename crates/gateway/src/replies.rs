@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::task::{Context, Waker};
+use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
 use onetrip_driver::{Error, Outcome, Recipient};
+use onetrip_pacing::Wait;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -52,6 +54,8 @@ const SPARE_SLOTS: usize = 16;
 const COMMAND_OVERHEAD_BYTES: usize = 448;
 /// The most that listing a key in a request takes, beside the key itself.
 const KEY_OVERHEAD_BYTES: usize = 3;
+/// One reply in this many is timed for [`Wait::Order`].
+const TIMED_EVERY: u64 = 61;
 
 enum State {
     /// A short command can ask for a long reply, so it is expected to grow by this much.
@@ -69,6 +73,8 @@ struct Slot {
     version: Version,
     /// The memory of the command while it is under way, and then of its reply.
     bytes: usize,
+    /// When its outcome came, if it is timed.
+    arrived: Option<Instant>,
 }
 
 pub struct Replies {
@@ -131,7 +137,7 @@ impl Replies {
 
     pub fn push_for(&mut self, purpose: Purpose, reply: Reply, version: Version) {
         let bytes = reply.memory_bytes();
-        self.push_slot(Slot { bytes, state: State::Made(reply), purpose, version });
+        self.push_slot(State::Made(reply), purpose, version, bytes);
     }
 
     /// Replaces the `index`th reply that is waiting, which has only held the place.
@@ -164,12 +170,8 @@ impl Replies {
     }
 
     pub fn push_encoded(&mut self, part: Bytes, version: Version) {
-        self.push_slot(Slot {
-            bytes: part.len(),
-            state: State::Made(Reply::Bulk(part)),
-            purpose: Purpose::Encoded,
-            version,
-        });
+        let bytes = part.len();
+        self.push_slot(State::Made(Reply::Bulk(part)), Purpose::Encoded, version, bytes);
     }
 
     /// Holds a place for the outcome that will be given to this recipient with this ticket.
@@ -191,13 +193,13 @@ impl Replies {
         };
         self.expected_bytes += expected_bytes;
         let state = State::UnderWay { expected_bytes, read_only: command.read_only };
-        self.push_slot(Slot { state, purpose, version, bytes });
+        self.push_slot(state, purpose, version, bytes);
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
-    fn push_slot(&mut self, slot: Slot) {
-        self.bytes += slot.bytes + slot.purpose.held_bytes();
-        self.slots.push_back(slot);
+    fn push_slot(&mut self, state: State, purpose: Purpose, version: Version, bytes: usize) {
+        self.bytes += bytes + purpose.held_bytes();
+        self.slots.push_back(Slot { state, purpose, version, bytes, arrived: None });
     }
 
     /// Puts the outcomes that have arrived in their places, and asks to be woken for more.
@@ -208,6 +210,7 @@ impl Replies {
         }
         for (ticket, outcome) in self.arrived.drain(..).filter(|it| it.0 >= self.first_awaited) {
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
+            slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
             self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
             self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
@@ -236,6 +239,7 @@ impl Replies {
     pub fn pop(&mut self) -> Option<(Reply, Purpose, Version)> {
         let slot = self.slots.pop_front_if(|slot| !matches!(slot.state, State::UnderWay { .. }))?;
         self.first_ticket += 1;
+        slot.arrived.inspect(|arrived| Wait::Order.record(arrived.elapsed()));
         self.bytes -= slot.bytes + slot.purpose.held_bytes();
         if self.slots.capacity() > SPARE_SLOTS.max(4 * self.slots.len()) {
             self.slots.shrink_to(SPARE_SLOTS.max(2 * self.slots.len()));

@@ -28,9 +28,9 @@ const LONGEST_PASS: Duration = Duration::from_millis(20);
 /// Several times what starting a command usually takes.
 const COMMAND_TIME: Duration = Duration::from_micros(8);
 
-/// How many commands the work since `began` counts as, at least.
-pub fn commands_since(began: Instant) -> usize {
-    (began.elapsed().as_micros() / COMMAND_TIME.as_micros()) as usize
+/// How many commands so much work counts as, at least.
+pub fn commands_in(time: Duration) -> usize {
+    (time.as_micros() / COMMAND_TIME.as_micros()) as usize
 }
 
 /// The allowance that some connections of one network thread share, and their queue.
@@ -110,7 +110,7 @@ impl FairnessLimiter {
             }
             let began = Instant::now();
             let polled = work.as_mut().poll(cx);
-            self.note_started(1 + commands_since(began));
+            self.note_started(1 + commands_in(began.elapsed()));
             polled
         })
         .await

@@ -52,7 +52,7 @@ pub use budget::SocketLimits;
 pub use dial::{Dialer, LinkEvents};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};
-pub use fairness::{FairnessLimiter, Ticket, commands_since};
+pub use fairness::{FairnessLimiter, Ticket, commands_in};
 pub use frame::{Addressee, Batch, Frame, Item, NODE_CHANNEL};
 pub use hello::{NodeIdentity, Preamble, WIRE_VERSION, Welcome};
 pub use io_pool::{IoPool, IoThread};

@@ -51,7 +51,7 @@ impl Session {
     /// Runs a command that has been read, unless the connection has lost its right to.
     pub(super) fn admit(&mut self, words: Vec<Bytes>) -> Handled {
         // In this order: the node takes up new users before it renews its lease.
-        self.has_lease = self.shared.lease.holds();
+        self.has_lease = self.shared.lease.holds_at(self.now);
         if self.is_revoked() {
             // Nor may this command set off what a batch has gathered.
             (self.closing, self.has_lease) = (true, false);

@@ -21,7 +21,7 @@ mod verbs;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes};
@@ -60,6 +60,7 @@ impl Session {
             }
             let Poll::Ready(continuation) = suspended.work.as_mut().poll(cx) else { return };
             self.suspended = None;
+            self.now = Instant::now();
             let handled = continuation(self);
             self.finish(handled);
         }

@@ -72,6 +72,9 @@ pub struct Session {
     pub(super) is_shedding: bool,
     /// The command that is being handled arrived after this. `None` if nobody can tell when.
     pub(super) arrived_after: Option<Instant>,
+    /// Invariant: it was read after the command that is being handled had been, and had ended any
+    /// wait.
+    pub now: Instant,
 }
 
 impl Session {
@@ -97,6 +100,7 @@ impl Session {
             closing: false,
             is_shedding: false,
             arrived_after: None,
+            now: Instant::now(),
         }
     }
 
@@ -181,7 +185,7 @@ impl Session {
             self.shared.client.note_refused();
             return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(OUT_OF_TOUCH)));
         }
-        let sent = if command.read_only { Some(Instant::now()) } else { self.arrival_of_write() };
+        let sent = if command.read_only { Some(self.now) } else { self.arrival_of_write() };
         let Some(sent) = sent else {
             let why = onetrip_driver::Error::TryAgain(deadline::REFUSAL);
             return recipient.complete(ticket, Err(why));
