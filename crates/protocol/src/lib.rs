@@ -51,6 +51,7 @@ pub mod lineage;
 pub mod message;
 pub mod node;
 mod peer_form;
+pub mod prefetch;
 mod remote_clock;
 pub mod replica;
 pub mod sabotage;

@@ -226,7 +226,12 @@ pub struct ApplyBatch {
 impl ApplyBatch {
     /// Every write, in order, the state cell included. `None` deletes.
     pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let effects = self.entries.iter().flat_map(|data| crate::entry::effects(data));
+        let effects = self.entries.iter().enumerate().flat_map(|(position, data)| {
+            // The entries are seconds old, and each effect's place is known only from the last.
+            let next = self.entries.get(position + 1).map_or(&[][..], |next| next);
+            next.chunks(1 << 10).take(32).for_each(crate::prefetch::prefetch);
+            crate::entry::effects(data)
+        });
         let made = self.packs.iter().chain(&self.histories);
         let made = made.map(|(cell, value)| (&cell[..], value.as_deref()));
         effects.chain(made).chain([(crate::state::STATE_CELL, Some(&self.state[..]))])

@@ -11,7 +11,7 @@ use super::flush::Progress;
 use super::frozen::Frozen;
 use super::id::CellsId;
 use super::queue::{Job, Queue};
-use super::sorting::newest_in_order;
+use super::sorting::{Sorter, Write};
 use crate::StorageError;
 
 /// A third of a share: applying is about a sixth of a follower's work.
@@ -19,7 +19,7 @@ const NICER_BY: i32 = 5;
 
 fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
     onetrip_pacing::lower_priority(NICER_BY);
-    let mut batch = WriteBatch::default();
+    let (mut batch, mut sorter) = (WriteBatch::default(), Sorter::default());
     loop {
         let jobs = queue.take();
         if jobs.is_empty() {
@@ -32,7 +32,7 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
                     // Overwritten values count too: what matters is how much log waits for the
                     // flush.
                     let logged: usize = apply_batch.entries.iter().map(|entry| entry.len()).sum();
-                    fill(&mut batch, cells, apply_batch.writes());
+                    fill(&mut batch, store, cells, sorter.newest_in_order(apply_batch.writes()));
                     queue.stopwatch.time(|| store.db.write(&batch))?;
                     watcher(Progress::Stored(apply_batch.index));
                     let bytes = logged.max(batch.size_in_bytes());
@@ -50,17 +50,16 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
     }
 }
 
-/// Adds the last write to each cell, in key order, so that each insert starts where the last one
-/// ended.
+/// The writes are in key order, so that each insert starts where the last one ended.
 fn fill<'a>(
     batch: &mut WriteBatch,
+    store: &Store,
     cells: CellsId,
-    writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    writes: impl Iterator<Item = Write<'a>>,
 ) {
-    let writes: Vec<_> = writes.collect();
     let mut key = Vec::new();
-    for (cell, value) in newest_in_order(&writes) {
-        match value {
+    for (cell, value) in writes {
+        match value.inspect(|value| store.db.compression.note(value)) {
             Some(value) => batch.put(cells.key_in(&mut key, cell), value),
             None => batch.delete(cells.key_in(&mut key, cell)),
         }

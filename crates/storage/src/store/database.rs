@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rust_rocksdb::{DB, WriteBatch, WriteOptions};
 
+use super::compression::Compression;
 use super::id::CellsId;
 use super::io_priority::IoPriority;
 use crate::StorageError;
@@ -14,6 +15,7 @@ pub struct Database {
     pub write_options: WriteOptions,
     pub io_priority: Arc<IoPriority>,
     pub alarm: Arc<Alarm>,
+    pub compression: Compression,
 }
 
 impl Database {

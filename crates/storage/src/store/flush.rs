@@ -104,6 +104,7 @@ impl Flusher {
             (unflushed.bytes, unflushed.limit_bytes) = (0, draw_limit(self.most_bytes));
             mem::take(&mut unflushed.newest)
         };
+        db.compression.reconsider(|name, value| db.set_option(name, value))?;
         let mut options = FlushOptions::default();
         options.set_wait(true);
         options.set_allow_write_stall(true);

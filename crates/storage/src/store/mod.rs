@@ -7,6 +7,7 @@
 //! - [`apply`]: the threads that write apply batches, which they take from a [`queue`].
 //! - [`flush`]: making those durable.
 //! - [`sorting`]: the order in which they write them.
+//! - [`compression`]: whether large values are compressed.
 //! - [`view`]: reads for a replica, which need not wait for the disk.
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`frozen`]: reading a whole set of cells as of one moment.
@@ -21,6 +22,7 @@
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
+mod compression;
 mod database;
 mod flush;
 mod frozen;
@@ -52,6 +54,7 @@ use onetrip_protocol::state::STATE_CELL;
 use rust_rocksdb::{Cache, DB, ReadOptions};
 
 pub(crate) use self::apply::Threads;
+use self::compression::Compression;
 use self::database::Database;
 use self::flush::Flusher;
 pub use self::flush::{Progress, Watcher};
@@ -99,8 +102,9 @@ impl Store {
             clear(dir).map_err(|error| StorageError::io("making the store", &error))?;
         }
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
+        let compression = Compression::default();
         Ok(Arc::new(Store {
-            db: Arc::new(Database { rocks, write_options, io_priority, alarm }),
+            db: Arc::new(Database { rocks, write_options, io_priority, alarm, compression }),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),
                 false => PageCache::Unusable,

@@ -1,8 +1,10 @@
 //! Puts an apply batch's writes in the order of their cells.
 //!
 //! The names lie scattered over megabytes of entries and begin alike, so comparing two of them
-//! costs two misses of the processor's cache to learn little. Instead each round copies eight bytes
-//! of every name, and sorts by those.
+//! costs two misses of the processor's cache to learn little. Instead they are gathered in one
+//! place, and each round sorts them by eight of their bytes.
+
+use onetrip_protocol::prefetch::prefetch;
 
 /// A cell's name, and its value unless it is deleted.
 pub type Write<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -12,12 +14,37 @@ const SHORT_RUN: usize = 8;
 /// So are names that agree in this many bytes, which bounds the rounds.
 const MAX_DEPTH_BYTES: usize = 128;
 
-/// The last write to each cell, in order.
-pub fn newest_in_order<'a>(writes: &[Write<'a>]) -> Vec<Write<'a>> {
-    let mut order: Vec<_> = (0..writes.len()).map(|position| (0, position)).collect();
-    let mut newest = Vec::with_capacity(writes.len());
-    sort(writes, &mut order, 0, &mut newest);
-    newest
+/// A value is fetched into the processor's cache this many writes before its turn.
+const FETCHED_AHEAD: usize = 4;
+
+/// Keeps its buffer from one batch to the next.
+#[derive(Default)]
+pub struct Sorter {
+    names: Vec<u8>,
+}
+
+impl Sorter {
+    /// The last write to each cell, in order.
+    pub fn newest_in_order<'a>(
+        &'a mut self,
+        writes: impl Iterator<Item = Write<'a>>,
+    ) -> impl Iterator<Item = Write<'a>> {
+        self.names.clear();
+        let mut writes: Vec<_> = writes.inspect(|it| self.names.extend_from_slice(it.0)).collect();
+        let mut names = &self.names[..];
+        for (name, _) in &mut writes {
+            (*name, names) = names.split_at(name.len());
+        }
+        let mut order: Vec<_> = (0..writes.len()).map(|position| (0, position)).collect();
+        let mut newest = Vec::with_capacity(writes.len());
+        sort(&writes, &mut order, 0, &mut newest);
+        (0..newest.len()).map(move |position| {
+            if let Some((_, Some(value))) = newest.get(position + FETCHED_AHEAD) {
+                prefetch(value);
+            }
+            newest[position]
+        })
+    }
 }
 
 /// `run` has a place for the sort key and a position in `writes`. Its names agree in their first
@@ -77,7 +104,7 @@ mod tests {
                 .collect();
             let mut tree = BTreeMap::new();
             tree.extend(writes.iter().copied());
-            assert!(newest_in_order(&writes).into_iter().eq(tree));
+            assert!(Sorter::default().newest_in_order(writes.iter().copied()).eq(tree));
         }
     }
 }

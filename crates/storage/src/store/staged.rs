@@ -40,6 +40,7 @@ impl Staged {
             if cell == STATE_CELL {
                 *self.state.lock() = Some(value.to_vec());
             } else {
+                self.store.db.compression.note(value);
                 batch.put(self.cells.key_in(&mut key, cell), value);
             }
         }

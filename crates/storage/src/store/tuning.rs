@@ -20,6 +20,10 @@ pub const MANY_NEW_FILES: u64 = 14;
 pub const GARBAGE_WORTH_A_COMPACTION: f64 = 0.35;
 /// A ninth of a share. Flushing is little work, but comes all at once.
 const FLUSH_NICER_BY: i32 = 10;
+/// A value of this size goes to a blob file.
+pub const MIN_BLOB_BYTES: usize = 512;
+/// The quickest level that codes single bytes too, which is much of the gain on one value.
+pub const ZSTD_LEVEL: i32 = 1;
 const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
@@ -28,12 +32,15 @@ pub fn options(
     written: Arc<AtomicU64>,
     io_priority: Arc<IoPriority>,
 ) -> Result<Options, StorageError> {
-    let mut options = Options::default();
+    let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
+    let mut options = Options::default().get_options_from_string(level)?;
     set_memory(&mut options, settings, cache);
     set_compaction(&mut options, settings)?;
     set_blobs(&mut options, cache);
     options.set_block_based_table_factory(&table_options(cache));
-    options.set_compression_type(DBCompressionType::None);
+    // Each is turned off while the values do not compress: see [`super::compression`].
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_blob_compression_type(DBCompressionType::Zstd);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_max_log_file_size(4 * MIB as usize);
@@ -93,7 +100,7 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
 /// few blocks.
 fn set_blobs(options: &mut Options, cache: &Cache) {
     options.set_enable_blob_files(true);
-    options.set_min_blob_size(512);
+    options.set_min_blob_size(MIN_BLOB_BYTES as u64);
     options.set_blob_gc_force_threshold(GARBAGE_WORTH_A_COMPACTION);
     options.set_blob_cache(cache);
     // A compaction that collects garbage takes each file's values in order. Without this, it waits

@@ -2,6 +2,7 @@
 
 #[cfg(target_env = "gnu")]
 mod clock;
+mod compression;
 mod damage;
 mod history;
 mod image;

@@ -2,6 +2,8 @@ use onetrip_commands::Cells;
 use onetrip_protocol::replica::{ApplyBatch, Store};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_storage::{Frozen, Progress, Staged, Watcher};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 use super::*;
 
@@ -35,8 +37,11 @@ fn count(disk: &Disk, cells: CellsId) -> usize {
     count
 }
 
+/// Its value does not compress, so the files are as large as these tests mean them to be.
 fn cell(number: u32) -> ([u8; 4], Vec<u8>) {
-    ((number | 1 << 30).to_be_bytes(), number.to_le_bytes().repeat(1 + number as usize % 300))
+    let mut value = vec![0; 4 * (1 + number as usize % 300)];
+    SmallRng::seed_from_u64(number.into()).fill_bytes(&mut value);
+    ((number | 1 << 30).to_be_bytes(), value)
 }
 
 fn stage(disk: &Disk, cells: u32) -> Staged {

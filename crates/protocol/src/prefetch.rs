@@ -1,0 +1,24 @@
+//! Asks the processor for memory ahead of its use, so that several waits overlap.
+
+const LINE_BYTES: usize = 64;
+/// The processor sees a longer run coming by itself.
+const MAX_BYTES: usize = 1 << 10;
+
+/// Starts to fetch the beginning of `items`, and does not wait for it.
+#[inline]
+pub fn prefetch<T>(items: &[T]) {
+    let start = items.as_ptr().cast::<u8>();
+    let skew = start.addr() % LINE_BYTES;
+    for offset in (0..skew + size_of_val(items).min(MAX_BYTES)).step_by(LINE_BYTES) {
+        prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
+    }
+}
+
+#[inline]
+fn prefetch_line(_address: *const u8) {
+    // SAFETY: every such processor has the instruction, which never faults and changes nothing.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+}
