@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use onetrip_commands::{Command, Placement, late};
+use onetrip_commands::{Command, late};
+use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::client::FIRST_READERS_STREAM;
+use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_transport::Endpoint;
 
 use crate::shards::Shards;
-use crate::{ClientSettings, Clock, Pending, Recipient, Stats};
+use crate::{ClientSettings, Clock, Outcomes, Pending, Recipient, Stats, Workers};
 
 /// A node's way to all shards. Clone it freely.
 #[derive(Clone)]
@@ -47,15 +49,21 @@ impl Client {
     /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current.
     pub fn embedded(
         host: &Endpoint,
+        workers: Arc<dyn Workers>,
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: ClientSettings,
     ) -> Client {
         Client {
-            shards: Shards::start(host.clone(), clock, map, &settings),
+            shards: Shards::start(host.clone(), workers, clock, map, &settings),
             max_pending: (settings.max_pending, settings.max_pending_bytes),
             fresh_stream: StreamId::fresh,
         }
+    }
+
+    /// Empties what a worker's round at that `time` has produced.
+    pub fn take_outcomes(&self, time: ClusterTime, outcomes: &mut Outcomes) {
+        self.shards.take_outcomes(time, outcomes);
     }
 
     /// The same client, but the commands that are given no stream are in
@@ -111,7 +119,7 @@ impl Client {
 
     /// The cluster's date in milliseconds since 1970, or the best guess at it.
     pub fn date_ms(&self) -> u64 {
-        self.shards.now().wall_ms
+        self.shards.clock.time().now.wall_ms
     }
 
     /// How its commands have ended so far.
@@ -153,11 +161,7 @@ impl Client {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
-        let shard = match command.placement(self.shards.count()) {
-            Placement::Shard(shard) => Some(shard),
-            Placement::Anywhere => Some((stream.0 % u64::from(self.shards.count())) as ShardId),
-            Placement::Several => None,
-        };
+        let shard = shard_of(&command, stream.0, self.shards.count());
         self.shards.submit(shard, stream.0, command, sent, recipient, ticket);
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use onetrip_commands::Moment;
-use onetrip_protocol::calendar::Calendar;
+use onetrip_protocol::calendar::{Calendar, ClusterTime};
 use onetrip_protocol::ids::Now;
 
 /// A thread that is held up for longer between the two clocks reads them again.
@@ -46,6 +46,19 @@ impl Clock {
             if self.started.elapsed() < mono + READ_WITHIN {
                 return Now { mono_us: mono.as_micros() as u64, wall_ms: wall.as_millis() as u64 };
             }
+        }
+    }
+
+    /// The monotonic clock and the cluster's date.
+    pub fn time(&self) -> ClusterTime {
+        self.calendar().time(self.read())
+    }
+
+    /// An instant on its monotonic clock, which may lie before zero.
+    pub(crate) fn signed_us(&self, instant: Instant) -> i64 {
+        match instant.checked_duration_since(self.started) {
+            Some(after) => after.as_micros() as i64,
+            None => -((self.started - instant).as_micros() as i64),
         }
     }
 

@@ -10,6 +10,7 @@
 mod client;
 mod clock;
 mod error;
+mod links;
 mod live;
 mod outcome;
 mod shards;
@@ -21,4 +22,5 @@ pub use error::Error;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
 pub use outcome::{Outcome, Pending, Recipient};
+pub use shards::{Outcomes, Waiter, Workers};
 pub use stats::{Histogram, Stats};

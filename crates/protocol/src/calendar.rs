@@ -99,6 +99,24 @@ pub fn is_too_old_to_record(command: &CommandRef, now: Now) -> bool {
     is_old && command.may_give_span()
 }
 
+/// One reading of a host's clocks, with the cluster's date in place of its own.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterTime {
+    /// The time as a client's state machines are to see it. They only name sessions and attempts by
+    /// its date, so a guess will do.
+    pub now: Now,
+    /// False if that date is a guess, by which no command may be
+    /// [dated](onetrip_commands::Command::dated).
+    pub is_date_known: bool,
+}
+
+impl ClusterTime {
+    /// The time as a replica is to see it.
+    pub fn for_replica(self) -> Now {
+        Now { wall_ms: if self.is_date_known { self.now.wall_ms } else { 0 }, ..self.now }
+    }
+}
+
 /// How a host's clocks related to the cluster's date when that was last confirmed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Calendar {
@@ -129,16 +147,11 @@ impl Calendar {
         Some(if broken(Break::PeersDateBearsOutClock) { date_ms } else { self.guess_ms(clocks) })
     }
 
-    /// The time as a replica is to see it.
-    pub fn for_replica(self, clocks: Now) -> Now {
-        Now { wall_ms: self.date_ms(clocks).unwrap_or(0), ..clocks }
-    }
-
-    /// The time as a client's state machines are to see it. They only name sessions and attempts by
-    /// it, so a guess will do. A command must be [dated](onetrip_commands::Command::dated) by
-    /// [`Calendar::date_ms`].
-    pub fn for_client(self, clocks: Now) -> Now {
-        Now { wall_ms: self.date_ms(clocks).unwrap_or_else(|| self.guess_ms(clocks)), ..clocks }
+    /// What the host's own, uncorrected `clocks` come to.
+    pub fn time(self, clocks: Now) -> ClusterTime {
+        let date_ms = self.date_ms(clocks);
+        let wall_ms = date_ms.unwrap_or_else(|| self.guess_ms(clocks));
+        ClusterTime { now: Now { wall_ms, ..clocks }, is_date_known: date_ms.is_some() }
     }
 
     fn guess_ms(self, clocks: Now) -> u64 {

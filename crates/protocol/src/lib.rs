@@ -17,6 +17,8 @@
 //! - [`replica`] is one copy of one shard: a Raft member, a witness and, at times, the leader.
 //! - [`forwarding`] passes a gateway's requests to the node of its region that holds the shard.
 //! - [`transaction`] drives commands whose keys are in several shards.
+//! - [`worker`] runs the replicas and the sessions of some shards, and [`dispatcher`] hands it
+//!   commands. These two are what the server and the simulator drive.
 //! - [`node`] does what is not about one shard: bootstrap, the cluster map, health and old disks.
 //!
 //! What they share:
@@ -40,6 +42,7 @@ pub mod calendar;
 pub mod client;
 pub mod codec;
 pub mod deadline;
+pub mod dispatcher;
 pub mod entry;
 pub mod forwarding;
 pub mod geography;
@@ -61,3 +64,4 @@ pub mod shard_message;
 pub mod state;
 pub mod tokens;
 pub mod transaction;
+pub mod worker;

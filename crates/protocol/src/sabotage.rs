@@ -330,6 +330,10 @@ breaks! {
     DecideOutOfOrder,
     /// A transaction starts before its stream's earlier commands on its tags are complete.
     TransactionOvertakes,
+    /// The coordinator takes a line for idle as soon as its sessions have answered at all.
+    BusyLineIsNotWatched,
+    /// It still takes a line for idle after it has passed a plain command of that line on.
+    PassedOnIsNotWatched,
     /// A leader sends the home shard a locked key's value before the lock is committed.
     GrantBeforeCommit,
     /// It sends the value that the lock first read, though the key has since been written beneath

@@ -34,7 +34,7 @@ impl Fingerprint {
             Message::Peer(_, message) => encode(message),
             Message::Snapshot(_, snapshot) => encode(&(snapshot.term, snapshot.contents.digest())),
             Message::SnapshotReceived { ok, .. } => encode(ok),
-            Message::Connect => return,
+            Message::Connect(_) => return,
             Message::Request(_, client, request) => encode(&(client, request)),
             Message::Answer(_, client, answer) => encode(&(client, answer)),
             Message::Forwarding(_, client, message) => encode(&(client, message)),

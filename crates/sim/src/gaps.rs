@@ -178,7 +178,7 @@ fn reconnect(world: &mut World, fault: Fault, victim: NodeId) {
     for (node, region) in world.machines.iter().map(|it| (it.id, it.region)).collect::<Vec<_>>() {
         for (gateway, &other) in world.env.setup.gateways.iter().enumerate() {
             if (region == cut) != (other == cut) {
-                world.env.send(Host::Node(node), Host::Gateway(gateway), Message::Connect);
+                world.env.send(Host::Node(node), Host::Gateway(gateway), Message::Connect(None));
             }
         }
     }

@@ -133,8 +133,8 @@ impl Outage {
     pub fn misplaced(&self, world: &World, shard: ShardId) -> Option<String> {
         let is_faulty = |node| self.faults.iter().any(|fault| fault.node() == Some(node));
         let leaders = world.machines.iter().filter(|machine| !is_faulty(machine.id));
-        let views = leaders
-            .filter_map(|machine| machine.process.as_ref()?.replicas.get(&shard)?.replica.view());
+        let views =
+            leaders.filter_map(|machine| machine.process.as_ref()?.worker.replica(shard)?.view());
         let Some(view) = views.max_by_key(|view| view.version) else {
             return Some("no working node leads it".into());
         };

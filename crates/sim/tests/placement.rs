@@ -505,7 +505,7 @@ fn a_slow_witness_is_renamed_only_where_another_is_quicker() {
                 let leader = world.leader(0).unwrap().0;
                 assert_eq!(health_seen_by(world, leader).of(slow).witness_delay_us(), delay_us);
                 let process = world.machines[usize::from(leader)].process.as_ref().unwrap();
-                let view = process.replicas[&0].replica.view().unwrap();
+                let view = process.worker.replica(0).unwrap().view().unwrap();
                 (0..5).filter(|&home| view.witnesses[usize::from(home)].contains(US_EAST)).collect()
             };
             assert_eq!(homes_witnessed(40_000), Regions::all(5));

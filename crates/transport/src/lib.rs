@@ -59,7 +59,6 @@ pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
-pub use pair::Pairs;
 pub use receipts::Receipts;
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,

@@ -14,14 +14,12 @@ use std::sync::Arc;
 
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
-use parking_lot::RwLockReadGuard;
 use tokio::task::AbortHandle;
 
 use crate::dial::Backoff;
-use crate::endpoint::ClientLinks;
 use crate::{
-    Addressee, Dialer, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL, Stream,
-    connection,
+    Addressee, Batch, Dialer, Endpoint, Error, Frame, IoThread, Link, LinkEvents, NODE_CHANNEL,
+    Stream, connection,
 };
 
 /// The first, and its spares. Four have carried a node's peak load with 1% of its packets lost.
@@ -99,9 +97,14 @@ impl Endpoint {
         self.0.clients.read().by_node.contains_key(&node)
     }
 
-    /// The links that are up now. No connection can begin or end while the result is held.
-    pub fn pairs(&self) -> Pairs<'_> {
-        Pairs(self.0.clients.read())
+    /// Sends from this node's client. False if any of it was dropped.
+    pub fn send_to_node(&self, node: NodeId, batch: &Batch) -> bool {
+        self.0.clients.read().by_node.get(&node).is_some_and(|(_, link)| link.send_answers(batch))
+    }
+
+    /// See [`Link::is_congested`].
+    pub fn is_congested(&self, node: NodeId) -> bool {
+        self.0.clients.read().by_node.get(&node).is_some_and(|(_, link)| link.is_congested())
     }
 
     /// Call about once a second. A connection is found dead only by sending on it, and until the
@@ -143,22 +146,6 @@ impl Endpoint {
 
     fn own_client(&self) -> &dyn LinkEvents {
         &**self.0.own_client.get().expect("no node is paired with before that")
-    }
-}
-
-/// The links to other nodes' clients and replicas. All of a node's threads share the lock on them,
-/// so a sender takes it once for all its messages.
-pub struct Pairs<'a>(RwLockReadGuard<'a, ClientLinks>);
-
-impl Pairs<'_> {
-    /// `None` while there is no connection.
-    pub fn to_node(&self, node: NodeId) -> Option<&Link> {
-        self.0.by_node.get(&node).map(|(_, link)| link)
-    }
-
-    /// As [`Pairs::to_node`], but it never leads to a later process of that node.
-    pub fn to_gateway(&self, gateway: ClientId) -> Option<&Link> {
-        self.0.by_client.get(&gateway)
     }
 }
 

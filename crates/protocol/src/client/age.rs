@@ -11,7 +11,8 @@ const ASK_OFTEN_US: u64 = 250_000;
 /// Otherwise it asks so many times in a grace.
 const ASKS_IN_A_GRACE: u64 = 8;
 
-#[derive(Default)]
+/// The session keeps it fresh, and the dispatcher stamps by a copy.
+#[derive(Clone, Copy, Default)]
 pub struct HeardAge {
     age_ms: u64,
     /// The shard had reached `age_ms` by this time.
@@ -22,14 +23,18 @@ pub struct HeardAge {
 }
 
 impl HeardAge {
-    pub fn hear(&mut self, now: Now, age_ms: u64) {
+    pub(crate) fn hear(&mut self, now: Now, age_ms: u64) {
         (self.age_ms, self.heard_us) = (self.age_ms.max(age_ms), Some(now.mono_us));
+    }
+
+    /// A send wants a stamp. True if it is the first since the last question.
+    pub(crate) fn note_use(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_in_use, true)
     }
 
     /// The stamp for a send that was made no earlier than `sent_us`, or `None` if it should wait
     /// for newer word. That time is negative if the send is older than this client.
-    pub fn stamp_ms(&mut self, sent_us: i64, grace_ms: u64) -> Option<u64> {
-        self.is_in_use = true;
+    pub(crate) fn stamp_ms(&self, sent_us: i64, grace_ms: u64) -> Option<u64> {
         let heard_after_us = self.heard_us? as i64 - sent_us;
         if -heard_after_us >= grace_ms as i64 * 1000 / 2 {
             return None;
@@ -43,12 +48,12 @@ impl HeardAge {
     }
 
     /// Whether the last question is unanswered, or none has been asked.
-    pub fn is_unanswered(&self) -> bool {
+    pub(crate) fn is_unanswered(&self) -> bool {
         self.heard_us.is_none() || self.heard_us < self.asked_us
     }
 
     /// Whether to ask now. If so, it counts as asked.
-    pub fn take_turn_to_ask(&mut self, now: Now, grace_ms: u64) -> bool {
+    pub(crate) fn take_turn_to_ask(&mut self, now: Now, grace_ms: u64) -> bool {
         let gap_us = match self.is_in_use || self.is_unanswered() {
             true => ASK_OFTEN_US,
             false => grace_ms * 1000 / ASKS_IN_A_GRACE,

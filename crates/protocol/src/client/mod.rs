@@ -49,7 +49,7 @@ use onetrip_commands::transaction::Step;
 use smallvec::SmallVec;
 
 use self::admission::Admission;
-use self::age::HeardAge;
+pub use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
 use self::deadlines::WriteDeadline;
@@ -200,10 +200,6 @@ impl<T> ShardClient<T> {
         }
     }
 
-    pub(crate) fn settings(&self) -> &ClientSettings {
-        &self.settings
-    }
-
     /// Its settings, of which the cluster changes some.
     pub(crate) fn settings_mut(&mut self) -> &mut ClientSettings {
         &mut self.settings
@@ -229,10 +225,9 @@ impl<T> ShardClient<T> {
         self.view.as_ref().map(|view| view.leader.node())
     }
 
-    /// The [stamp](onetrip_commands::late) for a send under ONCE that was made no earlier than
-    /// `sent_us`. `None` while the client has no recent word of the shard's age.
-    pub fn stamp_ms(&mut self, sent_us: i64, grace_ms: u64) -> Option<u64> {
-        self.age.stamp_ms(sent_us, grace_ms)
+    /// What it has heard of the shard's age.
+    pub fn age(&mut self) -> &mut HeardAge {
+        &mut self.age
     }
 
     /// Sends a command, or refuses it at once if the shard is overloaded. Commands of one `stream`

@@ -27,6 +27,7 @@ mod attempt;
 mod cleanup;
 mod crowds;
 mod hot_keys;
+mod line_checks;
 mod passed_on;
 mod queue;
 mod schedule;
@@ -36,19 +37,22 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
+use onetrip_commands::Command;
 use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::transaction::StepReply;
-use onetrip_commands::{Command, Key};
 
 use self::attempt::Attempt;
 use self::cleanup::Cleanup;
 use self::hot_keys::HotKeys;
+pub use self::line_checks::LineCheck;
 use self::passed_on::PassedOn;
 use self::queue::{JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
 use crate::deadline::{NEVER_US, is_ahead};
 use crate::ids::{ClientId, Now, ShardId};
+use crate::line::Line;
 use crate::settings::{ClientSettings, LiveSettings};
 
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
@@ -56,9 +60,11 @@ const SHARDS_OF_ROOM: usize = 4;
 
 /// The client's [`Sessions`], and its callers. No method may call back into the coordinator.
 pub trait Host<T> {
-    /// Calls [`Sessions::is_busy`] for that shard.
-    fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool;
-    /// Calls [`Sessions::stamp_ms`] for that shard.
+    /// Asks that shard's sessions, once they have all that was submitted so far. The answer must be
+    /// given to [`Coordinator::handle_check`].
+    fn check(&mut self, shard: ShardId, check: LineCheck);
+    /// The [stamp](onetrip_commands::late) for a send under ONCE that was made no earlier than
+    /// `sent_us`. `None` while there is no recent word of that shard's age.
     fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64>;
     /// Calls [`Sessions::submit`] for that shard. The outcome of a step must be given to
     /// [`Coordinator::handle`].
@@ -114,6 +120,8 @@ pub struct Coordinator<T> {
     settings: ClientSettings,
     queue: Queue<T>,
     passed_on: BTreeMap<JobId, PassedOn<T>>,
+    /// How many [checks](line_checks) of each line are unanswered.
+    open_checks: HashMap<Line, usize>,
     /// Waiting jobs that something has happened to. Empty between calls.
     woken: BTreeSet<JobId>,
     attempts: BTreeMap<Serial, Attempt>,
@@ -155,6 +163,7 @@ impl<T> Coordinator<T> {
             settings,
             queue: Queue::default(),
             passed_on: BTreeMap::new(),
+            open_checks: HashMap::default(),
             woken: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_serial: 0,
@@ -169,11 +178,6 @@ impl<T> Coordinator<T> {
         self.settings.follow(live);
     }
 
-    /// While this is zero, a command within one shard may go straight to its [`Sessions`].
-    pub fn requests(&self) -> usize {
-        self.queue.len()
-    }
-
     /// Requests, and attempts that are still being cleaned up after.
     pub fn pending(&self) -> usize {
         self.queue.len() + self.cleanup.pending()
@@ -181,7 +185,8 @@ impl<T> Coordinator<T> {
 
     /// Whether a command within one shard must be submitted here, to stay behind a transaction.
     pub fn is_ahead_of(&self, stream: u64, command: &Command) -> bool {
-        command.keys.iter().any(|key| self.queue.before(stream, key, JobId::MAX).is_some())
+        self.queue.len() > 0
+            && command.keys.iter().any(|key| self.queue.before(stream, key, JobId::MAX).is_some())
     }
 
     /// Takes a command, which must have keys. Those of one `stream` that share a tag take effect in
@@ -215,20 +220,13 @@ impl<T> Coordinator<T> {
             return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
         }
         let cx = &mut Context { now, host };
-        for key in &command.keys {
-            self.hot_keys.note(key);
-            // The plain command is a use too. With that key at home, the others are locked while it
-            // is under way.
-            if cx.host.is_busy(key.shard(self.shards), stream, key) {
-                self.hot_keys.note(key);
-            }
-        }
+        command.keys.iter().for_each(|key| self.hot_keys.note(key));
         let is_stamped = stamp(&mut command, sent_us, self.shards, cx.host);
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.queue[job].deadline_us = self.settings.deadline_us(sent_us);
         self.woken.insert(job);
-        self.correct_homes(cx, job);
+        self.check_lines_of_new(cx, job);
         self.schedule(cx);
     }
 

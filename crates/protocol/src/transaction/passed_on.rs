@@ -8,10 +8,11 @@
 use onetrip_commands::Command;
 
 use super::queue::JobId;
-use super::{Context, Coordinator, Host, Purpose, Ticket, Token};
+use super::{Context, Coordinator, Host, LineCheck, Purpose, Ticket, Token};
 use crate::client::Failure;
 use crate::deadline::is_ahead;
 use crate::ids::{Now, ShardId};
+use crate::sabotage::{Break, broken};
 
 /// A caller that waits for such a command.
 pub struct PassedOn<T> {
@@ -41,6 +42,7 @@ impl<T> Coordinator<T> {
     /// Takes a waiting job out of the queue, and sends it as a plain command.
     pub(super) fn pass_on(&mut self, cx: &mut Context<T>, id: JobId, shard: ShardId) {
         self.queue.wake_neighbours(id, &mut self.woken);
+        let followed = self.lines_of(id, |line| self.queue.goes_on_after(line, id));
         let job = self.queue.remove(id);
         let token = job.token.expect("a waiting job is unanswered");
         let (born_us, read_only) = (job.born.mono_us, job.command.read_only);
@@ -48,6 +50,9 @@ impl<T> Coordinator<T> {
             .insert(id, PassedOn { token, born_us, deadline_us: job.deadline_us, read_only });
         let ticket = Ticket { purpose: Purpose::Plain(id), shard };
         cx.host.submit(shard, job.stream, (job.command, job.deadline_us), Token::Step(ticket));
+        for (shard, line) in followed.into_iter().filter(|_| !broken(Break::PassedOnIsNotWatched)) {
+            self.check(cx, shard, LineCheck { line, job: None });
+        }
     }
 
     /// Answers the callers of those that arrived by that time. Their sessions go on with them.

@@ -33,6 +33,8 @@ pub struct Job<T> {
     pub deadline_us: u64,
     /// When it may have been sent, if it has a ONCE token and waits for its stamp.
     pub unstamped_since_us: Option<i64>,
+    /// How many of its lines are still being [checked](super::line_checks).
+    pub open_checks: usize,
     /// `None` while it waits. Set only through the queue.
     pub attempt: Option<Serial>,
     /// Whether it has ever been in an attempt.
@@ -156,6 +158,7 @@ impl<T> Queue<T> {
                 born: now,
                 deadline_us: NEVER_US,
                 unstamped_since_us: None,
+                open_checks: 0,
                 attempt: None,
                 has_started: false,
                 held_since_us: None,
@@ -216,6 +219,16 @@ impl<T> Queue<T> {
     /// The stream's last job on the tag of `key` before `id`.
     pub fn before(&self, stream: u64, key: &Key, id: JobId) -> Option<JobId> {
         self.by_line.before(Line::of(stream, key), id)
+    }
+
+    /// The oldest job of that line.
+    pub fn first_in(&self, line: Line) -> Option<JobId> {
+        self.by_line.before(line, 1).or_else(|| self.by_line.after(line, 0))
+    }
+
+    /// Whether the line has a job behind `id`.
+    pub fn goes_on_after(&self, line: Line, id: JobId) -> bool {
+        self.by_line.after(line, id).is_some()
     }
 
     /// The jobs that come just before this one in its lines, one for each key.

@@ -20,6 +20,7 @@ use super::queue::{Job, JobId};
 use super::{Context, Coordinator, Serial, stamp};
 use crate::client::{Failure, is_readers};
 use crate::ids::ShardId;
+use crate::line::Line;
 use crate::sabotage::{Break, broken};
 
 pub const BATCH_JOBS: usize = onetrip_commands::transaction::STEP_BATCH;
@@ -87,6 +88,10 @@ impl<T> Coordinator<T> {
         {
             self.lock_reads_between_writes(id);
             return self.pass_on(cx, id, shard);
+        }
+        // The answers take a moment, and bear on the choice of its home.
+        if job.open_checks > 0 {
+            return;
         }
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);
@@ -290,19 +295,14 @@ impl<T> Coordinator<T> {
             && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)
-            && self.keys_behind_plain(cx, id).all(can_lock_meanwhile)
+            && self.keys_behind_plain(id).all(can_lock_meanwhile)
     }
 
     /// Plain commands are in another session, so the only way to stay behind them is to wait.
-    pub(super) fn keys_behind_plain(
-        &self,
-        cx: &Context<T>,
-        id: JobId,
-    ) -> impl Iterator<Item = &Key> {
+    pub(super) fn keys_behind_plain(&self, id: JobId) -> impl Iterator<Item = &Key> {
         let job = &self.queue[id];
         job.command.keys.iter().filter(|key| {
-            cx.host.is_busy(key.shard(self.shards), job.stream, key)
-                && !broken(Break::TransactionOvertakes)
+            self.may_be_busy(Line::of(job.stream, key)) && !broken(Break::TransactionOvertakes)
         })
     }
 }

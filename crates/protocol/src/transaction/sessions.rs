@@ -6,10 +6,10 @@
 //! their own. They are never forwarded, or one gateway's step could wait behind another's in the
 //! same way.
 
-use onetrip_commands::{Command, Key};
+use onetrip_commands::Command;
 
 use super::{Purpose, Ticket};
-use crate::client::{Failure, Outbox, Role, ShardClient};
+use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient};
 use crate::deadline::NEVER_US;
 use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
@@ -95,21 +95,15 @@ impl<T> Sessions<T> {
         self.plain.leader()
     }
 
-    /// Whether a plain command that `stream` sent on the tag of `key` is incomplete.
-    pub fn is_busy(&self, stream: u64, key: &Key) -> bool {
-        let line = Line::of(stream, key);
+    /// Whether a plain command of that line is incomplete.
+    pub fn is_busy(&self, line: Line) -> bool {
         self.plain.is_busy(line) || self.forwarder.is_busy(line)
     }
 
-    /// Calls [`ShardClient::stamp_ms`]. A command under ONCE must be stamped by its token's shard
-    /// before it is submitted.
-    pub fn stamp_ms(&mut self, sent_us: i64, grace_ms: u64) -> Option<u64> {
-        self.plain.stamp_ms(sent_us, grace_ms)
-    }
-
-    /// Calls [`ClientSettings::deadline_us`].
-    pub fn deadline_us(&self, sent_us: i64) -> u64 {
-        self.plain.settings().deadline_us(sent_us)
+    /// Calls [`ShardClient::age`]. A command under ONCE must be stamped by the age of its token's
+    /// shard before it is submitted.
+    pub fn age(&mut self) -> &mut HeardAge {
+        self.plain.age()
     }
 
     /// Sends a caller's command or a transaction's step. Its outcome will be in `out.done`, now or

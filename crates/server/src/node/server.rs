@@ -4,8 +4,8 @@
 //! read the [`NodeState`] that it publishes. So a reader never waits for the driver, even while
 //! that waits for the disk.
 
+use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
@@ -39,8 +39,6 @@ pub struct Server {
     pub directory: Arc<Directory>,
     pub polls: Polls,
     pub recent: Recent,
-    /// The gateway's. Set before the first node state with a map is published.
-    client: OnceLock<Client>,
     /// Written by the driver alone.
     pub node_state: watch::Sender<Arc<NodeState>>,
     events: SyncSender<Event>,
@@ -67,7 +65,7 @@ impl Server {
         }));
         let directory = Arc::new(Directory::new(id));
 
-        let (polls, recent, client) = Default::default();
+        let (polls, recent) = Default::default();
         Server {
             in_force: InForce::new(&config),
             config,
@@ -79,8 +77,6 @@ impl Server {
             directory,
             polls,
             recent,
-
-            client,
             node_state,
             events,
         }
@@ -95,8 +91,9 @@ impl Server {
         Vitals { stuck_us: self.disk.stuck_for().max(self.shards.stuck_for()).as_micros() as u64 }
     }
 
+    /// The gateway's. It is there before the first node state with a map is published.
     pub fn client(&self) -> Option<&Client> {
-        self.client.get()
+        self.shards.client()
     }
 
     /// Runs a command as the gateway would.
@@ -151,7 +148,7 @@ impl Server {
 
     pub async fn wait_for_client(&self) -> Client {
         self.wait_for(|node_state| node_state.map.is_some()).await;
-        self.client.get().expect("set with the first map").clone()
+        self.shards.client().expect("set with the first map").clone()
     }
 
     async fn wait_for(&self, condition: impl Fn(&NodeState) -> bool) {
@@ -172,15 +169,7 @@ impl Server {
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
         self.endpoint.set_map(map);
         self.take_cluster_config(map);
-        let embed = || {
-            Client::embedded(
-                &self.endpoint,
-                self.shards.clock().clone(),
-                map.clone(),
-                self.config.client_settings(&self.resources),
-            )
-        };
-        self.client.get_or_init(embed).set_map(map.clone());
+        self.shards.start_client(map, self.config.client_settings(&self.resources));
         self.follow_settings();
     }
 }

@@ -1,15 +1,16 @@
 //! What the workers and their helper threads share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
-use onetrip_driver::Clock;
+use onetrip_driver::{Client, Clock, Waiter, Workers};
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
 use onetrip_protocol::node::DiskId;
 use onetrip_protocol::replica::LastChange;
 use onetrip_protocol::settings::ReplicaSettings;
+use onetrip_protocol::worker::Order;
 use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, Frame};
 use parking_lot::Mutex;
@@ -70,6 +71,7 @@ pub struct Host {
     pub settings: ShardsSettings,
     pub on_stop: OnStop,
     pub clock: Arc<Clock>,
+    pub client: OnceLock<Client>,
     /// By worker.
     pub inboxes: Vec<Arc<Inbox>>,
     /// By worker.
@@ -132,6 +134,16 @@ impl Host {
     }
 
     pub fn now(&self) -> Now {
-        self.clock.calendar().for_replica(self.clock.read())
+        self.clock.time().for_replica()
+    }
+}
+
+impl Workers for Host {
+    fn give(&self, orders: &mut Vec<(ShardId, Order<Waiter>)>) {
+        inbox::give(&self.inboxes, |shard| self.worker_of(shard), orders);
+    }
+
+    fn deliver(&self, from: NodeId, frame: Frame) {
+        self.deliver(Source::Answers(from), &frame);
     }
 }

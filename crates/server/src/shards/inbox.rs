@@ -1,6 +1,6 @@
 //! What waits for one worker.
 //!
-//! Messages wait undecoded, in three queues with a bound each. A worker takes all the control
+//! Messages wait undecoded, in four queues with a bound each. A worker takes all the control
 //! traffic in every round but only a portion of the rest, so a flood of requests can neither push
 //! out a heartbeat nor delay it by more than a round.
 
@@ -9,11 +9,14 @@ use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::Instant;
 
+use onetrip_driver::Waiter;
 use onetrip_pacing::Pacer;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::Lane;
-use onetrip_transport::{Addressee, Frame};
+use onetrip_protocol::worker::Order;
+use onetrip_transport::{Addressee, Frame, NODE_CHANNEL};
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 
 use super::event::Event;
 use super::status::ShardsStats;
@@ -25,6 +28,9 @@ pub const MAX_WORKERS: usize = 128;
 const LOG_BYTES_A_SYNC: usize = 512 << 10;
 /// About a millisecond of work.
 const CLIENT_BYTES_A_ROUND: usize = 128 << 10;
+const ORDERS_A_ROUND: usize = 1024;
+/// Answers are asked for, and one that is dropped costs a retry. A few may be megabytes long.
+const LEAST_ANSWERS_BOUND_BYTES: usize = 64 << 20;
 /// A message costs memory and time even when it is empty.
 const OVERHEAD_BYTES: usize = 64;
 
@@ -32,6 +38,15 @@ const OVERHEAD_BYTES: usize = 64;
 pub enum Source {
     Peer(NodeId, Lane),
     Client(ClientId),
+    /// That node's replicas and its gateway, speaking to this node's sessions.
+    Answers(NodeId),
+}
+
+impl Source {
+    /// A frame between two nodes has items of two sources.
+    pub fn sends(self, to: Addressee) -> bool {
+        matches!(self, Source::Answers(_)) != (to == Addressee::Node)
+    }
 }
 
 /// A frame with at least one message for this worker. Other workers may hold it too.
@@ -47,10 +62,11 @@ pub struct Arrival {
 #[derive(Default)]
 pub struct RoundInput {
     pub events: Vec<Event>,
+    pub orders: Vec<(ShardId, Order<Waiter>)>,
     pub arrivals: Vec<Arrival>,
     /// The log traffic taken since the worker last set this to zero.
     pub log_bytes: usize,
-    /// The disk is behind, so only control traffic is wanted. A worker that blocked on the disk
+    /// The disk is behind, so replicas get only control traffic. A worker that blocked on the disk
     /// would miss its heartbeats, and lose its shards by elections when it could have handed them
     /// over.
     pub is_control_only: bool,
@@ -91,6 +107,9 @@ impl Queue {
 
 struct Waiting {
     events: Vec<Event>,
+    /// Never dropped. The gateway's budget bounds the commands that are under way.
+    orders: VecDeque<(ShardId, Order<Waiter>)>,
+    answers: Queue,
     control: Queue,
     log: Queue,
     clients: Queue,
@@ -102,7 +121,9 @@ impl Waiting {
     fn has_nothing_for(&self, round: &RoundInput) -> bool {
         let log_bytes = if round.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
         let data_bytes = if round.is_control_only { 0 } else { log_bytes + self.clients.bytes };
-        self.events.is_empty() && self.control.bytes + data_bytes == 0
+        self.events.is_empty()
+            && self.orders.is_empty()
+            && self.answers.bytes + self.control.bytes + data_bytes == 0
     }
 }
 
@@ -117,7 +138,9 @@ impl Inbox {
         // costs more.
         let [control, log, clients] =
             [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
-        let waiting = Waiting { events: Vec::new(), control, log, clients, sleeper: None };
+        let answers = Queue::new(bound_bytes.max(LEAST_ANSWERS_BOUND_BYTES));
+        let (events, orders) = Default::default();
+        let waiting = Waiting { events, orders, answers, control, log, clients, sleeper: None };
         Inbox { waiting: Mutex::new(waiting), pacer }
     }
 
@@ -132,6 +155,7 @@ impl Inbox {
         match arrival.source {
             Source::Peer(_, Lane::Control) => waiting.control.push(arrival),
             Source::Peer(..) => waiting.log.push(arrival),
+            Source::Answers(_) => waiting.answers.push(arrival),
             Source::Client(_) => waiting.clients.push(arrival),
         }
         self.wake(waiting);
@@ -149,8 +173,14 @@ impl Inbox {
         let mut waiting = self.waiting.lock();
         round.events.append(&mut waiting.events);
         waiting.control.take(usize::MAX, &mut round.arrivals);
+        waiting.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.arrivals);
+        let orders = waiting.orders.len().min(ORDERS_A_ROUND);
+        round.orders.extend(waiting.orders.drain(..orders));
+        if waiting.orders.is_empty() {
+            waiting.orders.shrink_to(ORDERS_A_ROUND);
+        }
         if round.is_control_only {
-            return false;
+            return !waiting.has_nothing_for(round);
         }
         let log_bytes = waiting.log.bytes;
         waiting.log.take(LOG_BYTES_A_SYNC.saturating_sub(round.log_bytes), &mut round.arrivals);
@@ -172,6 +202,25 @@ impl Inbox {
     }
 }
 
+/// Gives each order to its shard's worker, whose inbox is locked once for all of them.
+pub fn give(
+    inboxes: &[Arc<Inbox>],
+    worker_of: impl Fn(ShardId) -> usize,
+    orders: &mut Vec<(ShardId, Order<Waiter>)>,
+) {
+    // Only the dispatcher's holder ever locks two inboxes, so no order among them is needed.
+    let mut locked: SmallVec<[(usize, MutexGuard<Waiting>); 16]> = SmallVec::new();
+    for order in orders.drain(..) {
+        let worker = worker_of(order.0);
+        let place = locked.iter().position(|it| it.0 == worker).unwrap_or_else(|| {
+            locked.push((worker, inboxes[worker].waiting.lock()));
+            locked.len() - 1
+        });
+        locked[place].1.orders.push_back(order);
+    }
+    locked.into_iter().for_each(|(worker, waiting)| inboxes[worker].wake(waiting));
+}
+
 /// Gives `frame` to each worker that has a message in it.
 pub fn deliver(
     inboxes: &[Arc<Inbox>],
@@ -180,8 +229,8 @@ pub fn deliver(
     frame: &Frame,
 ) {
     let mut shares = [0; MAX_WORKERS];
-    for (shard, message) in frame.slices_for(Addressee::Node) {
-        shares[worker_of(shard)] += message.len() + OVERHEAD_BYTES;
+    for item in frame.addressed().filter(|it| source.sends(it.to) && it.shard != NODE_CHANNEL) {
+        shares[worker_of(item.shard)] += item.message.len() + OVERHEAD_BYTES;
     }
     let at = Instant::now();
     for (inbox, bytes) in inboxes.iter().zip(shares).filter(|&(_, bytes)| bytes > 0) {

@@ -8,12 +8,13 @@
 //!                             └──────────────────── events ─────────────────────┘
 //! ```
 //!
-//! A shard belongs to one worker, and only the thread that runs that worker touches its replica.
+//! A shard belongs to one worker, and only the thread that runs that worker touches its replica
+//! and this node's sessions with it.
 //!
 //! - [`worker`]: a worker's round. [`inbox`] and [`event`] are its input, and [`outgoing`] its
 //!   output.
 //! - [`threads`]: which thread runs which workers.
-//! - [`hosted`]: one replica, and how each of its tasks is carried out.
+//! - [`round`] and [`hosted`]: what the protocol's worker is lent, and how its tasks are done.
 //! - [`host`]: what all workers share.
 //! - [`note_file`]: what the node remembers of its replicas if their disk is lost.
 //! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
@@ -37,7 +38,7 @@ mod milestones;
 mod note_file;
 mod outgoing;
 mod pool;
-mod reply_pause;
+mod round;
 mod snapshot;
 mod status;
 #[cfg(test)]
@@ -56,12 +57,13 @@ use std::thread;
 use std::time::Duration;
 
 use onetrip_commands::restore::{GATE_CELL, GateState};
-use onetrip_driver::Clock;
+use onetrip_driver::{Client, ClientSettings, Clock};
 use onetrip_pacing::Crew;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::replica::Replica;
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_protocol::{codec, state::State};
@@ -123,6 +125,7 @@ impl Shards {
             endpoint,
             on_stop,
             clock: Arc::default(),
+            client: Default::default(),
             inboxes: (0..count)
                 .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count, pacer.clone())))
                 .collect(),
@@ -145,6 +148,19 @@ impl Shards {
     /// What the replicas read the date from. They run no request until it has a calendar.
     pub fn clock(&self) -> &Arc<Clock> {
         &self.host.clock
+    }
+
+    /// Gives the node's client this map. The first call makes the client.
+    pub fn start_client(&self, map: &Arc<ClusterMap>, settings: ClientSettings) {
+        let Host { client, endpoint, clock, .. } = &*self.host;
+        let workers = self.host.clone();
+        let embed = || Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings);
+        client.get_or_init(embed).set_map(map.clone());
+    }
+
+    /// The way in for the node's own commands, once there is a map.
+    pub fn client(&self) -> Option<&Client> {
+        self.host.client.get()
     }
 
     /// Starts every replica on the disk. Call it once, before making any. They are doubted unless

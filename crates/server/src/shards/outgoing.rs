@@ -7,10 +7,12 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use onetrip_pacing::Wait;
+use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
-use onetrip_protocol::message::{Lane, PeerMessage, ToClient};
+use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
 use onetrip_storage::{CellsId, ShardSave};
 use onetrip_transport::{Addressee, Batch, Endpoint, stripe};
+use serde::Serialize;
 
 use super::event::{Event, SyncedSave};
 use super::host::{Host, Stop};
@@ -26,6 +28,10 @@ pub struct Outgoing {
     endpoint: Endpoint,
     to_peers: Batches<(NodeId, Lane, usize)>,
     to_clients: Batches<ClientId>,
+    /// From this node's sessions.
+    to_nodes: Batches<NodeId>,
+    /// Whether the link to each node was congested when this round first used it.
+    is_congested: HashMap<NodeId, bool>,
     to_all_clients: Batch,
     saves: Vec<ShardSave>,
     once_synced: Vec<SyncedSave>,
@@ -41,6 +47,8 @@ impl Outgoing {
             endpoint,
             to_peers,
             to_clients,
+            to_nodes: Batches::default(),
+            is_congested: HashMap::default(),
             to_all_clients,
             saves,
             once_synced,
@@ -60,9 +68,39 @@ impl Outgoing {
         }
     }
 
+    /// A congested link is spared the copies for witnesses. They are most of its bytes, and a write
+    /// completes by the ordered path without them, whereas the answers and leaders' requests behind
+    /// them have no other way.
+    pub fn send_request(&mut self, node: NodeId, shard: ShardId, message: &ToReplica) {
+        let look = || self.endpoint.is_congested(node);
+        if !(message.is_only_for_witness() && *self.is_congested.entry(node).or_insert_with(look)) {
+            self.send_to_node(node, Addressee::Node, shard, message);
+        }
+    }
+
+    pub fn send_to_owner(&mut self, node: NodeId, shard: ShardId, message: ToOwner) {
+        self.send_to_node(node, Addressee::Forwarding, shard, &Forwarding::ToOwner(message));
+    }
+
+    fn send_to_node(&mut self, node: NodeId, to: Addressee, shard: ShardId, it: &impl Serialize) {
+        let batch = self.to_nodes.of(node);
+        batch.push_for(to, shard, it);
+        if batch.as_bytes().len() >= FULL_BATCH_BYTES {
+            self.endpoint.send_to_node(node, &mem::take(batch));
+        }
+    }
+
     pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
+        self.answer(client, Addressee::Client, shard, message);
+    }
+
+    pub fn send_to_gateway(&mut self, gateway: ClientId, shard: ShardId, message: ToGateway) {
+        self.answer(gateway, Addressee::Forwarding, shard, &Forwarding::ToGateway(message));
+    }
+
+    fn answer(&mut self, client: ClientId, to: Addressee, shard: ShardId, it: &impl Serialize) {
         let batch = self.to_clients.of(client);
-        batch.push_for(Addressee::Client, shard, message);
+        batch.push_for(to, shard, it);
         // Each of the worker's shards may make megabytes of long replies in one round.
         if batch.as_bytes().len() >= MOST_ANSWER_BYTES {
             let batch = mem::take(batch);
@@ -103,6 +141,8 @@ impl Outgoing {
     pub fn dispatch(&mut self, host: &Arc<Host>, worker: usize) {
         self.send_announcements();
         self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
+        self.to_nodes.send(|node, batch| self.endpoint.send_to_node(node, batch));
+        self.is_congested.clear();
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         if !self.saves.is_empty() {
             // A reverted leader must not log other entries than it did the first time.

@@ -1,29 +1,36 @@
-//! A share of the replicas, which one [thread](super::threads) runs at a time.
+//! Runs one of the protocol's [workers](onetrip_protocol::worker), on whichever
+//! [thread](super::threads) has it.
 //!
-//! It works in rounds: take what is waiting, step the replicas, flush those that were touched, then
-//! hand over one batch for each destination and one for the log. Under load its thread spaces the
-//! rounds out, so that many requests share a wake-up and an fsync.
+//! A round takes what is waiting, reads the clock, steps the worker, and then hands over one batch
+//! for each destination and one for the log. Under load its thread spaces the rounds out, so that
+//! many requests share a wake-up and an fsync.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
+use onetrip_driver::{Outcomes, Waiter};
+use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{Now, ReplicaId, ShardId};
-use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Site, Surroundings};
-use onetrip_protocol::settings::{LiveSettings, TICK_US};
-use onetrip_transport::Addressee;
+use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::message::{PeerMessage, ToReplica};
+use onetrip_protocol::replica::Surroundings;
+use onetrip_protocol::settings::TICK_US;
+use onetrip_storage::Progress;
+use onetrip_transport::{Addressee, Item};
 
 use super::cache_budget;
-use super::event::{ClusterInfo, Event};
+use super::event::{ClusterInfo, Done, Event, FeedQuery, RecentEntries, StagedSnapshot};
 use super::host::Host;
-use super::hosted::{HostedReplica, Step};
+use super::hosted::HostedReplica;
 use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
+use super::round::Round;
 use super::status::Report;
 use super::worker_time::WorkerTime;
+
+type Machine = onetrip_protocol::worker::Worker<Waiter>;
 
 /// A worker takes one portion of log traffic for each fsync. If fsyncs take longer than this, that
 /// would never keep up with the leaders, so it takes one this often.
@@ -32,13 +39,15 @@ const SLOW_SYNC_US: u64 = 10_000;
 pub struct Worker {
     host: Arc<Host>,
     number: usize,
+    machine: Machine,
+    /// By shard: whether it is this worker's.
+    is_own: Vec<bool>,
     /// By shard. Other workers' shards stay empty.
     replicas: Vec<Option<Box<HostedReplica>>>,
     round: RoundInput,
     outgoing: Outgoing,
+    outcomes: Outcomes,
     cluster: Arc<ClusterInfo>,
-    live: Option<LiveSettings>,
-    now: Now,
     next_tick_us: u64,
     /// The first worker revises the caches' budget for all.
     next_revision_us: u64,
@@ -53,13 +62,15 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
+        let own = (host.settings.node, host.endpoint.client_id());
         Worker {
+            machine: Machine::new(Some(own), host.clock.time()),
+            is_own: (0..host.settings.shards).map(|it| host.worker_of(it) == number).collect(),
             replicas: (0..host.settings.shards).map(|_| None).collect(),
             round: RoundInput::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             cluster: Arc::default(),
-            live: None,
-            now: host.now(),
+            outcomes: Outcomes::default(),
             next_tick_us: 0,
             next_revision_us: 0,
             saves_in_flight: 0,
@@ -73,11 +84,7 @@ impl Worker {
 
     /// When it next has something to do, if no input comes before.
     pub fn due_us(&self) -> u64 {
-        self.replicas
-            .iter()
-            .flatten()
-            .filter_map(|hosted| hosted.flush_due_us())
-            .fold(self.next_tick_us, u64::min)
+        self.machine.due_us().unwrap_or(u64::MAX).min(self.next_tick_us)
     }
 
     /// Whether it has no input. If so, the next input unparks the calling thread.
@@ -91,209 +98,81 @@ impl Worker {
         let mut round = std::mem::take(&mut self.round);
         round.is_control_only = self.host.disk.is_log_behind();
         let is_behind = self.host.inboxes[self.number].take(&mut round);
-        self.now = self.host.now();
+        self.machine.set_disk_behind(round.is_control_only);
+        let time = self.host.clock.time();
         // It is a round's end that makes room for more log traffic.
-        let has_input =
-            !round.events.is_empty() || !round.arrivals.is_empty() || round.log_bytes > 0;
-        if has_input || self.due_us() <= self.now.mono_us {
-            self.run_round(&mut round, executor);
+        let has_input = !round.events.is_empty()
+            || !round.orders.is_empty()
+            || !round.arrivals.is_empty()
+            || round.log_bytes > 0;
+        if has_input || self.due_us() <= time.now.mono_us {
+            self.run_round(&mut round, time, executor);
         }
         self.round = round;
-        is_behind || self.due_us() <= self.now.mono_us
+        is_behind || self.due_us() <= time.now.mono_us
     }
 
-    fn run_round(&mut self, round: &mut RoundInput, executor: &mut Executor) {
-        let began = Instant::now();
-        let has_synced = round.events.iter().any(|event| matches!(event, Event::Synced(_)));
-        for event in round.events.drain(..) {
-            self.handle_event(event, executor);
+    fn run_round(&mut self, input: &mut RoundInput, time: ClusterTime, executor: &mut Executor) {
+        let Worker { host, machine, replicas, outgoing, outcomes, .. } = self;
+        let round = &mut Round { host, executor, replicas, outgoing, outcomes };
+        let now_us = time.now.mono_us;
+        machine.begin_round(time);
+        let synced = input.events.iter().filter(|event| matches!(event, Event::Synced(_))).count();
+        for event in input.events.drain(..) {
+            handle_event(machine, round, &mut self.cluster, event);
         }
-        for arrival in round.arrivals.drain(..) {
-            self.handle_arrival(&arrival, began, executor);
+        let began = round.host.clock.started() + Duration::from_micros(now_us);
+        // Orders go first, since the first of them makes the sessions that answers are for.
+        for (shard, order) in input.orders.drain(..) {
+            machine.handle_order(round, shard, order);
         }
-        // After the input, so that a worker that was held up hears its leaders before it doubts
-        // them.
-        let ticking = self.now.mono_us >= self.next_tick_us;
-        if ticking {
-            self.tick(executor);
-        }
-        let mut step = Step { host: &self.host, now: self.now, executor };
-        for entry in &mut self.replicas {
-            if let Some(hosted) = entry.as_mut().filter(|hosted| hosted.needs_flush(step.now)) {
-                hosted.flush(&mut step, &mut self.outgoing);
+        for arrival in input.arrivals.drain(..) {
+            if let Source::Client(_) = arrival.source {
+                let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
+                self.queue_delay_us = self.queue_delay_us.max(waited_us);
             }
-            if let Some(ended) = entry.take_if(|hosted| hosted.has_ended()) {
-                ended.close(&mut self.outgoing);
-            }
+            handle_arrival(machine, round, &self.is_own, &arrival);
         }
+        let is_ticking = now_us >= self.next_tick_us;
+        if is_ticking {
+            let cache_bytes = Some(round.host.cache_budget.per_leader_bytes());
+            machine.surroundings_mut().for_each(|(_, it)| it.cache_bytes = cache_bytes);
+            machine.tick(round);
+        }
+        machine.end_round(round);
+
         self.saves_in_flight += usize::from(self.outgoing.has_saves());
+        self.saves_in_flight -= synced;
+        if let Some(client) = self.host.client.get() {
+            client.take_outcomes(time, &mut self.outcomes);
+        }
         self.outgoing.dispatch(&self.host, self.number);
-        if has_synced
-            || self.saves_in_flight == 0
-            || self.now.mono_us > self.log_taken_from_us + SLOW_SYNC_US
+        if synced > 0 || self.saves_in_flight == 0 || now_us > self.log_taken_from_us + SLOW_SYNC_US
         {
-            (round.log_bytes, self.log_taken_from_us) = (0, self.now.mono_us);
+            (input.log_bytes, self.log_taken_from_us) = (0, now_us);
         }
-        if ticking {
-            self.publish();
-            self.host.backups.drop_expired();
-        }
-    }
-
-    fn handle_event(&mut self, event: Event, executor: &mut Executor) {
-        let mut step = Step { host: &self.host, now: self.now, executor };
-        match event {
-            Event::Open { shard, mut replica, cells } => {
-                // Replicas have no locks, and two of one shard would write to the same log.
-                assert_eq!(self.host.worker_of(shard), self.number, "a shard has one worker");
-                assert!(self.replicas[usize::from(shard)].is_none(), "shard {shard} runs already");
-                self.live.inspect(|live| replica.follow(live));
-                let mut hosted = HostedReplica::new(&self.host, shard, *replica, cells);
-                hosted.surroundings = surroundings(&self.cluster, shard);
-                self.replicas[usize::from(shard)] = Some(Box::new(hosted));
-            }
-            Event::ClusterInfo(cluster) => {
-                for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.surroundings = surroundings(&cluster, hosted.shard);
-                }
-                self.cluster = cluster;
-            }
-            Event::Settings(live) => {
-                self.replicas.iter_mut().flatten().for_each(|hosted| hosted.follow(&live));
-                self.live = Some(live);
-            }
-            Event::ClientConnected(client) => {
-                for hosted in self.replicas.iter().flatten() {
-                    if let Some(view) = hosted.view() {
-                        let message = ToClient { from: hosted.id, body: ClientBody::View(view) };
-                        self.outgoing.send_to_client(client, hosted.shard, &message);
-                    }
-                }
-            }
-            Event::HungUp(node) => {
-                for hosted in
-                    self.replicas.iter_mut().flatten().filter(|hosted| !hosted.has_ended())
-                {
-                    hosted.step(&mut step, |replica, cx| replica.handle_hang_up(cx, node));
-                }
-            }
-            Event::Trust => {
-                for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.step(&mut step, |replica, _| replica.trust());
-                }
-            }
-            Event::Resume => {
-                for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.step(&mut step, |replica, _| replica.resume());
-                }
-            }
-            Event::RequestDigest { shard, id } => {
-                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
-                    hosted.request_digest(&mut step, id);
-                }
-            }
-            Event::LogMarker { shard, id, done } => {
-                let did = of_shard(&mut self.replicas, shard)
-                    .is_some_and(|hosted| hosted.log_backup_marker(&mut step, id));
-                // If the coordinator has given up, the pause ends at its time limit.
-                let _ = done.send(did);
-            }
-            Event::ResumeReplies { id, confirm } => {
-                for hosted in self.replicas.iter_mut().flatten() {
-                    hosted.resume_replies(&mut step, id, confirm);
-                }
-            }
-            Event::Feed { shard, query } => {
-                if let Some(hosted) = of_shard(&mut self.replicas, shard) {
-                    hosted.answer_feed(&mut step, query);
-                }
-            }
-            Event::Synced(saves) => {
-                self.saves_in_flight -= 1;
-                for save in saves {
-                    save.replaced.inspect(|&cells| self.host.disk.discard(cells));
-                    if let Some(hosted) = with_id(&mut self.replicas, save.shard, save.id) {
-                        hosted
-                            .step(&mut step, |replica, cx| replica.handle_synced(cx, save.number));
-                    }
-                }
-            }
-            Event::Done { shard, id, what } => {
-                if let Some(hosted) = with_id(&mut self.replicas, shard, id) {
-                    hosted.handle_done(&mut step, what, &mut self.outgoing);
-                }
-            }
+        if is_ticking {
+            self.end_tick(now_us);
         }
     }
 
-    fn handle_arrival(&mut self, arrival: &Arrival, began: Instant, executor: &mut Executor) {
-        if let Source::Client(_) = arrival.source {
-            let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
-            self.queue_delay_us = self.queue_delay_us.max(waited_us);
-        }
-        let mut step = Step { host: &self.host, now: self.now, executor };
-        for (shard, bytes) in arrival.frame.slices_for(Addressee::Node) {
-            let hosted = of_shard(&mut self.replicas, shard);
-            // A frame may hold messages for other workers too, or for a shard that does not exist.
-            if hosted.is_none()
-                && (self.host.worker_of(shard) != self.number || shard >= self.host.settings.shards)
-            {
-                continue;
-            }
-            let handled = match arrival.source {
-                Source::Client(client) => {
-                    let Some(hosted) = hosted else { continue };
-                    codec::decode::<ToReplica<&[u8]>>(bytes).ok().map(|message| {
-                        hosted.step(&mut step, |replica, cx| {
-                            replica.handle_client(cx, client, message)
-                        })
-                    })
-                }
-                Source::Peer(node, _) => codec::decode::<PeerMessage>(bytes)
-                    .ok()
-                    .filter(|message| message.from.node() == node)
-                    .map(|message| {
-                        let site = Site {
-                            disk: self.host.settings.disk,
-                            noted: &|lost| self.host.note_file.log_end_of(shard, lost),
-                            replica: hosted.as_ref().map(|hosted| hosted.replica()),
-                        };
-                        let is_on_disk =
-                            || self.host.disk.replicas().iter().any(|it| it.0 == shard);
-                        if let Some(answer) = site.answer_for_lost(&message)
-                            && (site.replica.is_some() || !is_on_disk())
-                        {
-                            self.outgoing.send_to_peer(shard, &answer);
-                        } else if let Some(hosted) = hosted {
-                            hosted.step(&mut step, |replica, cx| replica.handle_peer(cx, message))
-                        }
-                    }),
-            };
-            if handled.is_none() {
-                self.host.malformed.fetch_add(1, Ordering::Relaxed);
-            }
-        }
-    }
-
-    fn tick(&mut self, executor: &mut Executor) {
+    fn end_tick(&mut self, now_us: u64) {
         // On a common grid, so that all workers' heartbeats share packets. Missed ticks are
         // skipped.
-        self.next_tick_us = (self.now.mono_us + TICK_US / 2).next_multiple_of(TICK_US);
-        if self.number == 0 && self.now.mono_us >= self.next_revision_us {
-            self.next_revision_us = self.now.mono_us + cache_budget::REVISE_EVERY_US;
+        self.next_tick_us = (now_us + TICK_US / 2).next_multiple_of(TICK_US);
+        self.publish();
+        self.host.backups.drop_expired();
+        if self.number == 0 && now_us >= self.next_revision_us {
+            self.next_revision_us = now_us + cache_budget::REVISE_EVERY_US;
             self.host.revise_cache_budget();
-        }
-        let cache_bytes = self.host.cache_budget.per_leader_bytes();
-        let mut step = Step { host: &self.host, now: self.now, executor };
-        for hosted in self.replicas.iter_mut().flatten() {
-            hosted.surroundings.cache_bytes = Some(cache_bytes);
-            hosted.step(&mut step, |replica, cx| replica.tick(cx));
         }
     }
 
     fn publish(&mut self) {
-        let replicas = self.replicas.iter().flatten().map(|hosted| hosted.report()).collect();
-        let queue_delay_us = std::mem::take(&mut self.queue_delay_us);
+        let both = self.replicas.iter().flatten().zip(self.machine.replicas());
+        let replicas = both.map(|(hosted, (_, replica))| hosted.report(replica.status())).collect();
+        let queue_delay_us =
+            std::mem::take(&mut self.queue_delay_us).max(self.machine.take_longest_wait_us());
         *self.host.reports[self.number].lock() = Report {
             replicas,
             queue_delay_us,
@@ -303,19 +182,136 @@ impl Worker {
     }
 }
 
-fn of_shard(
-    replicas: &mut [Option<Box<HostedReplica>>],
-    shard: ShardId,
-) -> Option<&mut HostedReplica> {
-    replicas.get_mut(usize::from(shard))?.as_deref_mut().filter(|hosted| !hosted.has_ended())
+/// Every message from another node comes in here.
+fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arrival: &Arrival) {
+    for Item { to, shard, message } in arrival.frame.addressed() {
+        // A frame may hold messages for other workers too, or for a shard that does not exist.
+        if is_own.get(usize::from(shard)) != Some(&true) || !arrival.source.sends(to) {
+            continue;
+        }
+        let handled = match arrival.source {
+            Source::Client(client) => codec::decode::<ToReplica<&[u8]>>(message)
+                .ok()
+                .map(|message| machine.handle_request(round, shard, client, message)),
+            Source::Answers(_) if to == Addressee::Client => {
+                codec::decode(message).ok().map(|it| machine.handle_answer(round, shard, it))
+            }
+            Source::Answers(node) => codec::decode(message)
+                .ok()
+                .map(|message| machine.handle_forwarding(round, shard, node, message)),
+            Source::Peer(node, _) => codec::decode::<PeerMessage>(message)
+                .ok()
+                .filter(|message| message.from.node() == node)
+                .map(|message| machine.handle_peer(round, shard, message)),
+        };
+        if handled.is_none() {
+            round.host.malformed.fetch_add(1, Ordering::Relaxed);
+        }
+    }
 }
 
-fn with_id(
-    replicas: &mut [Option<Box<HostedReplica>>],
-    shard: ShardId,
-    id: ReplicaId,
-) -> Option<&mut HostedReplica> {
-    of_shard(replicas, shard).filter(|hosted| hosted.id == id)
+fn handle_event(
+    machine: &mut Machine,
+    round: &mut Round,
+    cluster: &mut Arc<ClusterInfo>,
+    event: Event,
+) {
+    match event {
+        Event::Open { shard, replica, cells } => {
+            let id = replica.id();
+            machine.open(shard, *replica, surroundings(cluster, shard));
+            let hosted = HostedReplica::new(round.host, shard, id, cells);
+            round.replicas[usize::from(shard)] = Some(Box::new(hosted));
+        }
+        Event::ClusterInfo(new) => {
+            machine.surroundings_mut().for_each(|(shard, it)| *it = surroundings(&new, shard));
+            *cluster = new;
+        }
+        Event::Settings(live) => machine.follow(live),
+        Event::ClientConnected(client) => machine.handle_connect(round, client),
+        Event::HungUp(node) => {
+            machine.step_all(round, |replica, cx| replica.handle_hang_up(cx, node))
+        }
+        Event::Trust => machine.step_all(round, |replica, _| replica.trust()),
+        Event::Resume => machine.step_all(round, |replica, _| replica.resume()),
+        Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
+        // If the coordinator has given up, the pause ends at its time limit.
+        Event::LogMarker { shard, id, done } => {
+            _ = done.send(machine.log_backup_marker(round, shard, id))
+        }
+        Event::ResumeReplies { id, confirm } => machine.resume_replies(round, id, confirm),
+        Event::Feed { shard, query } => answer_feed(machine, round, shard, query),
+        Event::Synced(saves) => {
+            for save in saves {
+                save.replaced.inspect(|&cells| round.host.disk.discard(cells));
+                if round.with_id(save.shard, save.id).is_some() {
+                    machine.step(round, save.shard, |it, cx| it.handle_synced(cx, save.number));
+                }
+            }
+        }
+        Event::Done { shard, id, what } => handle_done(machine, round, (shard, id), what),
+    }
+}
+
+/// Leaves the query unanswered if the replica has no state yet. The asker may have given up, so a
+/// failure to send the answer is ignored.
+fn answer_feed(machine: &mut Machine, round: &mut Round, shard: ShardId, query: FeedQuery) {
+    let Some(replica) = machine.replica(shard) else { return };
+    let (term, committed) = replica.committed();
+    match query {
+        _ if committed == 0 => {}
+        FeedQuery::RecentEntries { after, max_bytes, done } => {
+            let data = replica.committed_data(after, max_bytes);
+            let cells = round.with_id(shard, replica.id()).expect("it runs").cells.id();
+            let (keeps_up, lineage) = (replica.keeps_up_with(after), replica.lineage().clone());
+            _ = done.send(RecentEntries { data, committed, lineage, cells, keeps_up });
+        }
+        FeedQuery::LogFence(done) => {
+            _ = done.send(machine.step(round, shard, |it, cx| it.log_fence(cx)).flatten())
+        }
+        FeedQuery::Committed(done) => _ = done.send((term, committed, replica.lineage().clone())),
+    }
+}
+
+fn handle_done(
+    machine: &mut Machine,
+    round: &mut Round,
+    (shard, id): (ShardId, ReplicaId),
+    done: Done,
+) {
+    let Some(hosted) = round.with_id(shard, id) else { return };
+    match done {
+        Done::ApplyBatch(cells, _) if cells != hosted.cells.id() => {}
+        Done::ApplyBatch(_, Progress::Stored(index)) => {
+            machine.step(round, shard, |replica, cx| replica.handle_stored(cx, index));
+        }
+        Done::ApplyBatch(_, Progress::Durable(index)) => {
+            let has_room = round.host.disk.has_room();
+            machine.step(round, shard, |replica, _| replica.handle_durable(index, has_room));
+        }
+        Done::Warmed(id) => _ = machine.step(round, shard, |it, cx| it.handle_warmed(cx, id)),
+        Done::SnapshotBegun { to, number } => {
+            if hosted.transfers.is_newest(to, number) {
+                machine.step(round, shard, |replica, cx| replica.handle_snapshot_begun(cx, to));
+            }
+        }
+        Done::SnapshotSent { to, number, ok } => {
+            if hosted.transfers.end(to, number) {
+                machine.step(round, shard, |replica, cx| replica.handle_snapshot_sent(cx, to, ok));
+            }
+        }
+        Done::SnapshotStaged(snapshot) => {
+            let StagedSnapshot { from, term, state, tokens, cells, backfill, handled } = *snapshot;
+            hosted.offered = Some((cells, backfill));
+            let is_accepted = machine.step(round, shard, |replica, cx| {
+                replica.handle_snapshot(cx, from, term, state, tokens)
+            });
+            let unused = round.with_id(shard, id).and_then(|hosted| hosted.offered.take());
+            assert!(unused.is_none() || is_accepted == Some(false), "it is saved at once");
+            // The sender may have given up, which is its business.
+            let _ = handled.send(());
+        }
+    }
 }
 
 fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {

@@ -1,5 +1,6 @@
 //! One machine's idea of the time.
 
+use onetrip_protocol::calendar::{Calendar, ClusterTime};
 use onetrip_protocol::ids::Now;
 
 /// The true date at which every schedule starts.
@@ -30,6 +31,12 @@ impl Clock {
     pub fn mislead(&self, now: Now) -> Now {
         let error_ms = if now.knows_date() { self.date_error_ms } else { 0 };
         Now { wall_ms: now.wall_ms.saturating_add_signed(error_ms), ..now }
+    }
+
+    /// What a host with that calendar goes by.
+    pub fn time(&self, calendar: Calendar, true_us: u64) -> ClusterTime {
+        let time = calendar.time(self.read(true_us));
+        ClusterTime { now: self.mislead(time.now), ..time }
     }
 
     /// The true time by which the monotonic clock has reached `mono_us`.

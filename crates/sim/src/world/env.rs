@@ -28,9 +28,11 @@ pub enum Event {
         life: u32,
         local: Local,
     },
-    GatewayTick {
+    Gateway {
         gateway: usize,
         life: u32,
+        /// The worker whose thread has come round, or `None` for a tick.
+        turn: Option<usize>,
     },
 }
 

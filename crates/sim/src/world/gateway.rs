@@ -1,27 +1,23 @@
-//! A client process: the real client state machines, one for each shard, and the real coordinator.
+//! A client process: the real dispatcher, and real workers that have sessions but no replicas.
 
-use std::collections::VecDeque;
-
-use onetrip_commands::{Command, Key, Placement};
-use onetrip_protocol::calendar::{Calendar, Span, offset_ms};
-use onetrip_protocol::client::{self, Completion, Failure, Path};
-use onetrip_protocol::forwarding::Forwarding;
-use onetrip_protocol::ids::{ClientId, NodeId, Now, Region, ShardId};
+use onetrip_commands::Command;
+use onetrip_protocol::calendar::{Calendar, ClusterTime, Span, offset_ms};
+use onetrip_protocol::dispatcher::{Dispatcher, Submission, shard_of};
+use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
-use onetrip_protocol::transaction::{self, Coordinator, Sessions, Token};
+use onetrip_protocol::transaction::Token;
+use onetrip_protocol::worker::{News, Order, Worker};
 
 use super::clock::{Clock, EPOCH_MS};
-use super::env::{Cue, Env, Event, Notice};
+use super::env::{Env, Event};
 use super::message::{Host, Message};
 use super::network::Packet;
+use super::round::{Round, Ticket};
 use crate::coverage::Stat;
 
-#[derive(Clone, Copy, Debug)]
-struct Ticket {
-    number: usize,
-    is_write: bool,
-}
+/// With three shards, two share a worker and the third has its own.
+const WORKERS: usize = 2;
 
 pub struct Gateway {
     pub number: usize,
@@ -35,12 +31,21 @@ pub struct Gateway {
     /// How long it gives a request.
     pub timeout_us: u64,
     client: ClientId,
-    shards: Vec<Sessions<Ticket>>,
-    coordinator: Coordinator<Ticket>,
+    dispatcher: Dispatcher<Ticket>,
+    threads: Vec<Thread>,
     map_version: u64,
     /// Shifts which of its region's gateways it takes for each shard's owner. Gateways need not
     /// agree.
     owner_shift: usize,
+}
+
+/// One worker, and what is on its way between it and the dispatcher.
+struct Thread {
+    worker: Worker<Ticket>,
+    orders: Vec<(ShardId, Order<Ticket>)>,
+    news: Vec<(ShardId, News)>,
+    /// Those wait, and its round does not end, until its turn comes.
+    is_late: bool,
 }
 
 impl Gateway {
@@ -51,7 +56,6 @@ impl Gateway {
         clock: Clock,
         map: &ClusterMap,
     ) -> Gateway {
-        let coordinator = Coordinator::new(0, map.shards(), env.setup.client.clone());
         let mut gateway = Gateway {
             number,
             region,
@@ -61,8 +65,8 @@ impl Gateway {
             is_frozen: false,
             timeout_us: 0,
             client: 0,
-            shards: Vec::new(),
-            coordinator,
+            dispatcher: Dispatcher::new(0, region, map, env.setup.client.clone()),
+            threads: Vec::new(),
             map_version: 0,
             owner_shift: 0,
         };
@@ -73,59 +77,59 @@ impl Gateway {
     pub fn restart(&mut self, env: &mut Env, map: &ClusterMap) {
         self.life += 1;
         self.clock.started_us = env.now_us;
-        // A real client holds its first commands until a node has told it the date.
         self.calendar = Calendar::UNSET;
         self.hear_date(env.now_us, Some(EPOCH_MS + env.now_us / 1000));
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
         let settings = env.setup.client_settings(&mut env.dice);
         self.timeout_us = settings.give_up_after_us;
-        let client = |shard| {
-            Sessions::new(
-                self.client,
-                self.region,
-                shard,
-                map.owners(shard).to_vec(),
-                settings.clone(),
-            )
+        self.dispatcher = Dispatcher::new(self.client, self.region, map, settings);
+        let thread = |_| {
+            let worker = Worker::new(None, self.time(env));
+            Thread { worker, orders: Vec::new(), news: Vec::new(), is_late: false }
         };
-        self.shards = (0..map.shards()).map(client).collect();
-        self.coordinator = Coordinator::new(self.client, map.shards(), settings);
+        self.threads = (0..WORKERS).map(thread).collect();
+        for (shard, order) in std::mem::take(&mut self.dispatcher.outbox().orders) {
+            let thread = usize::from(shard) % WORKERS;
+            self.drive(env, thread, |worker, round| worker.handle_order(round, shard, order));
+        }
         env.note(format_args!(
             "c{} starts in region {} as client {}",
             self.number, self.region, self.client
         ));
         for node in &map.nodes {
-            env.send(Host::Gateway(self.number), Host::Node(node.id), Message::Connect);
+            let connect = Message::Connect(Some(self.client));
+            env.send(Host::Gateway(self.number), Host::Node(node.id), connect);
         }
         let first_tick_us = env.now_us + env.dice.between(0..=TICK_US);
-        env.agenda
-            .plan(first_tick_us, Event::GatewayTick { gateway: self.number, life: self.life });
+        self.plan(env, first_tick_us, None);
     }
 
     /// Takes other gateways for the owners, as when shards move or a node falls behind.
     pub fn change_owners(&mut self, env: &mut Env) {
         self.owner_shift += 1;
-        self.choose_owners(env, None);
+        self.choose_owners(env);
     }
 
     /// Sees the link to that gateway close. It is up again by the next tick.
     pub fn hear_hang_up(&mut self, env: &mut Env, gateway: usize) {
-        self.choose_owners(env, Some(gateway));
+        self.dispatcher.handle_hang_up(gateway as NodeId);
+        self.exchange(env);
     }
 
     /// A real owner is the gateway on the replica's node. Here gateways are machines of their own,
     /// so that each can fail apart from any replica, and those of one region share the shards out.
-    fn choose_owners(&mut self, env: &mut Env, unreachable: Option<usize>) {
+    fn choose_owners(&mut self, env: &mut Env) {
         let regions = env.setup.gateways.iter().enumerate().filter(|_| env.setup.forwards);
         let neighbours: Vec<_> = regions.filter(|(_, region)| **region == self.region).collect();
-        let now = self.now(env.now_us);
-        for shard in (0..env.setup.shards).filter(|_| neighbours.len() > 1) {
-            let (owner, _) = neighbours[(usize::from(shard) + self.owner_shift) % neighbours.len()];
-            let owner =
-                (owner != self.number && Some(owner) != unreachable).then_some(owner as NodeId);
-            self.step(env, shard, |client, out| client.forward_to(now, owner, out));
+        if neighbours.len() > 1 {
+            self.dispatcher.reroute(|shard, route| {
+                let place = (usize::from(shard) + self.owner_shift) % neighbours.len();
+                let (owner, _) = neighbours[place];
+                route.forward_to = (owner != self.number).then_some(owner as NodeId);
+            });
         }
+        self.exchange(env);
     }
 
     /// Takes the date from a node, without delay, as the gateway inside a node does.
@@ -137,194 +141,133 @@ impl Gateway {
         }
     }
 
-    fn now(&self, true_us: u64) -> Now {
-        self.clock.mislead(self.calendar.for_client(self.clock.read(true_us)))
+    fn time(&self, env: &Env) -> ClusterTime {
+        self.clock.time(self.calendar, env.now_us)
     }
 
     pub fn pending(&self) -> usize {
-        self.shards.iter().map(Sessions::pending).sum::<usize>() + self.coordinator.pending()
+        let pending = |thread: &Thread| {
+            let is_callers =
+                |it: &&(_, _)| matches!(it.1, Order::Submit { token: Token::Caller(_), .. });
+            thread.worker.pending() + thread.orders.iter().filter(is_callers).count()
+        };
+        self.threads.iter().map(pending).sum::<usize>() + self.dispatcher.pending()
     }
 
     pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
-        let ticket = Ticket { number, is_write: !command.read_only };
-        let now = self.now(env.now_us);
-        if self.calendar.date_ms(self.clock.read(env.now_us)).is_none() {
-            return self.coordinate(env, |_, host| host.finish(ticket, Err(Failure::DATE_UNKNOWN)));
-        }
-        let mut command = command.dated(now.wall_ms);
-        let (shards, mut is_ready) = (env.setup.shards, false);
-        self.coordinate(env, |coordinator, host| {
-            is_ready = !coordinator.is_ahead_of(stream, &command)
-                && transaction::stamp(&mut command, now.mono_us as i64, shards, host);
-        });
-        match command.placement(shards) {
-            Placement::Shard(shard) if is_ready => {
-                let deadline_us = now.mono_us + self.timeout_us;
-                self.step(env, shard, |client, out| {
-                    client.submit(now, stream, (command, deadline_us), Token::Caller(ticket), out)
-                });
-            }
-            _ => {
-                env.coverage.count(Stat::Transactions);
-                self.coordinate(env, |coordinator, host| {
-                    coordinator.submit(now, stream, command, ticket, host)
-                });
-            }
-        }
+        let token = Ticket { number, is_write: !command.read_only };
+        let (time, shard) = (self.time(env), shard_of(&command, stream, env.setup.shards));
+        env.coverage.add(Stat::Transactions, shard.is_none().into());
+        let sent_us = time.now.mono_us as i64;
+        self.dispatcher.submit(time, Submission { shard, stream, command, sent_us, token });
+        self.exchange(env);
     }
 
     pub fn tick(&mut self, env: &mut Env, map: Option<&ClusterMap>) {
-        let next_us = env.now_us + TICK_US * 1000 / self.clock.speed;
-        env.agenda.plan(next_us, Event::GatewayTick { gateway: self.number, life: self.life });
+        self.plan(env, env.now_us + TICK_US * 1000 / self.clock.speed, None);
         if let Some(map) = map.filter(|map| map.version > self.map_version) {
             self.map_version = map.version;
-            (0..)
-                .zip(&mut self.shards)
-                .for_each(|(shard, client)| client.set_owners(map.owners(shard).to_vec()));
+            self.dispatcher.reroute(|shard, route| route.owners = map.owners(shard).to_vec());
         }
-        self.choose_owners(env, None);
-        let now = self.now(env.now_us);
-        for shard in 0..env.setup.shards {
-            self.step(env, shard, |client, out| client.tick(now, out));
+        self.choose_owners(env);
+        for thread in 0..WORKERS.min(env.setup.shards.into()) {
+            self.drive(env, thread, |worker, round| worker.tick(round));
         }
+        self.exchange(env);
         // A real node resolves abandoned locks in the shards that it leads. Here the gateways share
         // them out.
         let (number, gateways, shards) = (self.number, env.setup.gateways.len(), env.setup.shards);
-        let resolves = |shard| shards > 1 && usize::from(shard) % gateways == number;
-        self.coordinate(env, |coordinator, host| coordinator.tick(now, &resolves, host));
+        let resolves = |shard, _| shards > 1 && usize::from(shard) % gateways == number;
+        self.dispatcher.tick(self.time(env), resolves);
+        self.exchange(env);
     }
 
     pub fn receive(&mut self, env: &mut Env, Packet { from, message, .. }: Packet) {
         env.note(format_args!("c{} <- {from} {message}", self.number));
-        let now = self.now(env.now_us);
+        let thread = usize::from(message.shard().unwrap_or(0)) % WORKERS;
         match (from, message) {
             (_, Message::Answer(shard, client, answer))
                 if client.is_none_or(|client| client == self.client) =>
             {
-                self.step(env, shard, |client, out| client.handle(now, answer, out));
+                self.drive(env, thread, |worker, round| worker.handle_answer(round, shard, answer));
             }
             (Host::Gateway(from), Message::Forwarding(shard, client, message))
                 if client.is_none_or(|client| client == self.client) =>
             {
-                self.step(env, shard, |client, out| {
-                    client.handle_forwarding(now, from as NodeId, message, out)
+                self.drive(env, thread, |worker, round| {
+                    worker.handle_forwarding(round, shard, from as NodeId, message)
                 });
             }
-            (Host::Node(node), Message::Connect) => {
-                for shard in 0..env.setup.shards {
-                    self.step(env, shard, |client, out| client.handle_reconnect(now, node, out));
-                }
-            }
+            (Host::Node(node), Message::Connect(_)) => self.dispatcher.handle_reconnect(node),
             _ => {}
         }
+        self.exchange(env);
     }
 
-    fn step(
-        &mut self,
-        env: &mut Env,
-        shard: ShardId,
-        call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox),
-    ) {
-        self.drive(env, |_, driver| driver.step(shard, call));
+    /// The turn of a thread that was late has come.
+    pub fn take_turn(&mut self, env: &mut Env, thread: usize) {
+        self.threads[thread].is_late = false;
+        self.run_round(env, thread);
+        self.exchange(env);
     }
 
-    fn coordinate(
-        &mut self,
-        env: &mut Env,
-        call: impl FnOnce(&mut Coordinator<Ticket>, &mut dyn transaction::Host<Ticket>),
-    ) {
-        self.drive(env, |coordinator, driver| call(coordinator, driver));
-    }
-
-    /// Makes one call, and then gives the coordinator the outcome of each step that has ended.
-    fn drive(&mut self, env: &mut Env, call: impl FnOnce(&mut Coordinator<Ticket>, &mut Driver)) {
-        let (now, sender) = (self.now(env.now_us), (self.number, self.client));
-        let mut driver =
-            Driver { env, now, sender, shards: &mut self.shards, steps: VecDeque::new() };
-        call(&mut self.coordinator, &mut driver);
-        while let Some((ticket, result)) = driver.steps.pop_front() {
-            self.coordinator.handle(now, ticket, result, &mut driver);
-        }
-    }
-}
-
-type Outbox = client::Outbox<Token<Ticket>>;
-
-struct Driver<'a, 'e> {
-    env: &'a mut Env<'e>,
-    now: Now,
-    /// The gateway's number and its client's id.
-    sender: (usize, ClientId),
-    shards: &'a mut [Sessions<Ticket>],
-    steps: VecDeque<(transaction::Ticket, Result<Completion, Failure>)>,
-}
-
-impl Driver<'_, '_> {
-    fn step(&mut self, shard: ShardId, call: impl FnOnce(&mut Sessions<Ticket>, &mut Outbox)) {
-        let (mut out, (number, client)) = (Outbox::default(), self.sender);
-        call(&mut self.shards[usize::from(shard)], &mut out);
-        for (node, request) in out.to_nodes {
-            self.env.send(
-                Host::Gateway(number),
-                Host::Node(node),
-                Message::Request(shard, client, request),
-            );
-        }
-        for (owner, message) in out.to_owners {
-            let message = Message::Forwarding(shard, None, Forwarding::ToOwner(message));
-            self.env.send(Host::Gateway(number), Host::Gateway(owner.into()), message);
-        }
-        for (gateway, message) in out.to_gateways {
-            let message = Message::Forwarding(shard, Some(gateway), Forwarding::ToGateway(message));
-            self.env.send(Host::Gateway(number), Host::of_client(gateway), message);
-        }
-        for (token, result) in out.done {
-            match token {
-                Token::Step(ticket) => self.steps.push_back((ticket, result)),
-                Token::Caller(ticket) => {
-                    if ticket.is_write && matches!(result, Ok(Completion { path: Path::Fast, .. }))
-                    {
-                        self.env.cue(Cue::FastWrite, self.env.executed_by[usize::from(shard)]);
-                    }
-                    transaction::Host::finish(self, ticket, result);
-                }
+    /// Carries orders and news between the dispatcher and the threads that are not late, until
+    /// there are no more.
+    fn exchange(&mut self, env: &mut Env) {
+        loop {
+            let out = self.dispatcher.outbox();
+            out.done.drain(..).for_each(|(ticket, result)| ticket.answer(env, result));
+            for order in out.orders.drain(..) {
+                self.threads[usize::from(order.0) % WORKERS].orders.push(order);
+            }
+            let has_work = |it: &Thread| !it.is_late && it.orders.len() + it.news.len() > 0;
+            let Some(thread) = self.threads.iter().position(has_work) else { return };
+            if !self.falls_behind(env, thread) {
+                self.run_round(env, thread);
             }
         }
     }
-}
 
-impl transaction::Host<Ticket> for Driver<'_, '_> {
-    fn is_busy(&self, shard: ShardId, stream: u64, key: &Key) -> bool {
-        self.shards[usize::from(shard)].is_busy(stream, key)
-    }
-
-    fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64> {
-        self.shards[usize::from(shard)].stamp_ms(sent_us, grace_ms)
-    }
-
-    fn submit(
-        &mut self,
-        shard: ShardId,
-        stream: u64,
-        command: (Command, u64),
-        token: Token<Ticket>,
-    ) {
-        let now = self.now;
-        self.step(shard, |client, out| client.submit(now, stream, command, token, out));
-    }
-
-    fn finish(&mut self, ticket: Ticket, result: Result<Completion, Failure>) {
-        self.env.coverage.count(match (&result, ticket.is_write) {
-            (Ok(Completion { path: Path::Fast, .. }), true) => Stat::FastWrites,
-            (Ok(Completion { path: Path::Ordered, .. }), true) => Stat::OrderedWrites,
-            (Ok(Completion { path: Path::Fast, .. }), false) => Stat::FastReads,
-            (Ok(Completion { path: Path::Ordered, .. }), false) => Stat::OrderedReads,
-            (Err(Failure::TryAgain(_)), _) => Stat::TryAgains,
-            (Err(Failure::Unknown(_)), _) => Stat::Unknowns,
+    fn run_round(&mut self, env: &mut Env, thread: usize) {
+        let orders = std::mem::take(&mut self.threads[thread].orders);
+        self.drive(env, thread, |worker, round| {
+            orders.into_iter().for_each(|(shard, it)| worker.handle_order(round, shard, it))
         });
-        if let Some(fingerprint) = &mut self.env.fingerprint {
-            fingerprint.note_answer(self.env.now_us, ticket.number, &result);
+        let time = self.time(env);
+        for (shard, news) in self.threads[thread].news.drain(..) {
+            self.dispatcher.handle(time, shard, news);
         }
-        self.env.notices.push(Notice::Answered(ticket.number, result));
+    }
+
+    /// Whether the thread is late, or by chance becomes so now.
+    fn falls_behind(&mut self, env: &mut Env, thread: usize) -> bool {
+        if !self.threads[thread].is_late && env.dice.chance(env.weather.batching_chance) {
+            self.threads[thread].is_late = true;
+            let at_us = env.now_us + env.dice.spread(10..=env.weather.batching_us);
+            self.plan(env, at_us, Some(thread));
+        }
+        self.threads[thread].is_late
+    }
+
+    /// One input, and the end of its round unless the thread is late.
+    fn drive(
+        &mut self,
+        env: &mut Env,
+        thread: usize,
+        input: impl FnOnce(&mut Worker<Ticket>, &mut Round),
+    ) {
+        let time = self.time(env);
+        let Thread { worker, news, is_late, .. } = &mut self.threads[thread];
+        let mut round = Round::of_gateway(env, self.client);
+        worker.begin_round(time);
+        input(worker, &mut round);
+        if !*is_late {
+            worker.end_round(&mut round);
+        }
+        news.append(&mut round.news);
+    }
+
+    fn plan(&self, env: &mut Env, at_us: u64, turn: Option<usize>) {
+        env.agenda.plan(at_us, Event::Gateway { gateway: self.number, life: self.life, turn });
     }
 }

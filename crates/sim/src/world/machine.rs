@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
     Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Told, Vitals,
 };
-use onetrip_protocol::replica::{LastChange, Status, Surroundings};
+use onetrip_protocol::replica::{LastChange, Replica, Status};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::worker::Worker;
 
 use super::clock::Clock;
 use super::disk::{Disk, Progress};
@@ -19,6 +21,7 @@ use super::env::{Env, Event, Notice};
 use super::hosting::{Chore, Hosted};
 use super::message::{Host, Message};
 use super::network::Packet;
+use super::round::Ticket;
 use super::store::Contents;
 use crate::check::Promise;
 use crate::coverage::Stat;
@@ -33,6 +36,7 @@ pub enum Local {
     /// An fsync that covers this many saves has ended.
     Synced(usize),
     Replica(ShardId, ReplicaId, Chore),
+    EndRound,
 }
 
 pub struct Machine {
@@ -72,9 +76,11 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub told: Told,
-    pub replicas: BTreeMap<ShardId, Hosted>,
-    /// By shard.
-    pub surroundings: Vec<Surroundings>,
+    pub worker: Worker<Ticket>,
+    /// It has exactly the replicas that the worker runs.
+    pub(super) hosted: BTreeMap<ShardId, Hosted>,
+    /// The earliest end of a round that is planned.
+    pub(super) round_ends_us: Option<u64>,
     /// What the next sync adds to the disk's note of members.
     pub(super) unnoted: Vec<(ShardId, LastChange)>,
     pub is_syncing: bool,
@@ -133,6 +139,8 @@ impl Machine {
         if self.id == 0 && !env.has_had_leader {
             env.bootstrap_request.confirmed = Some(random[1]);
         }
+        let mut worker = Worker::new(None, self.clock.time(Calendar::UNSET, env.now_us));
+        worker.note_runs();
         self.process = Some(Process {
             node: Node::open(
                 settings,
@@ -143,8 +151,9 @@ impl Machine {
                 &mut actions,
             ),
             told: Told::new(random[1]),
-            replicas: BTreeMap::new(),
-            surroundings: vec![Surroundings::default(); env.setup.shards.into()],
+            worker,
+            hosted: BTreeMap::new(),
+            round_ends_us: None,
             unnoted: Vec::new(),
             is_syncing: false,
             stop_by_us: None,
@@ -164,10 +173,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         env.note(format_args!("n{} crashes with {} saves unsynced", self.id, self.disk.unsynced()));
         env.coverage.count(Stat::Crashes);
-        process
-            .replicas
-            .values()
-            .for_each(|hosted| env.coverage.add_replica(&hosted.replica.status()));
+        process.worker.replicas().for_each(|(_, it)| env.coverage.add_replica(&it.status()));
         (self.backlog, self.is_reverted) = (None, false);
         self.disk.crash(is_lucky.then_some(&mut env.dice));
     }
@@ -183,7 +189,7 @@ impl Machine {
     }
 
     pub fn status(&self, shard: ShardId) -> Option<Status> {
-        Some(self.process.as_ref()?.replicas.get(&shard)?.replica.status())
+        Some(self.process.as_ref()?.worker.replica(shard)?.status())
     }
 
     /// Calls the node's state machine, if the process can run, and does what it asks.
@@ -209,6 +215,7 @@ impl Machine {
             Event::Arrival(packet) => self.receive(env, *packet),
             Event::Node { life, local, .. } if life == self.life => match local {
                 Local::Tick => self.tick(env),
+                Local::EndRound => self.end_round_if_due(env),
                 Local::Synced(saves) => self.finish_sync(env, saves),
                 Local::Replica(shard, id, chore) => self.do_chore(env, shard, id, chore),
             },
@@ -296,10 +303,10 @@ impl Machine {
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         let is_due = process.ticks % HOLDINGS_EVERY == 0;
         if is_due || process.stop_by_us.is_some() {
-            let holding = |(&shard, hosted): (&ShardId, &Hosted)| {
+            let holding = |(shard, replica): (ShardId, &Replica)| {
                 let Status {
                     is_voter, is_doubted, is_electing, is_changing_members, leader, ..
-                } = hosted.replica.status();
+                } = replica.status();
                 let has_leader = leader.is_some();
                 Holding {
                     shard,
@@ -310,7 +317,7 @@ impl Machine {
                     is_changing_members,
                 }
             };
-            let holdings: Vec<_> = process.replicas.iter().map(holding).collect();
+            let holdings: Vec<_> = process.worker.replicas().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
             if is_due {
                 self.take_sample(env);
@@ -329,11 +336,9 @@ impl Machine {
         }
         self.drive_node(env, |node, now_us, out| node.tick(now_us, lsn, out));
         self.look_around(env.now_us);
-        for shard in 0..env.setup.shards {
-            self.step(env, shard, |replica, cx| replica.tick(cx));
-        }
+        self.drive(env, |worker, round| worker.tick(round));
         let leads = |process: &Process| {
-            process.replicas.values().any(|hosted| hosted.replica.status().is_leader)
+            process.worker.replicas().any(|(_, replica)| replica.status().is_leader)
         };
         if self.process.as_ref().is_some_and(|process| {
             process.stop_by_us.is_some_and(|by_us| env.now_us >= by_us || !leads(process))
@@ -362,7 +367,7 @@ impl Machine {
             return;
         };
         let statuses: Vec<Status> =
-            process.replicas.values().map(|hosted| hosted.replica.status()).collect();
+            process.worker.replicas().map(|(_, replica)| replica.status()).collect();
         let (replicas, leaders) =
             (statuses.len(), statuses.iter().filter(|status| status.is_leader).count());
         let slowness = env.network.slowness[usize::from(self.id)];
@@ -384,8 +389,8 @@ impl Machine {
         env.coverage.add(Stat::SlowSamples, is_slow.into());
     }
 
-    fn look_around(&mut self, now_us: u64) {
-        let Some(Process { node, surroundings, .. }) = &mut self.process else {
+    pub(super) fn look_around(&mut self, now_us: u64) {
+        let Some(Process { node, worker, .. }) = &mut self.process else {
             return;
         };
         let Some(map) = node.map() else { return };
@@ -395,7 +400,7 @@ impl Machine {
         }
         let health = Arc::new(health);
         let owners: Arc<[_]> = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
-        for (shard, surroundings) in (0..).zip(surroundings) {
+        for (shard, surroundings) in worker.surroundings_mut() {
             surroundings.owners_by_shard = owners.clone();
             surroundings.geography.clone_from(node.geography());
             map.owners(shard).clone_into(&mut surroundings.owners);
@@ -429,10 +434,10 @@ impl Machine {
                 Action::Run => self.run(env),
                 Action::DropStopNote => self.disk.stop_note = None,
                 Action::TrustReplicas => {
-                    process.replicas.values_mut().for_each(|hosted| hosted.replica.trust())
+                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.trust()))
                 }
                 Action::ResumeReplicas => {
-                    process.replicas.values_mut().for_each(|hosted| hosted.replica.resume())
+                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.resume()))
                 }
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
@@ -461,12 +466,11 @@ impl Machine {
 
     fn run(&mut self, env: &mut Env) {
         env.note(format_args!("n{} runs", self.id));
-        self.look_around(env.now_us);
         for shard in self.disk.replicas.keys().copied().collect::<Vec<_>>() {
             self.open(env, shard, false);
         }
         for gateway in 0..env.setup.gateways.len() {
-            env.send(Host::Node(self.id), Host::Gateway(gateway), Message::Connect);
+            env.send(Host::Node(self.id), Host::Gateway(gateway), Message::Connect(None));
         }
     }
 

@@ -58,8 +58,8 @@ pub enum Message {
         transfer: u64,
         ok: bool,
     },
-    /// The link between a gateway and a node has come up.
-    Connect,
+    /// The link between a gateway and a node has come up. The gateway names its client.
+    Connect(Option<ClientId>),
     Request(ShardId, ClientId, ToReplica),
     /// For one client, or for whichever is at that gateway.
     Answer(ShardId, Option<ClientId>, ToClient),
@@ -100,7 +100,7 @@ kinds! {
 impl Message {
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
-            Message::Heartbeat(..) | Message::Connect => None,
+            Message::Heartbeat(..) | Message::Connect(_) => None,
             Message::Peer(shard, _)
             | Message::Snapshot(shard, _)
             | Message::SnapshotReceived { shard, .. }
@@ -166,7 +166,7 @@ impl Message {
                 }
             },
             Message::Snapshot(..) | Message::SnapshotReceived { .. } => Kind::Snapshot,
-            Message::Connect => Kind::Connect,
+            Message::Connect(_) => Kind::Connect,
             Message::Request(_, _, request) => match request {
                 ToReplica::Write { execute: Some(_), .. } => Kind::Execute,
                 ToReplica::ReadersWrite { .. } => Kind::Execute,
@@ -256,7 +256,7 @@ impl fmt::Display for Message {
             Message::SnapshotReceived { shard, ok, .. } => {
                 write!(f, "s{shard} SnapshotReceived ok={ok}")
             }
-            Message::Heartbeat(..) | Message::Connect => write!(f, "{:?}", self.kind()),
+            Message::Heartbeat(..) | Message::Connect(_) => write!(f, "{:?}", self.kind()),
         }
     }
 }

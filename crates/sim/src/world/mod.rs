@@ -14,13 +14,13 @@ mod message;
 mod network;
 mod replays;
 mod reverting;
+mod round;
 mod store;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
-use onetrip_protocol::entry::Marker;
 use onetrip_protocol::ids::{NodeId, Region, Regions, ReplicaId, ShardId, majority};
 use onetrip_protocol::node::{ClusterMap, MapChange, Phase};
 use onetrip_protocol::replica::Status;
@@ -114,13 +114,13 @@ impl<'a> World<'a> {
             Event::Arrival(packet) if !self.exchange_receipts(packet) => return,
             Event::Arrival(packet) => packet.to,
             Event::Node { node, .. } => Host::Node(*node),
-            Event::GatewayTick { gateway, .. } => Host::Gateway(*gateway),
+            Event::Gateway { gateway, .. } => Host::Gateway(*gateway),
         };
         match (host, event) {
             (Host::Node(node), event) => {
                 self.machines[usize::from(node)].handle(&mut self.env, event)
             }
-            (Host::Gateway(gateway), tick @ Event::GatewayTick { .. })
+            (Host::Gateway(gateway), tick @ Event::Gateway { .. })
                 if self.gateways[gateway].is_frozen =>
             {
                 self.env.agenda.plan(self.env.now_us + TICK_US, tick)
@@ -130,7 +130,12 @@ impl<'a> World<'a> {
                     gateway.receive(&mut self.env, *packet);
                 }
             }
-            (Host::Gateway(gateway), Event::GatewayTick { life, .. })
+            (Host::Gateway(gateway), Event::Gateway { life, turn: Some(turn), .. })
+                if life == self.gateways[gateway].life =>
+            {
+                self.gateways[gateway].take_turn(&mut self.env, turn)
+            }
+            (Host::Gateway(gateway), Event::Gateway { life, .. })
                 if life == self.gateways[gateway].life =>
             {
                 let gateway = &mut self.gateways[gateway];
@@ -369,9 +374,8 @@ impl<'a> World<'a> {
             return;
         }
         for shard in 0..self.env.setup.shards {
-            machine.step(&mut self.env, shard, |replica, cx| {
-                _ = replica.log_marker(cx, Marker::Digest(0))
-            });
+            let id = self.env.now_us;
+            machine.drive(&mut self.env, |worker, round| worker.request_digest(round, shard, id));
         }
     }
 

@@ -100,8 +100,8 @@ impl Paired {
     }
 
     fn send(&self, message: &str) {
-        let pairs = self.nodes[0].endpoint.pairs();
-        pairs.to_node(1).expect("the link is up").send_one(Addressee::Node, 0, &message);
+        assert!(self.nodes[0].endpoint.is_paired_with(1));
+        self.nodes[0].endpoint.send_to_node(1, &Batch::of(0, &message));
     }
 }
 
@@ -160,7 +160,7 @@ async fn a_link_is_congested_while_its_bytes_wait_and_only_then() {
     let wires = paired.next_link().await;
     let is_congested_after = |message: &str| {
         paired.send(message);
-        paired.nodes[0].endpoint.pairs().to_node(1).unwrap().is_congested()
+        paired.nodes[0].endpoint.is_congested(1)
     };
     assert!(!is_congested_after("short"));
     wires.iter().for_each(|wire| wire.is_narrow.store(true, Relaxed));

@@ -190,7 +190,7 @@ impl<T> Coordinator<T> {
                 transaction::earliest_stamp_ms(requests, |key| key.shard(self.shards) == shard);
         }
         self.attempts.insert(serial, attempt);
-        let early = self.decisions_to_follow(cx, serial).filter(|_| self.may_decide_early(serial));
+        let early = self.decisions_to_follow(serial).filter(|_| self.may_decide_early(serial));
         let may_stage = early.as_ref().is_some_and(Vec::is_empty) && self.may_stage(serial);
         let attempt = self.attempt(serial);
         (attempt.is_early, attempt.may_stage) = (early.is_some(), may_stage);
@@ -220,7 +220,7 @@ impl<T> Coordinator<T> {
 
     pub(super) fn try_decide(&mut self, cx: &mut Context<T>, serial: Serial) {
         if let Phase::Ready { .. } = self.attempts[&serial].phase
-            && let Some(followed) = self.decisions_to_follow(cx, serial)
+            && let Some(followed) = self.decisions_to_follow(serial)
         {
             self.decide(cx, serial, followed);
         }
@@ -258,11 +258,11 @@ impl<T> Coordinator<T> {
     /// The attempts whose decisions this one's must be conditional on, to keep its jobs' streams in
     /// order. `None` if it cannot be sent yet, because something ahead of its jobs is not being
     /// decided on the same home shard.
-    fn decisions_to_follow(&self, cx: &Context<T>, serial: Serial) -> Option<Vec<Serial>> {
+    fn decisions_to_follow(&self, serial: Serial) -> Option<Vec<Serial>> {
         let attempt = &self.attempts[&serial];
         // A job may start behind a plain command, and one that was ahead of it may since have left
         // as one.
-        if attempt.jobs.iter().any(|&job| self.keys_behind_plain(cx, job).next().is_some()) {
+        if attempt.jobs.iter().any(|&job| self.keys_behind_plain(job).next().is_some()) {
             return None;
         }
         let mut followed = Vec::new();

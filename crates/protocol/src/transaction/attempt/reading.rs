@@ -113,7 +113,7 @@ impl<T> Coordinator<T> {
         serial: Serial,
         busiest: ShardId,
     ) -> Option<Vec<Serial>> {
-        if self.keys_behind_plain(cx, id).next().is_some() {
+        if self.keys_behind_plain(id).next().is_some() {
             return None;
         }
         let may_follow = |ahead: &Serial| {

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use onetrip_commands::{
-    Cell, Command, Deadlines, Effects, Executor, Key, Moment, Outcome, Placement, Reply, Version,
+    Cell, Command, Deadlines, Effects, Executor, Moment, Outcome, Placement, Reply, Version,
 };
 
-use super::{Coordinator, Host, Purpose, Ticket, Token};
+use super::{Coordinator, Host, LineCheck, Purpose, Ticket, Token};
 use crate::client::{Completion, Failure, Path};
 use crate::deadline::NEVER_US;
 use crate::ids::{Now, ShardId};
+use crate::line::Line;
 use crate::settings::ClientSettings;
 
 const SHARDS: u16 = 64;
@@ -23,6 +24,7 @@ const ROUND_MS: u64 = 100;
 struct Wire {
     /// With the stream.
     sent: Vec<(u64, Command, Token<usize>)>,
+    checks: Vec<(ShardId, LineCheck)>,
     finished: Vec<(usize, Result<Completion, Failure>)>,
     /// The shard to which a command without keys should go, if the test sends one.
     takes_keyless_for: Option<ShardId>,
@@ -32,11 +34,25 @@ fn is_plain(token: &Token<usize>) -> bool {
     matches!(token, Token::Caller(_) | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }))
 }
 
+impl Wire {
+    fn is_busy(&self, line: Line) -> bool {
+        let mut plain = self.sent.iter().filter(|(_, _, token)| is_plain(token));
+        plain.any(|(stream, command, _)| Line::all(*stream, &command.keys).any(|it| it == line))
+    }
+
+    fn answer_checks(&mut self, now: Now, coordinator: &mut Coordinator<usize>) {
+        while let Some(place) =
+            self.checks.iter().position(|(_, it)| !it.waits() || !self.is_busy(it.line))
+        {
+            let (shard, check) = self.checks.remove(place);
+            coordinator.handle_check(now, shard, check, self.is_busy(check.line), self);
+        }
+    }
+}
+
 impl Host<usize> for Wire {
-    fn is_busy(&self, _: ShardId, stream: u64, key: &Key) -> bool {
-        self.sent
-            .iter()
-            .any(|sent| sent.0 == stream && sent.1.keys.contains(key) && is_plain(&sent.2))
+    fn check(&mut self, shard: ShardId, check: LineCheck) {
+        self.checks.push((shard, check));
     }
 
     fn stamp_ms(&mut self, _: ShardId, _: i64, grace_ms: u64) -> Option<u64> {
@@ -108,6 +124,7 @@ impl World {
             }
             _ => coordinator.submit(now, stream, command, call, wire),
         }
+        wire.answer_checks(now, coordinator);
         call
     }
 
@@ -153,6 +170,9 @@ impl World {
                     None => wire.sent.push((stream, command, token)),
                 }
             }
+        }
+        for (coordinator, wire) in self.gateways.values_mut() {
+            wire.answer_checks(now, coordinator);
         }
         for (gateway, token, result) in answers {
             let (coordinator, wire) = self.gateways.get_mut(&gateway).unwrap();

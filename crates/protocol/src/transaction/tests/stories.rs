@@ -464,7 +464,7 @@ fn a_held_command_without_keys_gets_no_second_timeout() {
     let command = onetrip_commands::flush::Flush::progress_command();
     wire.takes_keyless_for = Some(1);
     coordinator.submit_to_shard(at(timeout_us / 2), 0, (1, 0), command, 7, &mut wire);
-    assert_eq!((wire.sent.len(), coordinator.requests()), (1, 0));
+    assert_eq!((wire.sent.len(), coordinator.queue.len()), (1, 0));
     coordinator.tick(at(timeout_us - 1), &|_| false, &mut wire);
     assert!(wire.finished.is_empty());
     coordinator.tick(at(timeout_us), &|_| false, &mut wire);
@@ -480,6 +480,7 @@ fn an_attempt_that_keeps_giving_way_starts_again_only_at_the_next_tick() {
         let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
         let command = Command::parse(&["MSET", "ann", "1", "bob", "1"], Moment::default()).unwrap();
         coordinator.submit(now, 0, command, 7, &mut wire);
+        wire.answer_checks(now, &mut coordinator);
         for _ in 0..3 {
             let mut steps = 0;
             while let Some((.., Token::Step(ticket))) = wire.sent.pop() {
@@ -513,7 +514,9 @@ fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
             let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
             let command = super::Command::parse(&[name, "a", "b"], Default::default()).unwrap();
             let mut wire = super::Wire::default();
-            coordinator.submit(Now { mono_us: 0, wall_ms: 1 }, stream, command, 0, &mut wire);
+            let now = Now { mono_us: 0, wall_ms: 1 };
+            coordinator.submit(now, stream, command, 0, &mut wire);
+            wire.answer_checks(now, &mut coordinator);
             assert!(!wire.sent.is_empty() && wire.sent.iter().all(|sent| sent.0 == expected));
         }
     }
@@ -525,6 +528,7 @@ fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
     let command = super::Command::parse(&["DEL", "a", "b"], Default::default()).unwrap();
     coordinator.submit(now, 7, command, 0, &mut wire);
+    wire.answer_checks(now, &mut coordinator);
     let blocked = || StepReply::Blocked(AttemptId::new(b"older", 1, 2, 3));
     let mut were_early = Vec::new();
     for (second, reply) in (1..).zip([StepReply::Unassisted, blocked(), blocked(), blocked()]) {
@@ -546,7 +550,9 @@ fn growth_of_locks(calls: Vec<Vec<String>>) -> f64 {
     let (bytes, mut wire) = (command.program.len(), super::Wire::default());
     let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
-    coordinator.submit(Now { mono_us: 0, wall_ms: 9 }, 7, command, 0, &mut wire);
+    let now = Now { mono_us: 0, wall_ms: 9 };
+    coordinator.submit(now, 7, command, 0, &mut wire);
+    wire.answer_checks(now, &mut coordinator);
     assert!(wire.sent.len() > 32);
     wire.sent.iter().map(|(_, lock, _)| lock.program.len()).sum::<usize>() as f64 / bytes as f64
 }
@@ -585,6 +591,7 @@ fn a_readers_script_that_asks_the_time_may_take_long_if_it_is_in_nobodys_way() {
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
     let command = Command::parse(&COSTLY_READ, Default::default()).unwrap();
     coordinator.submit(now, crate::client::FIRST_READERS_STREAM, command, 0, &mut wire);
+    wire.answer_checks(now, &mut coordinator);
     let Some((_, _, super::Token::Step(decision))) = wire.sent.pop() else { panic!("no step") };
     now.mono_us = 5_000_000;
     let answer = Completion { reply: StepReply::Unassisted.encode(), path: Path::Ordered };

@@ -1,9 +1,9 @@
 //! A leader's replies, withheld while a backup's markers are logged in all shards.
 //!
-//! [`crate::backup`] explains why that makes the markers one consistent cut.
+//! The server's module `backup` explains why that makes the markers one consistent cut.
 
-use onetrip_protocol::ids::{ClientId, LeaderEpoch, ShardId};
-use onetrip_protocol::message::{PeerMessage, ToClient};
+use crate::ids::{ClientId, LeaderEpoch, ShardId};
+use crate::message::{PeerMessage, ToClient};
 
 /// The coordinator may die during the pause. So past either of these bounds a leader resumes its
 /// replies, and never confirms the marker.

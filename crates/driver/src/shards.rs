@@ -1,0 +1,256 @@
+//! Runs the node's [`Dispatcher`] for all its threads, and says which shards are forwarded to whom.
+//!
+//! Whoever has input for the dispatcher, be it a caller, a worker or the timer, locks it once for a
+//! whole batch. Its orders go to the workers before the lock is released, so that they arrive in
+//! the order in which they were made. Outcomes are delivered with no lock held.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use onetrip_commands::Command;
+use onetrip_protocol::calendar::ClusterTime;
+use onetrip_protocol::client::Failure;
+use onetrip_protocol::dispatcher::{Dispatcher, Submission};
+use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::settings::{ClientSettings, LiveSettings, TICK_US};
+use onetrip_protocol::worker::{News, Order};
+use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
+use parking_lot::Mutex;
+
+use crate::links::Links;
+use crate::live::Live;
+use crate::stats::LiveStats;
+use crate::{Clock, Completion, Error, Recipient, Stats};
+
+/// A node pings the others this often.
+const TICKS_PER_PING: u64 = 20;
+/// A node patrols the shards that it leads. This often it also looks at the others that it holds,
+/// in case it has missed the news that it leads one.
+const TICKS_PER_FULL_SCAN: u64 = 100;
+
+/// The node's workers, which own its sessions with the shards. Neither method may block.
+pub trait Workers: Send + Sync {
+    /// Takes all of these, and gives each to its shard's worker, in order. None may be lost.
+    fn give(&self, orders: &mut Vec<(ShardId, Order<Waiter>)>);
+    /// Gives the workers what another node has sent to this node's sessions.
+    fn deliver(&self, from: NodeId, frame: Frame);
+}
+
+/// A caller that waits for the outcome of a command.
+pub struct Waiter {
+    recipient: Arc<dyn Recipient>,
+    ticket: u64,
+    began_us: u64,
+    read_only: bool,
+}
+
+/// What one round of a worker has for the callers and the dispatcher.
+#[derive(Default)]
+pub struct Outcomes {
+    /// The commands that have ended.
+    pub done: Vec<(Waiter, Result<Completion, Failure>)>,
+    /// For the dispatcher, in order.
+    pub news: Vec<(ShardId, News)>,
+}
+
+pub(crate) struct Shards {
+    count: u16,
+    dispatcher: Mutex<Dispatcher<Waiter>>,
+    workers: Arc<dyn Workers>,
+    /// Locked before the dispatcher.
+    routing: Mutex<Routing>,
+    links: Links,
+    pub clock: Arc<Clock>,
+    stats: LiveStats,
+    pub live: Live,
+}
+
+/// What decides where each shard's commands go.
+struct Routing {
+    map: Arc<ClusterMap>,
+    avoided: Vec<NodeId>,
+}
+
+impl Shards {
+    pub fn start(
+        host: Endpoint,
+        workers: Arc<dyn Workers>,
+        clock: Arc<Clock>,
+        map: Arc<ClusterMap>,
+        settings: &ClientSettings,
+    ) -> Arc<Shards> {
+        let (id, region) = (host.client_id(), host.identity().region);
+        let mut dispatcher = Dispatcher::new(id, region, &map, settings.clone());
+        workers.give(&mut dispatcher.outbox().orders);
+        let shards = Arc::new(Shards {
+            count: map.shards(),
+            dispatcher: Mutex::new(dispatcher),
+            workers,
+            routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
+            links: Links::new(host),
+            clock,
+            stats: LiveStats::default(),
+            live: Live::new(settings),
+        });
+        shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
+        shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
+        shards
+    }
+
+    pub fn follow(&self, live: &LiveSettings) {
+        self.live.follow(live);
+        self.dispatch(self.clock.time(), |dispatcher| dispatcher.follow(live));
+    }
+
+    pub fn count(&self) -> u16 {
+        self.count
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.routing.lock().map.clone()
+    }
+
+    /// Takes the host's map as it is, since its addresses may differ in the same version.
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        let mut routing = self.routing.lock();
+        let current = &mut routing.map;
+        if map == *current || (map.cluster, map.shards()) != (current.cluster, current.shards()) {
+            return;
+        }
+        self.links.follow(&map);
+        *current = map;
+        self.reroute(&routing, |_| {});
+    }
+
+    pub fn avoid(&self, nodes: Vec<NodeId>) {
+        let mut routing = self.routing.lock();
+        if routing.avoided != nodes {
+            routing.avoided = nodes;
+            self.reroute(&routing, |_| {});
+        }
+    }
+
+    /// Calls `first`, and then forwards each shard to the node that holds this region's replica, if
+    /// that node can be relied on. Neither ends a command, so `routing` may stay locked.
+    fn reroute(&self, routing: &Routing, first: impl FnOnce(&mut Dispatcher<Waiter>)) {
+        let (host, Routing { map, avoided }) = (&self.links.host, routing);
+        let NodeIdentity { node: own, region, .. } = host.identity();
+        let gateways = map.present().filter(|node| node.region == region).count();
+        self.dispatch(self.clock.time(), |dispatcher| {
+            first(dispatcher);
+            dispatcher.reroute(|shard, route| {
+                map.owners(shard).clone_into(&mut route.owners);
+                let owner = route.owners[usize::from(region)];
+                let is_usable =
+                    owner != own && host.is_paired_with(owner) && !avoided.contains(&owner);
+                route.forward_to = is_usable.then_some(owner);
+                route.gateways = if owner == own { gateways } else { 1 };
+            });
+        });
+    }
+
+    /// `shard` is `None` for a command that spans several. The application sent it no earlier than
+    /// `sent`.
+    pub fn submit(
+        &self,
+        shard: Option<ShardId>,
+        stream: u64,
+        command: Command,
+        sent: Instant,
+        recipient: Arc<dyn Recipient>,
+        ticket: u64,
+    ) {
+        if shard.is_none() {
+            self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
+        }
+        let (time, sent_us) = (self.clock.time(), self.clock.signed_us(sent));
+        let (began_us, read_only) = (time.now.mono_us, command.read_only);
+        let token = Waiter { recipient, ticket, began_us, read_only };
+        let submission = Submission { shard, stream, command, sent_us, token };
+        self.dispatch(time, |dispatcher| dispatcher.submit(time, submission));
+    }
+
+    pub fn take_outcomes(&self, time: ClusterTime, Outcomes { done, news }: &mut Outcomes) {
+        self.answer(time, done);
+        if !news.is_empty() {
+            self.dispatch(time, |dispatcher| {
+                news.drain(..).for_each(|(shard, news)| dispatcher.handle(time, shard, news))
+            });
+        }
+    }
+
+    pub fn note_refused(&self) {
+        self.stats.record(false, 0, &Err(Error::TryAgain("refused by the caller")));
+    }
+
+    pub fn stats(&self) -> Stats {
+        let dispatcher = self.dispatcher.lock();
+        let pending = dispatcher.pending() + dispatcher.pending_in_sessions();
+        drop(dispatcher);
+        self.stats.read(pending)
+    }
+
+    fn dispatch(&self, time: ClusterTime, call: impl FnOnce(&mut Dispatcher<Waiter>)) {
+        let mut dispatcher = self.dispatcher.lock();
+        call(&mut dispatcher);
+        self.workers.give(&mut dispatcher.outbox().orders);
+        let mut done = std::mem::take(&mut dispatcher.outbox().done);
+        drop(dispatcher);
+        self.answer(time, &mut done);
+    }
+
+    fn answer(&self, time: ClusterTime, done: &mut Vec<(Waiter, Result<Completion, Failure>)>) {
+        for (waiter, result) in done.drain(..) {
+            let outcome = result.map_err(Into::into);
+            let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
+            self.stats.record(waiter.read_only, took_us, &outcome);
+            waiter.recipient.complete(waiter.ticket, outcome);
+        }
+    }
+
+    fn tick(&self, ticks: u64) {
+        let (time, node) = (self.clock.time(), self.links.host.identity().node);
+        let map = ticks.is_multiple_of(TICKS_PER_FULL_SCAN).then(|| self.map());
+        let resolves = |shard, leader| {
+            leader == Some(node)
+                || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
+        };
+        self.dispatch(time, |dispatcher| dispatcher.tick(time, resolves));
+        if ticks.is_multiple_of(TICKS_PER_PING) {
+            self.links.host.ping_pairs();
+        }
+    }
+}
+
+/// Holds the client weakly, so that its links do not keep it alive.
+struct Events(Weak<Shards>);
+
+impl LinkEvents for Events {
+    fn connected(&self, node: NodeId) {
+        if let Some(shards) = self.0.upgrade() {
+            shards.reroute(&shards.routing.lock(), |dispatcher| dispatcher.handle_reconnect(node));
+        }
+    }
+
+    fn disconnected(&self, node: NodeId) {
+        if let Some(shards) = self.0.upgrade() {
+            shards.reroute(&shards.routing.lock(), |dispatcher| dispatcher.handle_hang_up(node));
+        }
+    }
+
+    fn frame(&self, node: NodeId, frame: Frame) {
+        if let Some(shards) = self.0.upgrade() {
+            shards.workers.deliver(node, frame);
+        }
+    }
+}
+
+async fn keep_ticking(shards: Weak<Shards>) {
+    for ticks in 1_u64.. {
+        tokio::time::sleep(Duration::from_micros(TICK_US)).await;
+        let Some(shards) = shards.upgrade() else { return };
+        shards.tick(ticks);
+    }
+}

@@ -1,0 +1,254 @@
+//! Takes a node's commands, and gives each to its shard's [worker](crate::worker) or to the
+//! [coordinator](crate::transaction) of transactions.
+//!
+//! It dates every command, stamps those under ONCE, and holds all of them back while the cluster's
+//! date is unknown. A command within one shard then goes straight to its worker, which answers the
+//! caller by itself. It goes through the coordinator only if that has something ahead of it in one
+//! of its [lines](crate::line), or if it has had to wait.
+//!
+//! Invariant: a shard's orders reach its worker in the order in which they were made here. Every
+//! command passes through here, so a line stays in order whichever threads its commands come from.
+
+use std::collections::VecDeque;
+
+use onetrip_commands::{Command, Placement};
+
+use crate::calendar::ClusterTime;
+use crate::client::{Completion, Failure, HeardAge};
+use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
+use crate::node::ClusterMap;
+use crate::settings::{ClientSettings, LiveSettings};
+use crate::transaction::{self, Coordinator, LineCheck, Sessions, Token};
+use crate::worker::{News, Order, Route};
+
+/// A caller's command.
+pub struct Submission<T> {
+    /// `None` if it spans several. See [`shard_of`].
+    pub shard: Option<ShardId>,
+    /// The connection that sent it.
+    pub stream: u64,
+    /// What to run.
+    pub command: Command,
+    /// The earliest time at which the application may have sent it. It is negative if that was
+    /// before the monotonic clock began.
+    pub sent_us: i64,
+    /// The caller gets it back with the outcome.
+    pub token: T,
+}
+
+/// The one shard that is to run a command of `stream`, unless it spans several.
+pub fn shard_of(command: &Command, stream: u64, shards: u16) -> Option<ShardId> {
+    match command.placement(shards) {
+        Placement::Shard(shard) => Some(shard),
+        Placement::Anywhere => Some((stream % u64::from(shards)) as ShardId),
+        Placement::Several => None,
+    }
+}
+
+/// What the host must do after a call.
+pub struct Outbox<T> {
+    /// For each shard's worker.
+    pub orders: Vec<(ShardId, Order<T>)>,
+    /// Commands that have ended, each with the token that it was submitted with.
+    pub done: Vec<(T, Result<Completion, Failure>)>,
+}
+
+/// One for each node. `T` is a token that the caller gets back with each result.
+pub struct Dispatcher<T> {
+    settings: ClientSettings,
+    coordinator: Coordinator<T>,
+    shards: Shards<T>,
+    /// The commands that wait for the date, each with the time at which it came.
+    undated: VecDeque<(u64, Submission<T>)>,
+    /// The host's threads each read the clock for themselves, but time must not go back.
+    latest_us: u64,
+}
+
+/// The shards as the coordinator sees them.
+struct Shards<T> {
+    known: Vec<Known>,
+    /// Apart from the rest, since most writes read one.
+    ages: Vec<HeardAge>,
+    out: Outbox<T>,
+}
+
+/// What was last ordered for one shard, and last heard from its worker.
+struct Known {
+    route: Route,
+    leader: Option<NodeId>,
+    pending: usize,
+}
+
+impl<T> Dispatcher<T> {
+    /// For a client in `region`. Its first orders give the workers their sessions.
+    pub fn new(
+        client: ClientId,
+        region: Region,
+        map: &ClusterMap,
+        settings: ClientSettings,
+    ) -> Self {
+        let (mut known, mut orders) = (Vec::new(), Vec::new());
+        for shard in 0..map.shards() {
+            let owners = map.owners(shard).to_vec();
+            let sessions = Sessions::new(client, region, shard, owners.clone(), settings.clone());
+            orders.push((shard, Order::Open(Box::new(sessions))));
+            let route = Route { owners, forward_to: None, gateways: 1 };
+            known.push(Known { route, leader: None, pending: 0 });
+        }
+        let ages = vec![HeardAge::default(); known.len()];
+        Dispatcher {
+            coordinator: Coordinator::new(client, map.shards(), settings.clone()),
+            settings,
+            shards: Shards { known, ages, out: Outbox { orders, done: Vec::new() } },
+            undated: VecDeque::new(),
+            latest_us: 0,
+        }
+    }
+
+    /// The host empties this after each call, or after several.
+    pub fn outbox(&mut self) -> &mut Outbox<T> {
+        &mut self.shards.out
+    }
+
+    /// How many commands wait here, and how many transactions are still being cleaned up after.
+    pub fn pending(&self) -> usize {
+        self.undated.len() + self.coordinator.pending()
+    }
+
+    /// How many requests the workers' sessions had at their last ticks.
+    pub fn pending_in_sessions(&self) -> usize {
+        self.shards.known.iter().map(|known| known.pending).sum()
+    }
+
+    /// Takes a command. Those of one stream that share a tag take effect in order.
+    pub fn submit(&mut self, time: ClusterTime, submission: Submission<T>) {
+        let now = self.advance(time);
+        if time.is_date_known && self.undated.is_empty() {
+            self.send(now, None, submission);
+        } else if self.undated.len() < self.settings.max_pending {
+            self.undated.push_back((now.mono_us, submission));
+        } else {
+            self.shards.out.done.push((submission.token, Err(Failure::DATE_UNKNOWN)));
+        }
+    }
+
+    /// `now` has the cluster's date. Only the coordinator can count the time for which a command
+    /// was held.
+    fn send(&mut self, now: Now, held_since_us: Option<u64>, submission: Submission<T>) {
+        let Submission { shard, stream, command, sent_us, token } = submission;
+        let (mut command, count) = (command.dated(now.wall_ms), self.shards.known.len() as u16);
+        let Dispatcher { coordinator, shards, .. } = self;
+        match (shard, held_since_us) {
+            (Some(shard), Some(since_us)) if command.keys.is_empty() => {
+                coordinator.submit_to_shard(now, since_us, (shard, stream), command, token, shards)
+            }
+            (Some(shard), None)
+                if !coordinator.is_ahead_of(stream, &command)
+                    && transaction::stamp(&mut command, sent_us, count, shards) =>
+            {
+                let command = (command, self.settings.deadline_us(sent_us));
+                let order = Order::Submit { stream, command, token: Token::Caller(token) };
+                shards.out.orders.push((shard, order));
+            }
+            _ => {
+                let times = (sent_us, held_since_us.unwrap_or(now.mono_us));
+                coordinator.submit_sent_at(now, times, stream, command, token, shards)
+            }
+        }
+    }
+
+    /// Takes what the shard's worker has reported.
+    pub fn handle(&mut self, time: ClusterTime, shard: ShardId, news: News) {
+        let (now, shards) = (self.advance(time), &mut self.shards);
+        match news {
+            News::Step(ticket, result) => self.coordinator.handle(now, ticket, result, shards),
+            News::Checked(check, is_busy) => {
+                self.coordinator.handle_check(now, shard, check, is_busy, shards)
+            }
+            News::Age(age) => shards.ages[usize::from(shard)] = age,
+            News::Condition { leader, pending } => {
+                let known = &mut shards.known[usize::from(shard)];
+                (known.leader, known.pending) = (leader, pending);
+            }
+        }
+    }
+
+    /// Call this every [`TICK_US`](crate::settings::TICK_US). `resolves` is given each shard and
+    /// its leader, and says whether to look for abandoned transactions there.
+    pub fn tick(&mut self, time: ClusterTime, resolves: impl Fn(ShardId, Option<NodeId>) -> bool) {
+        let now = self.advance(time);
+        let resolved: Vec<bool> =
+            (0..).zip(&self.shards.known).map(|(shard, it)| resolves(shard, it.leader)).collect();
+        self.coordinator.tick(now, &|shard| resolved[usize::from(shard)], &mut self.shards);
+        let timeout_us = self.settings.give_up_after_us;
+        let is_due = |it: &mut (u64, _)| time.is_date_known || now.mono_us - it.0 >= timeout_us;
+        while let Some((since_us, submission)) = self.undated.pop_front_if(is_due) {
+            match time.is_date_known {
+                true => self.send(now, Some(since_us), submission),
+                false => self.shards.out.done.push((submission.token, Err(Failure::DATE_UNKNOWN))),
+            }
+        }
+    }
+
+    /// Lets `change` say anew where each shard's requests go.
+    pub fn reroute(&mut self, mut change: impl FnMut(ShardId, &mut Route)) {
+        for (shard, known) in (0..).zip(&mut self.shards.known) {
+            let old = known.route.clone();
+            change(shard, &mut known.route);
+            if known.route != old {
+                self.shards.out.orders.push((shard, Order::Route(known.route.clone())));
+            }
+        }
+    }
+
+    /// The link to `node` has ended. It may have a new one already, but what was forwarded on the
+    /// old one must be taken back. Nothing more is forwarded to it until the next
+    /// [`reroute`](Dispatcher::reroute).
+    pub fn handle_hang_up(&mut self, node: NodeId) {
+        self.reroute(|_, route| _ = route.forward_to.take_if(|owner| *owner == node));
+    }
+
+    /// A link to `node` has come up. What was sent on its last one may be lost.
+    pub fn handle_reconnect(&mut self, node: NodeId) {
+        self.order_all(|| Order::Reconnect(node));
+    }
+
+    /// Takes up the cluster's settings.
+    pub fn follow(&mut self, live: &LiveSettings) {
+        self.settings.follow(live);
+        self.coordinator.follow(live);
+        self.order_all(|| Order::Follow(Box::new(*live)));
+    }
+
+    fn order_all(&mut self, order: impl Fn() -> Order<T>) {
+        let shards = 0..self.shards.known.len() as ShardId;
+        self.shards.out.orders.extend(shards.map(|shard| (shard, order())));
+    }
+
+    fn advance(&mut self, time: ClusterTime) -> Now {
+        self.latest_us = self.latest_us.max(time.now.mono_us);
+        Now { mono_us: self.latest_us, ..time.now }
+    }
+}
+
+impl<T> transaction::Host<T> for Shards<T> {
+    fn check(&mut self, shard: ShardId, check: LineCheck) {
+        self.out.orders.push((shard, Order::Check(check)));
+    }
+
+    fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64> {
+        let age = &mut self.ages[usize::from(shard)];
+        if age.note_use() {
+            self.out.orders.push((shard, Order::AgeIsInUse));
+        }
+        age.stamp_ms(sent_us, grace_ms)
+    }
+
+    fn submit(&mut self, shard: ShardId, stream: u64, command: (Command, u64), token: Token<T>) {
+        self.out.orders.push((shard, Order::Submit { stream, command, token }));
+    }
+
+    fn finish(&mut self, token: T, result: Result<Completion, Failure>) {
+        self.out.done.push((token, result));
+    }
+}

@@ -1,0 +1,155 @@
+//! Steps the node's sessions with a worker's shards.
+
+use super::{Host, News, Order, Route, Worker};
+use crate::client::{Outbox, Role};
+use crate::forwarding::Forwarding;
+use crate::ids::{NodeId, Now, ShardId};
+use crate::message::{ClientBody, ToClient, ToReplica};
+use crate::transaction::{LineCheck, Sessions, Token};
+
+/// The node as a client of one shard.
+pub struct Client<T> {
+    sessions: Sessions<T>,
+    /// The round's newest probe of each session, for each node. It confirms the earlier reads too.
+    probes: Vec<(NodeId, u64)>,
+    /// The checks that are to be answered once their lines are idle.
+    watched: Vec<LineCheck>,
+    /// Whether it is in [`Worker::unfinished`].
+    is_unfinished: bool,
+    /// The last [`News::Condition`].
+    reported: (Option<NodeId>, usize),
+}
+
+impl<T> Worker<T> {
+    /// Takes an order of the dispatcher's.
+    pub fn handle_order(&mut self, host: &mut impl Host<T>, shard: ShardId, order: Order<T>) {
+        match order {
+            Order::Open(sessions) => {
+                let (probes, watched, is_unfinished, reported) = Default::default();
+                let client =
+                    Client { sessions: *sessions, probes, watched, is_unfinished, reported };
+                self.clients.insert(shard, client);
+            }
+            Order::Submit { stream, command, token } => {
+                self.step_sessions(host, shard, |sessions, now, out| {
+                    sessions.submit(now, stream, command, token, out)
+                })
+            }
+            Order::Check(check) => {
+                let client = self.clients.get_mut(shard).expect("the sessions come first");
+                match client.sessions.is_busy(check.line) {
+                    true if check.waits() => client.watched.push(check),
+                    is_busy => host.report(shard, News::Checked(check, is_busy)),
+                }
+            }
+            Order::AgeIsInUse => {
+                self.step_sessions(host, shard, |sessions, _, _| _ = sessions.age().note_use())
+            }
+            Order::Route(Route { owners, forward_to, gateways }) => {
+                self.step_sessions(host, shard, |sessions, now, out| {
+                    sessions.set_owners(owners);
+                    sessions.forward_to(now, forward_to, out);
+                    sessions.set_gateways(gateways);
+                })
+            }
+            Order::Reconnect(node) => self.step_sessions(host, shard, |sessions, now, out| {
+                sessions.handle_reconnect(now, node, out)
+            }),
+            Order::Follow(live) => {
+                self.step_sessions(host, shard, |sessions, _, _| sessions.follow(&live))
+            }
+        }
+    }
+
+    /// Takes a message from one of the shard's replicas to this node's client.
+    pub fn handle_answer(&mut self, host: &mut impl Host<T>, shard: ShardId, message: ToClient) {
+        let is_age = matches!(message.body, ClientBody::Age(_));
+        self.step_sessions(host, shard, |sessions, now, out| sessions.handle(now, message, out));
+        if is_age && let Some(client) = self.clients.get_mut(shard) {
+            host.report(shard, News::Age(*client.sessions.age()));
+        }
+    }
+
+    /// Takes a message from the gateway of the node `from`.
+    pub fn handle_forwarding(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        from: NodeId,
+        message: Forwarding,
+    ) {
+        self.step_sessions(host, shard, |sessions, now, out| {
+            sessions.handle_forwarding(now, from, message, out)
+        });
+    }
+
+    /// The sum of [`Sessions::pending`].
+    pub fn pending(&self) -> usize {
+        self.clients.iter().map(|(_, client)| client.sessions.pending()).sum()
+    }
+
+    pub(super) fn tick_sessions(&mut self, host: &mut impl Host<T>, shard: ShardId) {
+        self.step_sessions(host, shard, |sessions, now, out| sessions.tick(now, out));
+        let Some(client) = self.clients.get_mut(shard) else { return };
+        let (leader, pending) = (client.sessions.leader(), client.sessions.pending());
+        if std::mem::replace(&mut client.reported, (leader, pending)) != (leader, pending) {
+            host.report(shard, News::Condition { leader, pending });
+        }
+    }
+
+    /// Sends the round's probes, and answers the checks whose lines have become idle.
+    pub(super) fn finish_sessions(&mut self, host: &mut impl Host<T>) {
+        let own = self.own.map(|(node, _)| node);
+        for shard in self.unfinished.drain(..) {
+            let client = self.clients.get_mut(shard).expect("sessions never end");
+            client.is_unfinished = false;
+            for (node, ticket) in client.probes.drain(..) {
+                let probe = ToReplica::Probe { ticket };
+                match own == Some(node) {
+                    true => self.local.send_request(shard, probe, self.time.now.mono_us),
+                    false => host.send_request(node, shard, probe),
+                }
+            }
+            let idle = client.watched.extract_if(.., |check| !client.sessions.is_busy(check.line));
+            idle.for_each(|check| host.report(shard, News::Checked(check, false)));
+        }
+    }
+
+    fn step_sessions(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        call: impl FnOnce(&mut Sessions<T>, Now, &mut Outbox<Token<T>>),
+    ) {
+        let Some(client) = self.clients.get_mut(shard) else { return };
+        let (now, own, out) = (self.time.now, self.own.map(|(node, _)| node), &mut self.client_out);
+        call(&mut client.sessions, now, out);
+        for (node, message) in out.to_nodes.drain(..) {
+            match message {
+                ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
+                _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),
+                _ => host.send_request(node, shard, message),
+            }
+        }
+        out.to_owners.drain(..).for_each(|(node, it)| host.send_to_owner(node, shard, it));
+        out.to_gateways.drain(..).for_each(|(to, it)| host.send_to_gateway(to, shard, it));
+        for (token, result) in out.done.drain(..) {
+            match token {
+                Token::Caller(token) => host.finish(shard, token, result),
+                Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
+            }
+        }
+        let has_work = !client.probes.is_empty() || !client.watched.is_empty();
+        if has_work && !std::mem::replace(&mut client.is_unfinished, true) {
+            self.unfinished.push(shard);
+        }
+    }
+}
+
+fn add_probe(probes: &mut Vec<(NodeId, u64)>, node: NodeId, ticket: u64) {
+    let series = (node, Role::of_ticket(ticket));
+    match probes.iter_mut().find(|(node, ticket)| (*node, Role::of_ticket(*ticket)) == series) {
+        Some((_, earlier)) => *earlier = ticket.max(*earlier),
+        None => probes.push((node, ticket)),
+    }
+}
