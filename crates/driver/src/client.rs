@@ -11,10 +11,10 @@ use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::LiveSettings;
-use onetrip_transport::Endpoint;
+use onetrip_transport::{Endpoint, IoThread};
 
 use crate::shards::Shards;
-use crate::{ClientSettings, Clock, Outcomes, Pending, Recipient, Stats, Workers};
+use crate::{ClientSettings, Clock, Intake, Outcomes, Pending, Recipient, Stats, Workers};
 
 /// A node's way to all shards. Clone it freely.
 #[derive(Clone)]
@@ -59,6 +59,11 @@ impl Client {
             max_pending: (settings.max_pending, settings.max_pending_bytes),
             fresh_stream: StreamId::fresh,
         }
+    }
+
+    /// A cheaper way in for the many commands of one thread. It lasts as long as the thread.
+    pub fn intake(&self, thread: &IoThread) -> Arc<Intake> {
+        Intake::start(self.shards.clone(), thread)
     }
 
     /// Empties what a worker's round at that `time` has produced.
@@ -151,8 +156,8 @@ impl Client {
         pending
     }
 
-    /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. Every command
-    /// passes through here. `sent` is the earliest time at which the application may have sent it.
+    /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. `sent` is
+    /// the earliest time at which the application may have sent it.
     pub fn submit_to(
         &self,
         stream: StreamId,
@@ -162,7 +167,8 @@ impl Client {
         ticket: u64,
     ) {
         let shard = shard_of(&command, stream.0, self.shards.count());
-        self.shards.submit(shard, stream.0, command, sent, recipient, ticket);
+        self.shards
+            .submit([self.shards.submission(shard, stream.0, command, sent, recipient, ticket)]);
     }
 
     /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's
@@ -170,8 +176,15 @@ impl Client {
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new(&self.shards);
-        let stream = (self.fresh_stream)();
-        self.shards.submit(Some(shard), stream.0, command, Instant::now(), recipient, 0);
+        let (stream, now) = ((self.fresh_stream)().0, Instant::now());
+        self.shards.submit([self.shards.submission(
+            Some(shard),
+            stream,
+            command,
+            now,
+            recipient,
+            0,
+        )]);
         pending
     }
 }

@@ -10,6 +10,7 @@
 mod client;
 mod clock;
 mod error;
+mod intake;
 mod links;
 mod live;
 mod outcome;
@@ -19,6 +20,7 @@ mod stats;
 pub use client::{Client, StreamId};
 pub use clock::{Clock, moment};
 pub use error::Error;
+pub use intake::Intake;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
 pub use outcome::{Outcome, Pending, Recipient};

@@ -153,7 +153,7 @@ impl Shards {
 
     /// `shard` is `None` for a command that spans several. The application sent it no earlier than
     /// `sent`.
-    pub fn submit(
+    pub fn submission(
         &self,
         shard: Option<ShardId>,
         stream: u64,
@@ -161,15 +161,23 @@ impl Shards {
         sent: Instant,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
-    ) {
+    ) -> Submission<Waiter> {
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
         }
-        let (time, sent_us) = (self.clock.time(), self.clock.signed_us(sent));
-        let (began_us, read_only) = (time.now.mono_us, command.read_only);
-        let token = Waiter { recipient, ticket, began_us, read_only };
-        let submission = Submission { shard, stream, command, sent_us, token };
-        self.dispatch(time, |dispatcher| dispatcher.submit(time, submission));
+        let token = Waiter { recipient, ticket, began_us: 0, read_only: command.read_only };
+        Submission { shard, stream, command, sent_us: self.clock.signed_us(sent), token }
+    }
+
+    /// Every command passes through here. Its time counts from now.
+    pub fn submit(&self, submissions: impl IntoIterator<Item = Submission<Waiter>>) {
+        let time = self.clock.time();
+        self.dispatch(time, |dispatcher| {
+            for mut submission in submissions {
+                submission.token.began_us = time.now.mono_us;
+                dispatcher.submit(time, submission);
+            }
+        });
     }
 
     pub fn take_outcomes(&self, time: ClusterTime, Outcomes { done, news }: &mut Outcomes) {

@@ -92,7 +92,7 @@ impl Connection {
         permit: Option<UnauthenticatedPermit>,
         limiters: Limiters,
     ) -> Connection {
-        let session = Session::new(shared.clone(), address, limiters.thread.clone());
+        let session = Session::new(shared.clone(), address, &limiters);
         let long_wait = Duration::from_millis(shared.client.grace_ms() / 2)
             .min(shared.client.request_timeout());
         Connection {

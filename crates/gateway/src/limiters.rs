@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Intake};
 use onetrip_transport::{FairnessLimiter, IoThread};
 use parking_lot::Mutex;
 
@@ -15,6 +15,7 @@ use crate::shedding::{Backlog, Shedder};
 #[derive(Clone)]
 pub struct Limiters {
     pub thread: IoThread,
+    pub intake: Arc<Intake>,
     pub users: Arc<Limiter>,
     pub strangers: Arc<Limiter>,
 }
@@ -26,7 +27,8 @@ impl Limiters {
                 (Pulse::start(thread, client.clone()), FairnessLimiter::start(thread));
             Arc::new(Limiter { turns, pulse, shedder: Mutex::default() })
         };
-        Limiters { thread: thread.clone(), users: start(), strangers: start() }
+        let intake = client.intake(thread);
+        Limiters { thread: thread.clone(), intake, users: start(), strangers: start() }
     }
 }
 

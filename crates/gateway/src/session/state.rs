@@ -7,14 +7,15 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Recipient, StreamId, moment};
+use onetrip_driver::{Client, Intake, Recipient, StreamId, moment};
 use onetrip_protocol::deadline;
-use onetrip_transport::{Access, BoxFuture, IoThread};
+use onetrip_transport::{Access, BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::OUT_OF_TOUCH;
 use super::batch::Batch;
 use super::block::{Block, Watches};
+use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version};
 use crate::shared::Shared;
@@ -44,6 +45,7 @@ pub struct Session {
     /// Chosen by who has logged in at the first command on data. It then stays, since order is kept
     /// only within a stream.
     stream: Option<StreamId>,
+    intake: Arc<Intake>,
     pub(super) replies: Replies,
     pub(super) version: Version,
     pub(super) address: SocketAddr,
@@ -78,14 +80,15 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, address: SocketAddr, thread: IoThread) -> Session {
+    pub fn new(shared: Arc<Shared>, address: SocketAddr, limiters: &Limiters) -> Session {
         Session {
             login: shared.users.anonymous(),
             shared,
             address,
             id: StreamId::fresh().0,
             stream: None,
-            replies: Replies::new(thread),
+            intake: limiters.intake.clone(),
+            replies: Replies::new(limiters.thread.clone()),
             version: Version::Resp2,
             has_lease: false,
             has_waited_for_lease: false,
@@ -192,7 +195,7 @@ impl Session {
         };
         let fresh = self.fresh_stream();
         let stream = *self.stream.get_or_insert_with(fresh);
-        self.shared.client.submit_to(stream, command, sent, recipient, ticket);
+        self.intake.submit(stream, command, sent, recipient, ticket);
     }
 
     /// A time before which the write that is being handled had not arrived. If none is known, none

@@ -44,9 +44,7 @@ fn cost_bytes(message: &ToReplica) -> usize {
             ToReplica::Write { request, .. } | ToReplica::ReadersWrite { request, .. } => {
                 request.len()
             }
-            ToReplica::Read { read, .. } | ToReplica::ReadersRead { read, .. } => {
-                read.command.program.len()
-            }
+            ToReplica::Read { read, .. } | ToReplica::ReadersRead { read, .. } => read.len(),
             _ => 0,
         }
 }
