@@ -21,9 +21,32 @@ use self::nodes::Nodes;
 /// The node that led every shard of the cluster that crashed.
 const LEADER: &str = "us-east-1";
 
-#[test]
-fn a_stopped_cluster_is_taken_over() {
-    let (dir, expected) = unpack("0.1.0/stopped");
+macro_rules! test_folders_of {
+    ($module:ident, $release:literal) => {
+        mod $module {
+            #[test]
+            fn a_stopped_cluster_is_taken_over() {
+                super::a_stopped_cluster_is_taken_over($release);
+            }
+
+            #[test]
+            fn a_crashed_cluster_is_taken_over() {
+                super::a_crashed_cluster_is_taken_over($release);
+            }
+
+            #[test]
+            fn writes_that_only_witnesses_hold_are_replayed() {
+                super::writes_that_only_witnesses_hold_are_replayed($release);
+            }
+        }
+    };
+}
+
+test_folders_of!(release_0_1_0, "0.1.0");
+test_folders_of!(release_0_2_0, "0.2.0");
+
+fn a_stopped_cluster_is_taken_over(release: &str) {
+    let (dir, expected) = unpack(&format!("{release}/stopped"));
     let mut nodes = Nodes::start(dir, &expected.members);
     nodes.wait_until_whole();
     assert_opens_whole(&nodes, &expected);
@@ -57,9 +80,8 @@ fn a_cluster_that_was_taken_over_mends_a_folder_that_a_power_cut_empties() {
     nodes.session(1).assert_holds(&expected);
 }
 
-#[test]
-fn a_crashed_cluster_is_taken_over() {
-    let (dir, expected) = unpack("0.1.0/crashed");
+fn a_crashed_cluster_is_taken_over(release: &str) {
+    let (dir, expected) = unpack(&format!("{release}/crashed"));
     let nodes = Nodes::start(dir, &expected.members);
     nodes.wait_until_whole();
     assert_opens_whole(&nodes, &expected);
@@ -91,15 +113,19 @@ fn configs_that_disagree_give_the_cluster_one_set_of_users_and_settings() {
 }
 
 /// No log but the leader's had the last writes.
-#[test]
-fn writes_that_only_witnesses_hold_are_replayed() {
-    let (dir, expected) = unpack("0.1.0/crashed");
+fn writes_that_only_witnesses_hold_are_replayed(release: &str) {
+    let (dir, expected) = unpack(&format!("{release}/crashed"));
     fs::remove_dir_all(dir.path().join(LEADER)).unwrap();
     let nodes = Nodes::start(dir, &expected.members);
     nodes.trust_disks();
     nodes.wait_until_whole();
     assert!(nodes.recovered_writes() >= 50, "five players made ten writes each during the stall");
     assert_opens_whole(&nodes, &expected);
+}
+
+#[test]
+fn a_backup_of_format_5_is_restored() {
+    assert_restores("0.2.0/backup");
 }
 
 #[test]
@@ -138,7 +164,8 @@ fn assert_opens_whole(nodes: &Nodes, expected: &Expected) {
 
     for node in &expected.members {
         let format = fs::read_to_string(nodes.dir().join(node).join("FORMAT")).unwrap();
-        assert!(!format.contains("format 10"), "0.1.0 would go on using the folder of {node}");
+        let is_old = ["format 10", "format 11"].iter().any(|old| format.contains(old));
+        assert!(!is_old, "an old release would go on using the folder of {node}");
     }
 }
 

@@ -131,7 +131,8 @@ class Lab:
     def changes(self) -> list[Json]:
         """What the feed gives after `feed.cursor`, which stays where it is."""
         shutil.copy(self.folder / "feed.cursor", self.folder / "spare")
-        return [json.loads(line) for line in self.tool("feed", "--cursor", "spare").splitlines()]
+        lines = self.tool("feed", "--cursor", "spare", "--exec", "cat").splitlines()
+        return [json.loads(line) for line in lines]
 
 
 @contextlib.contextmanager
@@ -310,7 +311,7 @@ def stopped(options: argparse.Namespace) -> None:
         lab.tool("node", "add", "eu-2", "--region", "eu", "--peer", lab.nodes()[-1]["peer"])
         lab.tool("node", "remove", "eu-2")
         lab.settle()
-        lab.tool("feed", "--cursor", "feed.cursor")
+        lab.tool("feed", "--cursor", "feed.cursor", "--exec", "cat")
         lab.tool("backup", "--to", "game.backup")
         fill(lab, "b")
         expected = describe(lab) | {"members": members, "changes": lab.changes()}
@@ -344,7 +345,7 @@ def crashed(options: argparse.Namespace) -> None:
         lab.fault("term", *members)
         lab.fault("start", *members)
         lab.settle()
-        lab.tool("feed", "--cursor", "feed.cursor")
+        lab.tool("feed", "--cursor", "feed.cursor", "--exec", "cat")
         fill(lab, "b")
         connections = {f"unordered-{name}": lab.connect(node) for node, name in enumerate(members)}
         for player, connection in connections.items():
