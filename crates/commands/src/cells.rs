@@ -83,6 +83,11 @@ pub fn tag_of_cell(cell: &[u8]) -> Option<&[u8]> {
     rest.get(..usize::from(u16::from_be_bytes(*length)))
 }
 
+/// The key that a cell is a part of, if it is part of one.
+pub fn key_of_cell(cell: &[u8]) -> Option<crate::Key> {
+    crate::keyspace::layout::owner_of(cell).map(|(key, _)| key)
+}
+
 /// Whether the effects remove all that is left of some key, as opposed to a field or its expiry.
 pub fn deletes_a_key(effects: &Effects) -> bool {
     effects.iter().any(|(cell, value)| value.is_none() && crate::restore::is_header(cell))

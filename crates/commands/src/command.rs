@@ -71,7 +71,6 @@ impl Command {
     }
 
     pub fn single(op: &Op, once: Option<&Once>, moment: Moment) -> Result<Command, Reply> {
-        op.check_outside_block()?;
         Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, moment)
     }
 

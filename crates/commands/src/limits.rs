@@ -79,3 +79,7 @@ pub(crate) fn exceeded(what: &str, limit: usize) -> Reply {
 pub fn check(what: &str, size: usize, limit: usize) -> Result<(), Reply> {
     if size > limit { Err(exceeded(what, limit)) } else { Ok(()) }
 }
+
+/// A pop that waits is sent whole to the leader of each of its keys.
+pub const BLOCKING_KEYS: usize = 128;
+pub const BLOCKING_BYTES: usize = 16 << 10;

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::published::Publication;
 use crate::table::{Spec, Verb};
-use crate::unsupported::{unknown_command, would_block};
+use crate::unsupported::unknown_command;
 use crate::{Reply, limits, sha1_hex};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
@@ -66,12 +67,15 @@ impl Op {
         matches!(self.0, Form::Call { spec, .. } if spec.is_script())
     }
 
-    /// A command that blocks runs only in a block or a script, where Redis does not wait either.
-    pub fn check_outside_block(&self) -> Result<(), Reply> {
-        match self.0 {
-            Form::Call { spec, .. } if spec.blocks() => Err(would_block(spec.name)),
-            _ => Ok(()),
-        }
+    /// Whether it is to [wait](crate::blocking) for an element, if it is sent by itself.
+    pub fn blocks(&self) -> bool {
+        matches!(self.0, Form::Call { spec, .. } if spec.blocks())
+    }
+
+    /// Its message, if it is a PUBLISH or an SPUBLISH.
+    pub fn publication(&self) -> Option<Result<Publication, Reply>> {
+        let Form::Call { spec, argv } = &self.0 else { return None };
+        spec.publishes().then(|| Publication::new(spec, &argv[1], &argv[2]))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {

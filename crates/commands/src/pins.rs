@@ -20,10 +20,14 @@ fn pins_numbers() {
     pin_numbers!(pins, layout: TOKEN_PACKS RESTORED_TOKEN);
     pin_numbers!(pins, layout: FLUSH FLUSH_MARKS GARBAGE_INDEX TOLD_TIME GATE NOTES);
     pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED);
-    pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP);
+    pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP LOG_END);
     let gate = Gate::new(0, 1);
-    pins.bytes("gate", "inspect", gate.inspect(b"from").program);
-    pins.bytes("gate", "clear", gate.clear(258).program);
-    pins.bytes("gate", "write", gate.write(258, vec![(b"cell", b"value")]).program);
+    let steps = [
+        ("inspect", gate.inspect(b"from").program),
+        ("clear", gate.clear(258).program),
+        ("write", gate.write(258, vec![(b"cell", b"value")]).program),
+    ];
+    steps.iter().for_each(|(label, program)| pins.bytes("gate", label, program));
+    pins.reads("gate", |released| steps.iter().any(|(_, program)| program == released));
     pins.check();
 }

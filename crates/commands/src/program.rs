@@ -35,6 +35,8 @@ pub mod kind {
     pub const FLUSH_PROGRESS: u8 = 11;
     /// Nothing. It asks whether the command's one key, a token, has a reply.
     pub const TOKEN_USED: u8 = 40;
+    /// Nothing. See [`crate::log_end`].
+    pub const LOG_END: u8 = 41;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].
@@ -46,6 +48,7 @@ pub mod kind {
 /// The bits of the byte after a [`Program`]'s seed.
 pub const HAS_TOKEN: u8 = 1;
 const MAY_BUILD_KEYS: u8 = 2;
+const MAY_PUBLISH: u8 = 4;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -70,6 +73,8 @@ pub struct Program<'a> {
     /// It has a script, and was not made by release 0.1.0. There a key that was not declared gave
     /// an error, and a replay must give the same.
     pub may_build_keys: bool,
+    /// The same for a script that publishes, and releases up to 0.2.0.
+    pub may_publish: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -102,7 +107,7 @@ pub fn encode(
     out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
     out.push(
         if once.is_some() { HAS_TOKEN } else { 0 }
-            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS } else { 0 },
+            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS | MAY_PUBLISH } else { 0 },
     );
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
@@ -172,6 +177,7 @@ impl<'a> Program<'a> {
             moment,
             token_life_ms,
             may_build_keys: flags & MAY_BUILD_KEYS != 0,
+            may_publish: flags & MAY_PUBLISH != 0,
             sent_hash,
             watches,
             text,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::limits;
 use crate::wire::{Put, Reader};
+use crate::{limits, published};
 
 /// A RESP3 value. A RESP2 connection gets maps, pairs and sets as flat arrays, and doubles as bulk
 /// strings.
@@ -58,8 +58,9 @@ impl Reply {
     }
 
     /// Bytes that are no reply decode to an error reply. Bulk strings share `encoded`'s memory.
+    /// What was [published] with the reply is passed over.
     pub fn decode(encoded: &Bytes) -> Reply {
-        let mut reader = Reader(encoded);
+        let mut reader = Reader(published::split(encoded).map_or(encoded, |(_, reply)| reply));
         Reply::read(&mut reader, encoded, 0).filter(|_| reader.0.is_empty()).unwrap_or_else(|| {
             Reply::error("ERR malformed reply; do all nodes run the same version?")
         })

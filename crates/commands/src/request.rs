@@ -13,8 +13,8 @@ use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, undeclared};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::unsupported::unknown_in_script;
-use crate::{Reply, limits, panics, token};
+use crate::unsupported::{could_not_publish, unknown_in_script};
+use crate::{Reply, blocking, limits, panics, published, token};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
 /// again.
@@ -46,14 +46,18 @@ pub fn run<'a>(
     let reply =
         panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
             undo(scope.slots);
+            scope.published.clear();
             error
         });
     let reply = reply.encode();
 
-    if let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
+    let waits = !program.is_block
+        && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())
+        && blocking::found_nothing(&reply);
+    if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }
-    reply
+    published::attach(&scope.published, reply)
 }
 
 /// An error here undoes the whole request.
@@ -66,7 +70,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     }
     scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
     let mut reply_bytes = 0;
-    let mut run_call = |call: &Call| {
+    let mut run_call = |(position, call): (usize, &Call)| {
         let answer = match call {
             Call::Constant(reply) => Ok(Reply::decode(&Bytes::copy_from_slice(reply))),
             Call::Run(spec, args) if !spec.is_script() => {
@@ -75,6 +79,11 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
                 let answer = scope.run(spec, args);
                 scope.meter.set_ration(None);
                 lua.note_command(scope.meter.steps() - before, scope.meter);
+                // A repeat under a token must get the same reply, and so no count.
+                if spec.publishes() && program.is_block && program.token_life_ms.is_none() {
+                    let last = scope.published.last_mut().filter(|_| answer.is_ok());
+                    last.into_iter().for_each(|published| published.counted_at = Some(position));
+                }
                 answer
             }
             Call::Run(spec, args) if program.is_block => {
@@ -92,9 +101,9 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
         Ok(reply)
     };
     if program.is_block {
-        Ok(Reply::Array(program.calls.iter().map(run_call).collect::<Result<_, _>>()?))
+        Ok(Reply::Array(program.calls.iter().enumerate().map(run_call).collect::<Result<_, _>>()?))
     } else {
-        run_call(&program.calls[0])
+        run_call((0, &program.calls[0]))
     }
 }
 
@@ -117,7 +126,9 @@ fn eval_or_undo<'a>(
     for key in &declared {
         save(scope, scope.index_of(key)?)?;
     }
+    let published = scope.published.len();
     eval(program, scope, lua, (spec, args), &declared, &mut save).inspect_err(|_| {
+        scope.published.truncate(published);
         for (index, slot) in saved {
             scope.slots[index] = slot;
         }
@@ -154,9 +165,12 @@ fn eval<'a>(
     // Each script of a block draws other numbers.
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
-        let Some(called) = Spec::named(words[0]) else {
+        let named = Spec::named(words[0]);
+        let Some(called) = named.filter(|called| !called.publishes() || program.may_publish) else {
             meter.charge(UNKNOWN_COMMAND_STEPS)?;
-            return Err(unknown_in_script(words[0]));
+            return Err(if named.is_some() { could_not_publish } else { unknown_in_script }(
+                words[0],
+            ));
         };
         let args = &words[1..];
         if !called.accepts(args.len()) {

@@ -205,6 +205,8 @@ commands! {
     BZPopMin "bzpopmin" -3 true AllButLast;
     BZPopMax "bzpopmax" -3 true AllButLast;
     BZMPop "bzmpop" -5 true TimedListed;
+    Publish "publish" 3 true None;
+    SPublish "spublish" 3 true None;
 }
 
 impl Verb {
@@ -226,6 +228,8 @@ impl Spec {
     /// The first key, the last key and the step between keys, as COMMAND gives them.
     pub fn key_positions(&self) -> (i64, i64, i64) {
         match self.keys {
+            // Cluster clients route by the channel.
+            _ if self.verb == Verb::SPublish => (1, 1, 1),
             Keys::None | Keys::Counted | Keys::Listed | Keys::TimedListed => (0, 0, 0),
             Keys::First | Keys::StoredListed | Keys::Sorted => (1, 1, 1),
             Keys::FirstTwo => (1, 2, 1),
@@ -238,6 +242,7 @@ impl Spec {
 
     pub fn flags(&self) -> &'static [&'static str] {
         match (self.keys, self.writes) {
+            _ if self.publishes() => &["pubsub", "fast"],
             (Keys::None, _) => &["fast"],
             (Keys::Counted, true) => &["noscript", "movablekeys"],
             (Keys::Counted, false) => &["readonly", "noscript", "movablekeys"],
@@ -281,6 +286,10 @@ impl Spec {
     /// Whether Redis would wait for an element, outside a block or a script.
     pub(crate) fn blocks(&self) -> bool {
         self.is_among(Verb::BLPop, Verb::BZMPop)
+    }
+
+    pub(crate) fn publishes(&self) -> bool {
+        matches!(self.verb, Verb::Publish | Verb::SPublish)
     }
 
     fn is_among(&self, first: Verb, last: Verb) -> bool {

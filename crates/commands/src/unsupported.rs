@@ -5,11 +5,6 @@ use crate::Reply;
 /// What Onetrip lacks altogether, each with its commands.
 const FEATURES: &[(&str, &str)] = &[
     (
-        "pub/sub",
-        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe \
-         unsubscribe",
-    ),
-    (
         "streams",
         "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
          xrevrange xsetid xtrim",
@@ -27,8 +22,9 @@ const FEATURES: &[(&str, &str)] = &[
 
 /// The commands that a gateway answers itself, and which a script therefore cannot call.
 const GATEWAY_COMMANDS: &str = "asking auth client cluster command dbsize discard exec feed \
-    flushall flushdb hello info keys multi once onetrip quit randomkey readonly readwrite reset \
-    scan script select unwatch watch";
+    flushall flushdb hello info keys multi once onetrip psubscribe pubsub punsubscribe quit \
+    randomkey readonly readwrite reset scan script select ssubscribe subscribe sunsubscribe \
+    unsubscribe unwatch watch";
 
 const QUOTED_BYTES: usize = 128;
 
@@ -62,13 +58,11 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
     Reply::error(format!("{start}, with args beginning with: {args}"))
 }
 
-/// The answer to a blocking command outside a block or a script. It is the same whether or not
-/// there is an element to take, so that a program does not work only until its queue is empty.
-pub fn would_block(name: &str) -> Reply {
+/// What releases up to 0.2.0 answered a script that published, and so what its replay must.
+pub fn could_not_publish(name: &[u8]) -> Reply {
+    let quoted = quote(name, QUOTED_BYTES);
     Reply::error(format!(
-        "ERR Onetrip does not support waiting in '{name}': poll with '{}' instead. In MULTI or a \
-         script it works, and does not wait",
-        &name[1..]
+        "ERR Unknown Redis command called from script: '{quoted}' (Onetrip does not support pub/sub)"
     ))
 }
 

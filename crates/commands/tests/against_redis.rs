@@ -128,13 +128,12 @@ fn errors_for_missing_commands_start_as_in_redis_and_name_the_command() {
         Reply::error(theirs.replace("from script", "from script: 'nothing'"))
     );
     for (script, part) in [
-        ("redis.call('PUBLISH', 'a', 'b')", "'PUBLISH' (Onetrip does not support pub/sub)"),
+        ("redis.call('XLEN', 'a')", "'XLEN' (Onetrip does not support streams)"),
         ("redis.call('flushdb')", "not allowed from script: 'flushdb'"),
         ("redis.call('KEYS', '*')", "not allowed from script: 'KEYS'"),
     ] {
         common::assert_error(shard.eval(script), part);
     }
-    common::assert_error(shard.run("BLPOP k 1"), "waiting in 'blpop': poll with 'lpop'");
     common::assert_error(
         shard.run("xadd k * a b"),
         "unknown command 'xadd': Onetrip does not support streams",

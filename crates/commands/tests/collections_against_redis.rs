@@ -388,7 +388,11 @@ fn compare_lists(elements: usize, is_across: bool, rounds: usize) {
             _ => twins.compare_sloppy(),
         }
     }
-    twins.finish(names_from("lpush").filter(|name| elements < 100 || !name.starts_with('b')));
+    twins.finish(
+        names_from("lpush")
+            .take_while(|&name| name != "publish")
+            .filter(|name| elements < 100 || !name.starts_with('b')),
+    );
 }
 
 #[test]

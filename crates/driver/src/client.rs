@@ -144,15 +144,18 @@ impl Client {
 
     /// Sends a command now, without waiting for the stream's earlier ones.
     pub fn submit_on(&self, stream: StreamId, command: Command) -> Pending {
-        let (pending, recipient) = Pending::new(&self.shards);
-        self.submit_to(stream, command, Instant::now(), recipient, 0);
-        pending
+        self.submit_on_at(stream, command, Instant::now())
     }
 
     /// As [`Client::submit`], for a command whose time counts from `sent`.
     pub fn submit_sent_at(&self, command: Command, sent: Instant) -> Pending {
+        self.submit_on_at((self.fresh_stream)(), command, sent)
+    }
+
+    /// As [`Client::submit_on`], for a command whose time counts from `sent`.
+    pub fn submit_on_at(&self, stream: StreamId, command: Command, sent: Instant) -> Pending {
         let (pending, recipient) = Pending::new(&self.shards);
-        self.submit_to((self.fresh_stream)(), command, sent, recipient, 0);
+        self.submit_to(stream, command, sent, recipient, 0);
         pending
     }
 

@@ -21,3 +21,9 @@ impl From<Failure> for Error {
         }
     }
 }
+
+impl From<Error> for onetrip_commands::Reply {
+    fn from(error: Error) -> Self {
+        Self::error(error.to_string())
+    }
+}

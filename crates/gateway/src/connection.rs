@@ -19,7 +19,7 @@ use crate::budget::BufferShare;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
-use crate::session::Session;
+use crate::session::{MAX_SUBSCRIBER_BYTES, Session};
 use crate::shared::Shared;
 use crate::shedding::Backlog;
 use crate::users::Login;
@@ -171,6 +171,9 @@ impl Connection {
         if allowed > 0 && self.session.is_logged_in() {
             starved = self.watch_backlog(cx, allowed, starved)?;
         }
+        if self.session.is_blocked() && self.has_client_left(cx)? {
+            return Poll::Ready(Ok(()));
+        }
         let (bytes, unread_bytes) =
             ((self.parsed_bytes(), self.received_bytes), || self.socket.most_unread_bytes() as u64);
         self.arrival.end_turn(self.session.now, bytes, starved, unread_bytes);
@@ -209,6 +212,12 @@ impl Connection {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    /// Reads on behind a blocking pop, so that no element is taken for a client that has gone.
+    fn has_client_left(&mut self, cx: &mut Context) -> io::Result<bool> {
+        while self.input.bytes.len() < MAX_READ_BYTES && self.read(cx)? {}
+        Ok(self.input_ended)
     }
 
     fn wants_commands(&self) -> bool {
@@ -387,7 +396,9 @@ impl Connection {
             + self.parser.held_bytes()
             + self.session.held_bytes()
             + self.output.len();
-        if !self.share.hold(held) || held > MAX_HELD_BYTES {
+        let limit =
+            if self.session.is_subscribed() { MAX_SUBSCRIBER_BYTES } else { MAX_HELD_BYTES };
+        if !self.share.hold(held) || held > limit {
             if let Some(left_out) = self.shared.buffer_warnings.admit(std::time::Instant::now()) {
                 tracing::warn!(
                     held,
@@ -402,7 +413,9 @@ impl Connection {
 
     fn check_timeout(&mut self, cx: &mut Context) -> io::Result<()> {
         let logged_in = self.session.is_logged_in();
-        if logged_in && (self.share.charged_bytes() == 0 || self.session.is_waiting()) {
+        let is_waiting =
+            self.session.is_waiting() || self.session.is_subscribed() && self.output.is_empty();
+        if logged_in && (self.share.charged_bytes() == 0 || is_waiting) {
             self.deadline = None;
             return Ok(());
         }

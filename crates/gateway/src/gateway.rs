@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use onetrip_driver::Client;
+use onetrip_services::Services;
 use onetrip_transport::{
     IoPool, NodeTls, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit, accept_next,
 };
@@ -46,10 +46,10 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 pub struct Gateway(Arc<Shared>);
 
 impl Gateway {
-    /// Makes a gateway that sends its commands through `client`. It accepts nobody until
-    /// [`Gateway::serve`].
+    /// Makes a gateway that sends its commands through the client of `services`. It accepts nobody
+    /// until [`Gateway::serve`].
     pub fn new(
-        client: Client,
+        services: Arc<Services>,
         limits: Limits,
         tls: Option<NodeTls>,
         users: Arc<Users>,
@@ -58,7 +58,8 @@ impl Gateway {
         directory: Arc<Directory>,
     ) -> Gateway {
         Gateway(Arc::new(Shared {
-            client,
+            client: services.client.clone(),
+            services,
             buffers: BufferBudgets::new(limits.buffer_bytes, limits.readers_buffer_bytes),
             buffer_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
@@ -101,6 +102,7 @@ impl Gateway {
     pub async fn drain(&self, worth_waiting: impl Fn() -> bool) {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
+        self.0.services.waiters.stop();
         let began = Instant::now();
         // A FLUSHDB is between its requests at times, and a long reply outlasts its request.
         let has_debts = || Arc::strong_count(&self.0.debts) > 1;

@@ -7,10 +7,12 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use bytes::Bytes;
+use onetrip_commands::published::{self, Publication, Published};
 use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
 use onetrip_driver::{Error, Outcome, Recipient};
 use onetrip_pacing::Wait;
+use onetrip_services::TopicKind;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -40,11 +42,31 @@ pub enum Purpose {
         sha: Sha,
         answers: bool,
     },
+    /// Its command has changed subscriptions.
+    Confirm(Box<Confirmation>),
+    /// The message is to be published, and the number of its receivers answered.
+    Publish(Box<Publication>),
+}
+
+pub struct Confirmation {
+    pub kind: TopicKind,
+    /// Otherwise the subscriptions have ended.
+    pub is_on: bool,
+    /// Each name, with the number of subscriptions that there were afterwards.
+    pub changes: Vec<(Option<Bytes>, usize)>,
 }
 
 impl Purpose {
     fn held_bytes(&self) -> usize {
-        if let Purpose::Group(members) = self { members.held_bytes() } else { 0 }
+        match self {
+            Purpose::Group(members) => members.held_bytes(),
+            Purpose::Confirm(confirmation) => {
+                let names = confirmation.changes.iter().filter_map(|(name, _)| name.as_ref());
+                size_of_val(&confirmation.changes[..]) + names.map(Bytes::len).sum::<usize>()
+            }
+            Purpose::Publish(publication) => publication.bytes(),
+            _ => 0,
+        }
     }
 }
 
@@ -197,6 +219,34 @@ impl Replies {
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
+    /// As [`Replies::expect`], for an outcome that only says that the reply may be given.
+    pub fn expect_signal(
+        &mut self,
+        purpose: Purpose,
+        version: Version,
+    ) -> (Arc<dyn Recipient>, u64) {
+        let state = State::UnderWay { expected_bytes: 0, read_only: true };
+        self.push_slot(state, purpose, version, 0);
+        (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
+    }
+
+    /// The commands of all earlier tickets have been answered.
+    pub fn first_ticket(&self) -> u64 {
+        self.first_ticket
+    }
+
+    pub fn thread(&self) -> &IoThread {
+        &self.inbox.thread
+    }
+
+    /// Takes what the command has published whose reply is to be popped next.
+    pub fn take_published(&mut self) -> Vec<Published> {
+        match self.slots.front_mut().map(|slot| &mut slot.state) {
+            Some(State::Arrived(Ok(completion))) => published::detach(&mut completion.reply),
+            _ => Vec::new(),
+        }
+    }
+
     fn push_slot(&mut self, state: State, purpose: Purpose, version: Version, bytes: usize) {
         self.bytes += bytes + purpose.held_bytes();
         self.slots.push_back(Slot { state, purpose, version, bytes, arrived: None });
@@ -246,10 +296,8 @@ impl Replies {
         }
         let reply = match slot.state {
             State::UnderWay { .. } => unreachable!("it was not taken"),
-            State::Arrived(Ok(completion))
-                if slot.version == Version::Compact && matches!(slot.purpose, Purpose::Answer) =>
-            {
-                Reply::Bulk(completion.reply)
+            State::Arrived(Ok(completion)) if matches!(slot.purpose, Purpose::Answer) => {
+                slot.version.reply_of_shard(completion.reply)
             }
             State::Arrived(outcome) => reply_of(outcome),
             State::Made(reply) => reply,
@@ -284,7 +332,7 @@ impl Drop for Replies {
 pub fn reply_of(outcome: Outcome) -> Reply {
     match outcome {
         Ok(completion) => Reply::decode(&completion.reply),
-        Err(error) => Reply::error(error.to_string()),
+        Err(error) => error.into(),
     }
 }
 

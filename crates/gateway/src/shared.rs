@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_driver::Client;
+use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
 
@@ -85,6 +86,7 @@ pub(crate) struct GatewayStats {
 
 pub(crate) struct Shared {
     pub client: Client,
+    pub services: Arc<Services>,
     pub limits: Limits,
     pub tls: Option<NodeTls>,
     pub users: Arc<Users>,

@@ -73,6 +73,10 @@ pub trait Handler: Send + Sync + 'static {
     fn client_connected(&self, client: ClientId);
     /// The other end of an [`Endpoint::open_stream`].
     fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()>;
+    /// The other end of an [`Endpoint::open_services`].
+    fn services(&self, _from: NodeId, _stream: Stream) -> BoxFuture<()> {
+        Box::pin(async {})
+    }
     /// Answers a call on the admin lane.
     fn call(&self, request: Bytes) -> BoxFuture<Bytes>;
 }
@@ -238,6 +242,11 @@ impl Endpoint {
     /// A new connection on the snapshot lane.
     pub async fn open_stream(&self, to: NodeId) -> Result<Stream, Error> {
         Ok(self.dialer().open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
+    }
+
+    /// A new connection for pub/sub, blocking pops and stale reads.
+    pub async fn open_services(&self, to: NodeId) -> Result<Stream, Error> {
+        Ok(self.dialer().open(&self.address(to)?, Some(to), crate::hello::SERVICES_LANE).await?.0)
     }
 
     /// Sends one request on the admin lane and waits for its answer, for a minute at most.

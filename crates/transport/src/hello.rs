@@ -14,6 +14,7 @@ use crate::{Error, Refusal, Secret};
 /// Raised whenever nodes of two builds could misread each other.
 pub const WIRE_VERSION: u8 = 15;
 pub(crate) const ADMIN_LANE: u8 = 5;
+pub(crate) const SERVICES_LANE: u8 = 6;
 /// Nobody is trusted with more memory than this before saying who they are.
 pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 
@@ -22,7 +23,7 @@ pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 pub struct Preamble {
     /// The dialer's [`WIRE_VERSION`].
     pub version: u8,
-    /// A [`Lane`], or 5 for an admin call.
+    /// A [`Lane`], 5 for an admin call, or 6 for the services.
     pub lane: u8,
     /// The dialer's region, if it knows it. Nothing vouches for this, so it serves only for
     /// statistics and for the lab's delays.

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES};
+use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES, SERVICES_LANE};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL, Preamble,
@@ -34,6 +34,7 @@ enum Purpose {
     Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
     Snapshot { node: NodeId, boot: u64 },
     Pair { node: NodeId, client: ClientId, joins: bool },
+    Services { node: NodeId },
     Call,
 }
 
@@ -42,6 +43,7 @@ impl Purpose {
         match *self {
             Purpose::Peer { node, .. }
             | Purpose::Snapshot { node, .. }
+            | Purpose::Services { node }
             | Purpose::Pair { node, .. } => Some(node),
             Purpose::Call => None,
         }
@@ -176,6 +178,9 @@ fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpos
         (Some(lane), Some((node, boot)), _) => {
             Ok(Purpose::Peer { node, boot, cluster: hello.cluster, lane })
         }
+        (None, Some((node, _)), _) if preamble.lane == SERVICES_LANE => {
+            Ok(Purpose::Services { node })
+        }
         _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call),
         _ => Err(Refusal::WrongLane),
     }
@@ -235,6 +240,10 @@ async fn serve(
                 endpoint.begin_pair(node, client)
             };
             pair.run(thread, stream).await
+        }
+        Purpose::Services { node } => {
+            handler.services(node, stream).await;
+            Ok(())
         }
         Purpose::Call => loop {
             let request = stream.recv().await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::ids::NodeId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::timeout;
 
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
@@ -17,8 +17,8 @@ use crate::{Error, Receipts, Socket};
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Flow control is TCP's: `send` waits while the receiver is not calling `recv`.
-pub struct Stream {
-    pub(crate) socket: Socket,
+pub struct Stream<S = Socket> {
+    pub(crate) socket: S,
     pub(crate) input: BytesMut,
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
@@ -33,6 +33,18 @@ impl Stream {
         Stream { socket, input, limit, counter, peer: None }
     }
 
+    /// Parts it, so that it can receive while it sends.
+    pub fn split(self) -> (Stream<ReadHalf<Socket>>, Stream<WriteHalf<Socket>>) {
+        let Stream { socket, input, limit, counter, .. } = self;
+        let (reading, writing) = tokio::io::split(socket);
+        (
+            Stream { socket: reading, input, limit, counter: counter.clone(), peer: None },
+            Stream { socket: writing, input: BytesMut::new(), limit, counter, peer: None },
+        )
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Stream<S> {
     /// Sends one chunk, which the other side receives whole. It may be empty.
     pub async fn send(&mut self, chunk: &[u8]) -> Result<(), Error> {
         if chunk.len() > MAX_FRAME_BYTES {
@@ -47,16 +59,23 @@ impl Stream {
         self.counter.count_sent(frame.len());
         Ok(())
     }
+}
 
+impl<S: AsyncRead + Unpin> Stream<S> {
     /// The next chunk. A closed connection is an error, so mark the end of a transfer in its
     /// chunks.
     pub async fn recv(&mut self) -> Result<Bytes, Error> {
+        self.recv_within(STALL_TIMEOUT).await
+    }
+
+    /// The same, but it fails once no byte has come for `silence`.
+    pub async fn recv_within(&mut self, silence: Duration) -> Result<Bytes, Error> {
         loop {
             if let Some(chunk) = frame::take_payload(&mut self.input, self.limit)? {
                 return Ok(chunk);
             }
             self.input.reserve(self.input.len().max(1 << 10));
-            if timeout(STALL_TIMEOUT, self.socket.read_buf(&mut self.input)).await?? == 0 {
+            if timeout(silence, self.socket.read_buf(&mut self.input)).await?? == 0 {
                 return Err(Error::Closed);
             }
         }

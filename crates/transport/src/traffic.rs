@@ -19,7 +19,8 @@ pub struct TrafficReport {
 
 impl TrafficReport {
     /// The name of each lane, by its number in the [`crate::Preamble`].
-    pub const LANE_NAMES: [&str; 6] = ["client", "control", "log", "recovery", "snapshot", "admin"];
+    pub const LANE_NAMES: [&str; 7] =
+        ["client", "control", "log", "recovery", "snapshot", "admin", "services"];
 }
 
 #[derive(Default)]
@@ -39,6 +40,7 @@ impl Traffic {
 }
 
 /// Counts one connection's bytes. The lane and region come off the wire, so may be out of range.
+#[derive(Clone)]
 pub(crate) struct TrafficCounter {
     pub traffic: Arc<Traffic>,
     pub lane: u8,

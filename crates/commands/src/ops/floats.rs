@@ -65,13 +65,14 @@ fn parse(text: &[u8], meter: &Meter) -> Result<Option<Extended>, Reply> {
 
 /// Checks the timeout of a blocking command. Redis makes whole milliseconds of it, and a number too
 /// large for that comes out negative.
-pub(super) fn check_timeout(seconds: &[u8], meter: &Meter) -> Result<(), Reply> {
+pub(super) fn timeout_ms(seconds: &[u8], meter: &Meter) -> Result<u64, Reply> {
     let Some(seconds) = parse(seconds, meter)? else {
         return Err(Reply::error("ERR timeout is not a float or out of range"));
     };
     let ms = (seconds * Extended::from_u128(1000).value).value.to_i128(128).value;
     if (0..=i64::MAX.into()).contains(&ms) {
-        Ok(())
+        // Less than a millisecond must not come to mean for ever.
+        Ok((ms as u64).max((seconds > Extended::ZERO).into()))
     } else {
         Err(Reply::error("ERR timeout is negative"))
     }

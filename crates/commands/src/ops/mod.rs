@@ -18,13 +18,14 @@ mod sorting;
 mod strings;
 
 pub use self::collections::algebra::destinations;
-pub use self::popping::Pop;
+pub use self::popping::{Pop, timeout_ms};
 use std::collections::BTreeMap;
 
 use self::collections::{algebra, sets, sorted};
 use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
+use crate::published::{Publication, Published};
 use crate::table::{Spec, Verb};
 use crate::{Key, Moment, Reply, limits, text};
 
@@ -48,6 +49,9 @@ pub struct Scope<'s, 'a> {
     pub has_caught_up: bool,
     /// A key that a script has built, and for lack of which the request was halted.
     pub unnamed: Option<Key>,
+    /// What the request has published so far.
+    pub published: Vec<Published>,
+    published_bytes: usize,
     /// Whether all the slots have one tag, once a script has built a key.
     has_one_tag: Option<bool>,
     /// Each deadline that the request has given as a span, with the time from which that counted.
@@ -89,6 +93,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             told_ms,
             has_caught_up,
             unnamed: None,
+            published: Vec::new(),
+            published_bytes: 0,
             has_one_tag: None,
             spans,
         }
@@ -169,6 +175,15 @@ impl<'s, 'a> Scope<'s, 'a> {
         Ok(&mut self.slots[index])
     }
 
+    /// It answers zero, since a replay could not know how many had subscribed.
+    fn publish(&mut self, publication: Publication) -> Answer {
+        self.published_bytes += publication.bytes();
+        let what = "the size in bytes of all that the request publishes";
+        self.meter.check(what, self.published_bytes, limits::REQUEST_BYTES)?;
+        self.published.push(Published { publication, counted_at: None });
+        count(0)
+    }
+
     /// Runs any command but a script. It must accept this many arguments.
     pub fn run(&mut self, spec: &'static Spec, args: &[&[u8]]) -> Answer {
         use Verb::*;
@@ -189,6 +204,7 @@ impl<'s, 'a> Scope<'s, 'a> {
             Eval | EvalSha | EvalRo | EvalShaRo => {
                 return Err(Reply::error("ERR This Redis command is not allowed from script"));
             }
+            Publish | SPublish => return self.publish(Publication::new(spec, args[0], args[1])?),
             MGet => return strings::mget(self, args),
             MSet | MSetNx => return strings::mset(self, spec, args),
             Del | Unlink => return keys::count(self, args, Slot::delete),

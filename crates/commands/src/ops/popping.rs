@@ -1,9 +1,10 @@
 //! The commands that pop from the first of several keys, or from one list onto another. They are
 //! made of calls on single keys.
 //!
-//! The blocking forms are here too. They never wait, as in Redis's MULTI.
+//! The blocking forms are here too. They never wait here: see [`crate::blocking`].
 
 use super::{Answer, Scope, at_least, floats};
+use crate::meter::Meter;
 use crate::table::{Spec, Verb};
 use crate::{Reply, text};
 
@@ -80,11 +81,16 @@ impl<'w> Pop<'w> {
     }
 }
 
+/// Of a command that blocks. Zero is for ever.
+pub fn timeout_ms(spec: &Spec, args: &[&[u8]], meter: &Meter) -> Result<u64, Reply> {
+    let is_first = matches!(spec.verb, Verb::BLMPop | Verb::BZMPop);
+    floats::timeout_ms(args[if is_first { 0 } else { args.len() - 1 }], meter)
+}
+
 pub fn run(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     let pop = Pop::parse(spec.verb, args).expect("it is one of these commands")?;
     if spec.blocks() {
-        let is_first = matches!(spec.verb, Verb::BLMPop | Verb::BZMPop);
-        floats::check_timeout(args[if is_first { 0 } else { args.len() - 1 }], scope.meter)?;
+        timeout_ms(spec, args, scope.meter)?;
     }
     match pop {
         Pop::First { keys, verb, count } => pop_first(scope, keys, verb, count),

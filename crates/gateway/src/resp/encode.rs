@@ -1,5 +1,6 @@
 //! Replies to bytes.
 
+use bytes::Bytes;
 use onetrip_commands::Reply;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +17,17 @@ impl Version {
     pub fn number(self) -> u8 {
         if self == Version::Resp3 { 3 } else { 2 }
     }
+
+    /// What to send for a shard's encoded reply.
+    pub fn reply_of_shard(self, encoded: Bytes) -> Reply {
+        if self == Version::Compact { Reply::Bulk(encoded) } else { Reply::decode(&encoded) }
+    }
+}
+
+/// Something that a subscriber is told, which answers no command.
+pub fn encode_push(items: &[Reply], version: Version, out: &mut Vec<u8>) {
+    number(if version == Version::Resp3 { b'>' } else { b'*' }, items.len(), out);
+    items.iter().for_each(|item| encode(item, version, out));
 }
 
 /// Recursion is safe here: a reply's depth is bounded where it is decoded.

@@ -7,6 +7,6 @@ mod parse;
 #[cfg(test)]
 mod tests;
 
-pub use encode::{Version, encode};
+pub use encode::{Version, encode, encode_push};
 pub use error::ProtocolError;
 pub use parse::{Parsed, Parser, RequestLimit};

@@ -77,6 +77,15 @@ impl Batch {
         }
     }
 
+    pub fn is_repeat(&self) -> bool {
+        self.is_repeat
+    }
+
+    /// The place of the command that is being handled, unless the client has its reply already.
+    pub fn unanswered_place(&self) -> Option<usize> {
+        Some(self.place).filter(|&place| place > self.answered)
+    }
+
     /// Whether more commands follow the one that is being handled.
     fn goes_on(&self) -> bool {
         self.place < self.count
@@ -117,7 +126,6 @@ impl Session {
     /// Adds a command on data to its group, as soon as it may join one. With a token of its own, it
     /// is a group by itself, and its ONCE has ended the round.
     pub(super) fn gather(&mut self, op: Op, once: Option<Once>) -> Handled {
-        op.check_outside_block()?;
         let batch = self.batch.as_mut().expect("only called in a batch");
         if batch.has_failed || self.closing {
             return Err(not_begun());
@@ -149,16 +157,13 @@ impl Session {
         once: Option<Once>,
     ) -> Handled {
         let batch = self.batch.as_mut().expect("only called in a batch");
-        if batch.place <= batch.answered {
-            return self.answer(SKIPPED);
-        }
+        let Some(place) = batch.unanswered_place() else { return self.answer(SKIPPED) };
         if batch.lost_watch == Some(round) {
             // No key has an empty mark. So the block gets its token's reply, or else is aborted.
             let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
             watches = vec![Watch { key, mark: Bytes::new() }];
         }
         batch.groups.note_sent(&ops);
-        let place = batch.place;
         let once = once.or_else(|| self.token_for(&ops, place));
         self.submit(Command::block(&ops, &watches, once.as_ref(), moment())?, Purpose::Answer);
         Ok(())
@@ -168,7 +173,7 @@ impl Session {
     /// what the first send's later commands have written.
     pub(super) fn instead_of_flush(&self) -> Option<Reply> {
         let batch = self.batch.as_ref()?;
-        if batch.place <= batch.answered {
+        if batch.unanswered_place().is_none() {
             return Some(SKIPPED);
         }
         (batch.is_repeat && batch.goes_on()).then(|| {
@@ -250,7 +255,7 @@ impl Session {
 
     /// Reads need a token only if more of the batch follows, since their repeat could then see its
     /// later writes.
-    fn token_for(&self, ops: &[Op], place: usize) -> Option<Once> {
+    pub(super) fn token_for(&self, ops: &[Op], place: usize) -> Option<Once> {
         let batch = self.batch.as_ref().expect("only called in a batch");
         let is_last = batch.place > batch.count || batch.place == place && !batch.goes_on();
         let needs_one = ops.iter().any(Op::writes) || !is_last && self.may_write();

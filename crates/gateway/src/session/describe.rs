@@ -78,6 +78,7 @@ fn row(name: &[u8]) -> Option<Reply> {
                 // better.
                 Verb::Once => (&["write", "noscript", "movablekeys"], (3, 3, 1)),
                 Verb::Watch => (&["noscript"], (1, -1, 1)),
+                Verb::SSubscribe | Verb::SUnsubscribe => (&["pubsub", "noscript"], (1, -1, 1)),
                 _ => (&["noscript"], (0, 0, 0)),
             };
             (verb.about().name, verb.about().arity, flags, keys)

@@ -172,6 +172,8 @@ impl Session {
         (self.block, self.name, self.version) = (None, None, Version::Resp2);
         self.login = self.shared.users.anonymous();
         self.watches.take();
+        self.subscriber = None;
+        self.read_write();
         Reply::Status(Bytes::from_static(b"RESET"))
     }
 }

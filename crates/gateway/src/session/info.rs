@@ -54,6 +54,7 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
     let line = |field: &str, value: &dyn Display| format!("{field}:{value}\r\n");
     let mebibytes = |bytes: u64| format!("{:.2}M", bytes as f64 / f64::from(1 << 20));
 
+    let [in_region, by_leader] = shared.services.stale_reads.counts();
     let directory = &shared.directory;
     let region = map.node(directory.own()).map(|own| &map.regions[usize::from(own.region)][..]);
     let mut own = vec![
@@ -66,6 +67,8 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
         line("shards", &map.shards()),
         line("fast_writes", &client.fast_writes.count()),
         line("ordered_writes", &client.ordered_writes.count()),
+        line("stale_reads_in_region", &in_region),
+        line("stale_reads_by_leader", &by_leader),
         line("pending_commands", &client.pending),
     ];
     let mut keyspace = Vec::new();
@@ -90,6 +93,7 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
             "Clients",
             vec![
                 line("connected_clients", &gateway.connections),
+                line("blocked_clients", &shared.services.waiters.count()),
                 line("maxclients", &shared.limits.max_connections),
             ],
         ),

@@ -9,12 +9,15 @@ mod admission;
 mod apart;
 mod batch;
 mod block;
+mod blocking;
 mod cluster;
 mod describe;
 mod groups;
 mod handshake;
 mod info;
+mod pubsub;
 mod scripting;
+mod stale_reads;
 mod state;
 mod transaction;
 mod verbs;
@@ -25,11 +28,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes};
+use onetrip_services::TopicKind;
 use onetrip_transport::Access;
 use tokio::time::timeout;
 
 use self::batch::{invites_repeat, not_begun};
 use self::block::Block;
+pub use self::pubsub::MAX_SUBSCRIBER_BYTES;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
 use self::verbs::{InBlock, Verb, wrong_arity};
@@ -80,7 +85,11 @@ impl Session {
     pub fn write_replies(&mut self, cx: &Context, output: &mut Vec<u8>) {
         self.replies.collect(cx);
         let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
-        while let Some((reply, purpose, version)) = self.replies.pop() {
+        self.write_messages(cx, output, end_bytes);
+        loop {
+            let published = self.replies.take_published();
+            let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
+            self.publish_all(published, &mut reply);
             let answer = match purpose {
                 Purpose::Answer => Some(reply),
                 Purpose::Group(members) => match self.handle_group(members, reply, version) {
@@ -104,6 +113,12 @@ impl Session {
                 Purpose::Stored { sha, answers } => {
                     answers.then_some(self.handle_stored(sha, reply))
                 }
+                Purpose::Confirm(_) if reply.is_error() => Some(reply),
+                Purpose::Confirm(confirmation) => {
+                    self.confirm(*confirmation, version, output);
+                    None
+                }
+                Purpose::Publish(publication) => Some(self.publish(*publication)),
             };
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error);
@@ -159,7 +174,9 @@ impl Session {
             // alive uncounted.
             words.iter_mut().for_each(|word| *word = Bytes::copy_from_slice(word));
         }
-        let Some(verb) = Verb::named(&words[0]) else {
+        let verb = Verb::named(&words[0]);
+        self.check_subscriber_may_run(verb, &words[0])?;
+        let Some(verb) = verb else {
             self.require(Access::ReadOnly, "")?;
             return self.start(Op::parse(words)?, None);
         };
@@ -214,6 +231,16 @@ impl Session {
                 return self.answer_in_turn(flush::flush(self.shared.clone(), args, sent));
             }
             Verb::Info if self.block.is_none() => return self.info(args),
+            Verb::Subscribe => return self.subscribe(TopicKind::Channel, &args),
+            Verb::PSubscribe => return self.subscribe(TopicKind::Pattern, &args),
+            Verb::SSubscribe => return self.subscribe(TopicKind::ShardChannel, &args),
+            Verb::Unsubscribe => return self.unsubscribe(TopicKind::Channel, &args),
+            Verb::PUnsubscribe => return self.unsubscribe(TopicKind::Pattern, &args),
+            Verb::SUnsubscribe => return self.unsubscribe(TopicKind::ShardChannel, &args),
+            Verb::PubSub => self.describe_pubsub(&args)?,
+            Verb::Ping if self.is_only_subscriber() && args.len() <= 1 => {
+                Reply::Array(vec![Reply::bulk("pong"), Reply::bulk(args.concat())])
+            }
             Verb::Ping => handshake::ping(args),
             Verb::Echo => Reply::bulk(&args[0]),
             Verb::Select => handshake::select(&args[0]),
@@ -221,8 +248,10 @@ impl Session {
             Verb::Command => describe::command(&args)?,
             Verb::Info => info::info(&self.shared, &args),
             Verb::Cluster => cluster::cluster(&self.shared, &args)?,
-            // These ask a node to serve keys that are not its own, which every node does anyway.
-            Verb::ReadOnlyMode | Verb::ReadWriteMode | Verb::Asking => Reply::OK,
+            Verb::ReadOnlyMode => self.read_only(&args)?,
+            Verb::ReadWriteMode => self.read_write(),
+            // It asks a node to serve a key that is not its own, which every node does anyway.
+            Verb::Asking => Reply::OK,
             Verb::Multi => self.multi(),
             Verb::Discard => self.discard(),
             Verb::Unwatch => self.unwatch(),

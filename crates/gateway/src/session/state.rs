@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Intake, Recipient, StreamId, moment};
+use onetrip_driver::{Client, Error, Intake, Recipient, StreamId, moment};
 use onetrip_protocol::deadline;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
@@ -15,6 +15,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::admission::OUT_OF_TOUCH;
 use super::batch::Batch;
 use super::block::{Block, Watches};
+use super::pubsub::Subscriber;
+use super::stale_reads::StaleMode;
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version};
@@ -66,6 +68,12 @@ pub struct Session {
     /// Set from BATCH to its last command.
     pub(super) batch: Option<Box<Batch>>,
     pub(super) suspended: Option<Suspended>,
+    /// What is suspended is a pop that may wait for an element.
+    pub(super) is_blocked: bool,
+    /// Set from the first change of subscriptions.
+    pub(super) subscriber: Option<Box<Subscriber>>,
+    /// Set from the first `READONLY ms`.
+    pub(super) stale_mode: Option<Box<StaleMode>>,
     /// The memory of the latest command, and of the block that it may have ended. Both are held
     /// while it is suspended.
     pub(super) command_bytes: usize,
@@ -99,6 +107,9 @@ impl Session {
             watches: Watches::default(),
             batch: None,
             suspended: None,
+            is_blocked: false,
+            subscriber: None,
+            stale_mode: None,
             command_bytes: 0,
             closing: false,
             is_shedding: false,
@@ -154,6 +165,7 @@ impl Session {
             + self.watches.held_bytes()
             + self.block.as_ref().map_or(0, Block::held_bytes)
             + self.batch.as_ref().map_or(0, |batch| batch.groups.held_bytes())
+            + self.subscriber.as_ref().map_or(0, |subscriber| subscriber.held_bytes())
             + if self.suspended.is_some() { self.command_bytes } else { 0 }
     }
 
@@ -166,6 +178,12 @@ impl Session {
     pub(super) fn run(&mut self, op: Op, once: Option<Once>) -> Handled {
         if self.block.is_some() {
             return self.queue(op);
+        }
+        if op.blocks() {
+            return self.pop_or_wait(op, once);
+        }
+        if let Some(publication) = op.publication().filter(|_| once.is_none()) {
+            return self.publish_in_turn(publication?);
         }
         if self.batch.is_some() {
             return self.gather(op, once);
@@ -180,22 +198,37 @@ impl Session {
     }
 
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
-        if self.shared.draining.load(Relaxed) {
-            let why = onetrip_driver::Error::TryAgain(SHUTTING_DOWN);
-            return recipient.complete(ticket, Err(why));
+        match self.time_of_sending(command.read_only) {
+            Err(refusal) => recipient.complete(ticket, Err(refusal)),
+            Ok(sent) if self.stale_mode.is_some() => {
+                self.send_in_stale_mode(command, sent, (recipient, ticket))
+            }
+            Ok(sent) => self.send_in_stream(command, sent, (recipient, ticket)),
         }
-        if !self.has_lease {
-            self.shared.client.note_refused();
-            return recipient.complete(ticket, Err(onetrip_driver::Error::TryAgain(OUT_OF_TOUCH)));
-        }
-        let sent = if command.read_only { Some(self.now) } else { self.arrival_of_write() };
-        let Some(sent) = sent else {
-            let why = onetrip_driver::Error::TryAgain(deadline::REFUSAL);
-            return recipient.complete(ticket, Err(why));
-        };
+    }
+
+    pub(super) fn send_in_stream(
+        &mut self,
+        command: Command,
+        sent: Instant,
+        (recipient, ticket): (Arc<dyn Recipient>, u64),
+    ) {
         let fresh = self.fresh_stream();
         let stream = *self.stream.get_or_insert_with(fresh);
         self.intake.submit(stream, command, sent, recipient, ticket);
+    }
+
+    /// When the command that is being handled counts as sent, or why it may not be sent now.
+    pub(super) fn time_of_sending(&mut self, is_read: bool) -> Result<Instant, Error> {
+        if self.shared.draining.load(Relaxed) {
+            return Err(Error::TryAgain(SHUTTING_DOWN));
+        }
+        if !self.has_lease {
+            self.shared.client.note_refused();
+            return Err(Error::TryAgain(OUT_OF_TOUCH));
+        }
+        let sent = if is_read { Some(self.now) } else { self.arrival_of_write() };
+        sent.ok_or(Error::TryAgain(deadline::REFUSAL))
     }
 
     /// A time before which the write that is being handled had not arrived. If none is known, none

@@ -60,6 +60,13 @@ verbs! {
     FlushAll "flushall", -1, Some(Admin), Refused;
     Onetrip "onetrip", -2, Some(ReadOnly), Refused;
     Feed "feed", -2, Some(ReadOnly), Refused;
+    Subscribe "subscribe", -2, Some(ReadOnly), Refused;
+    PSubscribe "psubscribe", -2, Some(ReadOnly), Refused;
+    SSubscribe "ssubscribe", -2, Some(ReadOnly), Refused;
+    Unsubscribe "unsubscribe", -1, Some(ReadOnly), Refused;
+    PUnsubscribe "punsubscribe", -1, Some(ReadOnly), Refused;
+    SUnsubscribe "sunsubscribe", -1, Some(ReadOnly), Refused;
+    PubSub "pubsub", -2, Some(ReadOnly), Queued;
     Ping "ping", -1, Some(ReadOnly), Queued;
     Echo "echo", 2, Some(ReadOnly), Queued;
     Select "select", 2, Some(ReadOnly), Queued;
@@ -67,7 +74,7 @@ verbs! {
     Command "command", -1, Some(ReadOnly), Queued;
     Info "info", -1, Some(ReadOnly), Queued;
     Cluster "cluster", -2, Some(ReadOnly), Queued;
-    ReadOnlyMode "readonly", 1, Some(ReadOnly), Queued;
+    ReadOnlyMode "readonly", -1, Some(ReadOnly), Queued;
     ReadWriteMode "readwrite", 1, Some(ReadOnly), Queued;
     Asking "asking", 1, Some(ReadOnly), Queued;
     Hello "hello", -1, None, Refused;

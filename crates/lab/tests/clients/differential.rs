@@ -299,3 +299,55 @@ fn lists_in_one_shard_match_redis() {
 fn lists_across_shards_match_redis() {
     compare_commands(LIST_COMMANDS, "single-node", &["a", "b", "c", "d", "{a}e"], 400, 24);
 }
+
+#[test]
+fn blocking_pops_match_redis() {
+    const COMMANDS: &str = "RPUSH K M M|LPUSH K M|ZADD K X M X M|DEL K|SET K V|blpop K K 0.001|\
+        brpop K 0.001|brpop K -1|blpop K x|blmove K K E E 0.001|brpoplpush K K 0.001|\
+        blmpop 0.001 2 K K E COUNT 2|bzpopmin K K 0.001|bzpopmax K 0.001|bzmpop 0.001 1 K MAX|\
+        bzmpop 0.001 1 K E|PUBLISH K V|SPUBLISH K V";
+    compare_commands(COMMANDS, "single-node", &["a", "b", "{a}c"], 60, 12);
+}
+
+#[test]
+fn subscribers_and_publishers_match_redis() {
+    const SUBSCRIBERS: &str = "SUBSCRIBE K K|SSUBSCRIBE K|PSUBSCRIBE [ab]*|UNSUBSCRIBE K K|\
+        UNSUBSCRIBE a b c|SUNSUBSCRIBE a b c|PUNSUBSCRIBE|PING|PING V|GET K|RESET|HELLO 3|SUBSCRIBE";
+    const PUBLISHERS: &str = "PUBLISH K V|PUBLISH K V|SPUBLISH K V|PUBLISH K|MULTI|EXEC|EXEC|\
+        EVAL redis.call('PUBLISH',ARGV[1],redis.call('INCR',KEYS[1])) 1 K K";
+    let (cluster, redis) = (Cluster::start("single-node", |options| options), Redis::start());
+    let mut sides = [&cluster.node(0).resp, &redis.1].map(|it| [(); 3].map(|()| Wire::open(it)));
+    let (random, keys) = (StdRng::seed_from_u64(7), ["a", "b", "c"].map(String::from).into());
+    let mut generator = Generator { random, keys, data_commands: "", edition: 0 };
+    for _ in 0..3000 {
+        let [listening, publishing] = [SUBSCRIBERS, PUBLISHERS].map(|templates| {
+            let template =
+                *Vec::from_iter(templates.split('|')).choose(&mut generator.random).unwrap();
+            Vec::from_iter(template.split(' ').map(|word| generator.word(word, 0)))
+        });
+        let [ours, theirs] = sides.each_mut().map(|[subscriber, publisher, observer]| {
+            let mut heard =
+                vec![subscriber.call(&Vec::from_iter(listening.iter().map(|it| &it[..])))];
+            blur(&listening[0], &mut heard[0], &[]);
+            heard.extend(read_until_pong(subscriber));
+            heard.push(publisher.call(&Vec::from_iter(publishing.iter().map(|it| &it[..]))));
+            heard.extend(read_until_pong(subscriber));
+            for question in
+                ["NUMSUB a b", "SHARDNUMSUB c", "NUMPAT", "CHANNELS a*", "SHARDCHANNELS b"]
+            {
+                heard.push(
+                    observer
+                        .call(&Vec::from_iter(["PUBSUB"].into_iter().chain(question.split(' ')))),
+                );
+            }
+            heard
+        });
+        assert_eq!(ours, theirs, "after {listening:?} and {publishing:?}");
+    }
+}
+
+fn read_until_pong(subscriber: &mut Wire) -> Vec<Raw> {
+    subscriber.write(b"PING end\r\n").unwrap();
+    let is_pong = |reply: &Raw| reply.items.last().unwrap_or(reply).text == "$end";
+    std::iter::from_fn(|| subscriber.read()).take_while(|reply| !is_pong(reply)).collect()
+}

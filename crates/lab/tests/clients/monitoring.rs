@@ -63,7 +63,7 @@ fn info_counts_keys_memory_and_errors() {
         ("ONCE t SET session 1 EX 9000", "+OK"),
         ("HSET bag a 1 b 2", ":2"),
         ("GET bag", "-WRONGTYPE"),
-        ("SUBSCRIBE news", "-ERR unknown command 'SUBSCRIBE': Onetrip does not support pub/sub"),
+        ("XLEN news", "-ERR unknown command 'XLEN': Onetrip does not support streams"),
         (
             "CLIENT TRACKING ON",
             "-ERR unknown subcommand 'CLIENT TRACKING': Onetrip does not support client-side",

@@ -44,7 +44,7 @@ impl Wire {
         text.truncate(text.strip_suffix("\r\n")?.len());
         let count: usize = text[1..].parse().unwrap_or(0);
         let items = match &text[..1] {
-            "*" | "~" => count,
+            "*" | "~" | ">" => count,
             "%" => 2 * count,
             "$" if text != "$-1" => {
                 let mut bulk = vec![0; count + 2];

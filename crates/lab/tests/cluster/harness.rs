@@ -136,6 +136,12 @@ pub fn confirming(run: impl Fn(&[&str]) -> Output) -> Output {
     id.map(|id| run(&["--confirm", id])).unwrap_or(first)
 }
 
+pub fn info_number(client: &mut Client, section: &str, field: &str) -> u64 {
+    let info = client.call(&["INFO", section]).unwrap();
+    let mut lines = str::from_utf8(info.bytes().unwrap()).unwrap().lines();
+    lines.find_map(|line| line.strip_prefix(field)?.strip_prefix(':')?.parse().ok()).expect(field)
+}
+
 pub fn is_unsettled(reply: &Value) -> bool {
     reply.is_error("TRYAGAIN") || reply.is_error("UNKNOWN")
 }

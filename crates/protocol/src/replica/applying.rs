@@ -189,6 +189,14 @@ impl Replica {
         }
     }
 
+    /// Gives the store every committed entry now, so that the host can read the cells as of the
+    /// last.
+    pub fn store_committed(&mut self, cx: &mut Context) {
+        if self.applier.due_us.is_some() {
+            self.applier.issue(&mut self.core, cx, None);
+        }
+    }
+
     /// The store has applied the [`ApplyBatch`] that ends at `index`, so its entries may leave
     /// memory.
     pub fn handle_stored(&mut self, _: &mut Context, index: Index) {

@@ -86,6 +86,13 @@ impl Handler for Dispatcher {
         self.server.shards.client_connected(client);
     }
 
+    fn services(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
+        match self.server.shards.services() {
+            Some(services) => Box::pin(services.clone().accept(from, stream)),
+            None => Box::pin(async {}),
+        }
+    }
+
     fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
         self.server.shards.stream(from, stream)
     }

@@ -20,6 +20,7 @@ mod process;
 mod reload;
 mod reverts;
 mod sampler;
+mod services;
 mod shutdown;
 
 pub(crate) use self::folder::NODE_FILE_VERSION;
@@ -117,7 +118,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     };
     let admin = Arc::new(AdminCommands { server: server.clone(), feed, uploads: Arc::default() });
     let gateway = Gateway::new(
-        client.clone(),
+        services::start(&server, client.clone()),
         server.config.gateway_limits(&server.resources),
         resp_tls,
         server.in_force.users.clone(),

@@ -68,6 +68,7 @@ pub struct ClusterInfo {
 /// What the change feed asks of a replica, with where the answer goes.
 pub enum FeedQuery {
     RecentEntries { after: Index, max_bytes: usize, done: oneshot::Sender<RecentEntries> },
+    Checkpoint { after: Index, done: oneshot::Sender<onetrip_services::Checkpoint> },
     LogFence(oneshot::Sender<Option<(Term, Index)>>),
     Committed(oneshot::Sender<(Term, Index, Lineage)>),
 }

@@ -85,6 +85,8 @@ pub struct Host {
     pub history: History,
     pub snapshots: Snapshots,
     pub note_file: NoteFile,
+    /// Set once the node has a client.
+    pub services: std::sync::OnceLock<Arc<onetrip_services::Services>>,
     /// Shared by snapshots and backups.
     pub throttle: Throttle,
 }

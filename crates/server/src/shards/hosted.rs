@@ -91,6 +91,9 @@ impl HostedReplica {
 
     fn save(&mut self, save: Save, host: &Host, outgoing: &mut Outgoing) {
         let (shard, id) = (self.shard, self.id);
+        if let Some(services) = host.services.get() {
+            services.note_entries(shard, save.entries.iter().map(onetrip_protocol::entry::data_of));
+        }
         save.last_change.inspect(|&change| host.note_change(shard, change));
         let snapshot_cells = save.install_snapshot.map(|_| {
             let (cells, backfill) = self.offered.take().expect("it was just accepted");

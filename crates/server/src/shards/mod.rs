@@ -39,6 +39,7 @@ mod note_file;
 mod outgoing;
 mod pool;
 mod round;
+mod services;
 mod snapshot;
 mod status;
 #[cfg(test)]
@@ -134,6 +135,7 @@ impl Shards {
             warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
             backups: Backups::default(),
+            services: Default::default(),
             feed_use: FeedUse::default(),
             history: History::default(),
             snapshots: Snapshots::new(),

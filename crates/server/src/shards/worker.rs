@@ -266,6 +266,13 @@ fn answer_feed(machine: &mut Machine, round: &mut Round, shard: ShardId, query: 
             let (keeps_up, lineage) = (replica.keeps_up_with(after), replica.lineage().clone());
             _ = done.send(RecentEntries { data, committed, lineage, cells, keeps_up });
         }
+        FeedQuery::Checkpoint { after, .. } if committed <= after => {}
+        FeedQuery::Checkpoint { after, done } => {
+            let cells = round.with_id(shard, replica.id()).expect("it runs").cells.id();
+            let hand_over = super::services::checkpoint_of(replica, after, done);
+            machine.step(round, shard, |replica, cx| replica.store_committed(cx));
+            round.host.disk.freeze(cells, hand_over);
+        }
         FeedQuery::LogFence(done) => {
             _ = done.send(machine.step(round, shard, |it, cx| it.log_fence(cx)).flatten())
         }

@@ -3,6 +3,8 @@
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use onetrip_commands::Cells;
 use parking_lot::Mutex;
 use rust_rocksdb::{ReadOptions, Snapshot};
 
@@ -79,5 +81,28 @@ impl Frozen {
     /// Good enough for a progress bar.
     pub fn approximate_bytes(&self) -> u64 {
         self.db.approximate_bytes(self.cells, self.cells.next())
+    }
+}
+
+/// For commands, which may then wait for the disk. A failed read stops the node, since it must
+/// never pass for an absent cell.
+impl Cells for Frozen {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        let found = self.snapshot.get(self.cells.key(cell));
+        found.unwrap_or_else(|error| self.db.alarm.halt(error)).map(Bytes::from)
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if from >= until {
+            return;
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(self.cells.key(until));
+        let mut cursor = self.snapshot.raw_iterator_opt(options);
+        cursor.seek(self.cells.key(from));
+        while cursor.item().is_some_and(|(key, value)| visit(&key[PREFIX_BYTES..], value)) {
+            cursor.next();
+        }
+        cursor.status().unwrap_or_else(|error| self.db.alarm.halt(error))
     }
 }

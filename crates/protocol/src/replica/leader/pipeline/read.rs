@@ -5,7 +5,8 @@
 //! So it is if it has asked the time, which the log notes for the next leader, or if a write that
 //! it did not see might yet be replayed after its [deadline](crate::deadline).
 
-use onetrip_commands::{Command, Effects};
+use bytes::Bytes;
+use onetrip_commands::{Command, Effects, log_end};
 
 use super::{ExecutionMode, Pipeline, commit_rule};
 use crate::message::{Class, ClientBody, Position, Read, WriteResult};
@@ -30,7 +31,9 @@ impl Pipeline<'_, '_> {
         }
         self.check_follows(read.session, &read.follows)?;
         let mut told_time = Vec::new();
-        let result = if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
+        let result = if log_end::is_command(&read.command) {
+            WriteResult::Reply(self.tell_log_end()?)
+        } else if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
             let output = self.execute(&read.command, None, mode)?;
             told_time = output.told_time;
             WriteResult::Reply(output.reply)
@@ -71,6 +74,15 @@ impl Pipeline<'_, '_> {
             ClientBody::ReadValue { ticket, result, position, logged_up_to, should_be_logged };
         self.core.tell_client(self.cx, client, body);
         Ok(())
+    }
+
+    /// Names an entry that is behind every complete write, for reads of bounded age. Until the
+    /// barrier, some complete writes may be in no entry.
+    fn tell_log_end(&self) -> Result<Bytes, Blocker> {
+        if !self.phase.has_logged_barrier() {
+            return Err(Blocker::Barrier);
+        }
+        Ok(log_end::reply((self.core.term(), self.shard.tail.end_index(self.core))))
     }
 
     fn log_told_time(&mut self, command: &Command, told_time: Effects) {

@@ -151,6 +151,11 @@ impl Tail {
         self.cache.get_mut().clear();
     }
 
+    /// The index of the last entry that has anything in it, even if that is still open.
+    pub fn end_index(&self, core: &Core) -> Index {
+        core.raft.last_index() + u64::from(self.open.bytes() > 0)
+    }
+
     /// The index that whatever is logged next will have.
     pub fn open_index(&self, core: &Core) -> Index {
         core.raft.last_index() + 1

@@ -1,0 +1,272 @@
+//! SUBSCRIBE, PUBLISH and their kin.
+//!
+//! A message is published when its command's reply has its turn. So it follows the connection's
+//! earlier messages, and its subscribers can see the connection's earlier writes.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::task::Context;
+
+use bytes::Bytes;
+use onetrip_commands::published::{Publication, Published};
+use onetrip_commands::{Reply, glob, limits};
+use onetrip_driver::{Completion, Path};
+use onetrip_services::{Delivery, Mailbox, PubSub, Topic, TopicKind};
+
+use super::batch::SKIPPED;
+use super::state::{Handled, Session};
+use super::verbs::{Verb, unknown_subcommand};
+use crate::replies::{Confirmation, Purpose};
+use crate::resp::{self, Version};
+
+/// A subscriber is disconnected once its subscriptions and unread messages take this much.
+pub const MAX_SUBSCRIBER_BYTES: usize = 32 << 20;
+/// What its subscriptions alone may take.
+const MAX_TOPICS_BYTES: usize = 16 << 20;
+/// About what a subscription takes beyond its name.
+const TOPIC_OVERHEAD_BYTES: usize = 128;
+/// Each is tried on every message, in a time that grows with its length.
+const PATTERN_BYTES: usize = 512;
+
+/// A connection's subscriptions. They end with it.
+pub(super) struct Subscriber {
+    pubsub: Arc<PubSub>,
+    mailbox: Arc<Mailbox>,
+    /// As of the latest command, by kind.
+    wanted: [HashSet<Bytes>; 3],
+    wanted_bytes: usize,
+    /// As of the latest reply. The client is given only these topics' messages.
+    confirmed: HashSet<Topic>,
+}
+
+impl Subscriber {
+    pub fn held_bytes(&self) -> usize {
+        self.wanted_bytes + self.mailbox.held_bytes()
+    }
+
+    fn topics(&self, kind: TopicKind) -> Vec<Topic> {
+        self.wanted[kind as usize].iter().map(|name| Topic { kind, name: name.clone() }).collect()
+    }
+
+    /// Returns the count that Redis confirms the change with.
+    fn set_wanted(&mut self, topic: &Topic, is_wanted: bool) -> usize {
+        let names = &mut self.wanted[topic.kind as usize];
+        if is_wanted && names.insert(topic.name.clone()) {
+            self.wanted_bytes += topic_bytes(&topic.name);
+        } else if !is_wanted && names.remove(&topic.name) {
+            self.wanted_bytes -= topic_bytes(&topic.name);
+        }
+        self.count(topic.kind)
+    }
+
+    fn count(&self, kind: TopicKind) -> usize {
+        let [channels, patterns, shard_channels] = self.wanted.each_ref().map(HashSet::len);
+        if kind == TopicKind::ShardChannel { shard_channels } else { channels + patterns }
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        for kind in TopicKind::ALL {
+            self.pubsub.unsubscribe(&self.mailbox, &self.topics(kind));
+        }
+    }
+}
+
+fn topic_bytes(name: &Bytes) -> usize {
+    name.len() + TOPIC_OVERHEAD_BYTES
+}
+
+/// `word` as that kind of topic has it, such as `pmessage` for `message`.
+fn word_for(kind: TopicKind, word: &str) -> Reply {
+    Reply::Bulk([["", "p", "s"][kind as usize], word].concat().into())
+}
+
+impl Session {
+    pub fn is_subscribed(&self) -> bool {
+        self.subscriber.as_ref().is_some_and(|subscriber| subscriber.wanted_bytes > 0)
+    }
+
+    /// RESP2 cannot tell a reply from a message, so a subscriber may send few commands.
+    pub(super) fn is_only_subscriber(&self) -> bool {
+        self.version != Version::Resp3 && self.is_subscribed()
+    }
+
+    pub(super) fn check_subscriber_may_run(&self, verb: Option<Verb>, name: &[u8]) -> Handled {
+        use Verb::*;
+        let is_allowed = |verb| {
+            matches!(verb, Subscribe | PSubscribe | SSubscribe | Ping | Quit | Reset)
+                || matches!(verb, Unsubscribe | PUnsubscribe | SUnsubscribe)
+        };
+        if !self.is_only_subscriber() || verb.is_some_and(is_allowed) {
+            return Ok(());
+        }
+        let name = String::from_utf8_lossy(&name[..name.len().min(128)]).to_lowercase();
+        Err(Reply::error(format!(
+            "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / \
+             RESET are allowed in this context"
+        )))
+    }
+
+    fn subscriber(&mut self) -> Result<&mut Subscriber, Reply> {
+        if self.batch.is_some() {
+            return Err(Reply::error("ERR subscriptions cannot be changed inside a batch"));
+        }
+        Ok(self.subscriber.get_or_insert_with(|| {
+            Box::new(Subscriber {
+                pubsub: self.shared.services.pubsub.clone(),
+                mailbox: Arc::new(Mailbox::new(self.id, self.replies.thread().clone())),
+                wanted: Default::default(),
+                wanted_bytes: 0,
+                confirmed: HashSet::new(),
+            })
+        }))
+    }
+
+    /// It is confirmed once every node knows, so that no later message passes the subscriber by.
+    pub(super) fn subscribe(&mut self, kind: TopicKind, names: &[Bytes]) -> Handled {
+        let (what, limit) = match kind {
+            TopicKind::Pattern => ("the pattern's size in bytes", PATTERN_BYTES),
+            _ => ("the channel's size in bytes", limits::KEY_BYTES),
+        };
+        names.iter().try_for_each(|name| limits::check(what, name.len(), limit))?;
+        let subscriber = self.subscriber()?;
+        let new = names.iter().filter(|name| !subscriber.wanted[kind as usize].contains(*name));
+        let bytes = subscriber.wanted_bytes + new.map(topic_bytes).sum::<usize>();
+        limits::check("the size in bytes of this connection's topics", bytes, MAX_TOPICS_BYTES)?;
+        let topic = |name: &Bytes| Topic { kind, name: Bytes::copy_from_slice(name) };
+        let topics = Vec::from_iter(names.iter().map(topic));
+        let change = |it: &Topic| (Some(it.name.clone()), subscriber.set_wanted(it, true));
+        let changes = topics.iter().map(change).collect();
+        let mailbox = subscriber.mailbox.clone();
+        let purpose = Purpose::Confirm(Box::new(Confirmation { kind, is_on: true, changes }));
+        let (recipient, ticket) = self.replies.expect_signal(purpose, self.version);
+        self.shared.services.pubsub.subscribe(&mailbox, &topics, move || {
+            let done = Completion { reply: Reply::OK.encode(), path: Path::Fast };
+            recipient.complete(ticket, Ok(done))
+        });
+        Ok(())
+    }
+
+    pub(super) fn unsubscribe(&mut self, kind: TopicKind, names: &[Bytes]) -> Handled {
+        let subscriber = self.subscriber()?;
+        let topic = |name: &Bytes| Topic { kind, name: Bytes::copy_from_slice(name) };
+        let topics = if names.is_empty() {
+            subscriber.topics(kind)
+        } else {
+            names.iter().map(topic).collect()
+        };
+        subscriber.pubsub.unsubscribe(&subscriber.mailbox, &topics);
+        let change = |it: &Topic| (Some(it.name.clone()), subscriber.set_wanted(it, false));
+        let mut changes: Vec<_> = topics.iter().map(change).collect();
+        if changes.is_empty() {
+            changes.push((None, subscriber.count(kind)));
+        }
+        let purpose = Purpose::Confirm(Box::new(Confirmation { kind, is_on: false, changes }));
+        self.replies.push_for(purpose, Reply::OK, self.version);
+        Ok(())
+    }
+
+    pub(super) fn confirm(
+        &mut self,
+        confirmation: Confirmation,
+        version: Version,
+        out: &mut Vec<u8>,
+    ) {
+        let Confirmation { kind, is_on, changes } = confirmation;
+        let word = word_for(kind, if is_on { "subscribe" } else { "unsubscribe" });
+        for (name, count) in changes {
+            if let (Some(subscriber), Some(name)) = (&mut self.subscriber, name.clone()) {
+                match is_on {
+                    true => subscriber.confirmed.insert(Topic { kind, name }),
+                    false => subscriber.confirmed.remove(&Topic { kind, name }),
+                };
+            }
+            resp::encode_push(&[word.clone(), name.into(), Reply::Int(count as i64)], version, out);
+        }
+    }
+
+    /// Appends the messages that have come, until `out` has `end_bytes`.
+    pub(super) fn write_messages(&mut self, cx: &Context, out: &mut Vec<u8>, end_bytes: usize) {
+        let Some(subscriber) = &self.subscriber else { return };
+        while let Some(Delivery { topic, channel, payload }) = subscriber.mailbox.pop(cx) {
+            if subscriber.confirmed.contains(&topic) {
+                let pattern = (topic.kind == TopicKind::Pattern).then_some(topic.name);
+                let parts = pattern.into_iter().chain([channel, payload]).map(Reply::Bulk);
+                let items =
+                    Vec::from_iter([word_for(topic.kind, "message")].into_iter().chain(parts));
+                resp::encode_push(&items, self.version, out);
+            }
+            if out.len() >= end_bytes {
+                return cx.waker().wake_by_ref();
+            }
+        }
+    }
+
+    /// PUBLISH or SPUBLISH by itself, which needs no shard.
+    pub(super) fn publish_in_turn(&mut self, publication: Publication) -> Handled {
+        self.send_round();
+        if let Some(batch) = &self.batch {
+            match batch.unanswered_place() {
+                None => return self.answer(SKIPPED),
+                // The first send may have published it.
+                Some(_) if batch.is_repeat() => return self.answer(Reply::Int(0)),
+                Some(_) => {}
+            }
+        }
+        let pubsub = &self.shared.services.pubsub;
+        if pubsub.is_congested() {
+            let pubsub = pubsub.clone();
+            let room = async move { pubsub.wait_for_room().await };
+            return self.after(room, |session, ()| session.publish_in_turn(publication));
+        }
+        self.time_of_sending(true)?;
+        self.replies.push_for(Purpose::Publish(Box::new(publication)), Reply::OK, self.version);
+        Ok(())
+    }
+
+    pub(super) fn publish(&self, publication: Publication) -> Reply {
+        Reply::Int(self.shared.services.pubsub.publish(publication) as i64)
+    }
+
+    /// Sends on what a script or a block has published, whose `reply` this is.
+    pub(super) fn publish_all(&self, published: Vec<Published>, reply: &mut Reply) {
+        for Published { publication, counted_at } in published {
+            let receivers = self.publish(publication);
+            if let (Some(position), Reply::Array(items)) = (counted_at, &mut *reply) {
+                items[position] = receivers;
+            }
+        }
+    }
+
+    /// PUBSUB, which describes the whole cluster.
+    pub(super) fn describe_pubsub(&self, args: &[Bytes]) -> Result<Reply, Reply> {
+        let (pubsub, subcommand) = (&self.shared.services.pubsub, args[0].to_ascii_uppercase());
+        let (kind, subcommand) = match subcommand.strip_prefix(b"SHARD") {
+            Some(rest) => (TopicKind::ShardChannel, rest),
+            None => (TopicKind::Channel, &subcommand[..]),
+        };
+        let reply = match (subcommand, &args[1..]) {
+            (b"CHANNELS", pattern @ ([] | [_])) => {
+                let pattern = pattern.first().map_or(&b"*"[..], |pattern| pattern);
+                limits::check("the pattern's size in bytes", pattern.len(), PATTERN_BYTES)?;
+                let names = pubsub.names(kind).into_iter().filter(|it| glob::matches(pattern, it));
+                Reply::Array(names.map(Reply::Bulk).collect())
+            }
+            (b"NUMSUB", names) => {
+                let count = |name: &Bytes| pubsub.subscribers(&Topic { kind, name: name.clone() });
+                let pairs = names.iter().map(|it| [Reply::bulk(it), Reply::Int(count(it) as i64)]);
+                Reply::Array(pairs.flatten().collect())
+            }
+            (b"NUMPAT", []) if kind == TopicKind::Channel => {
+                Reply::Int(pubsub.count(TopicKind::Pattern) as i64)
+            }
+            _ => {
+                let supported = "CHANNELS, NUMSUB, NUMPAT, SHARDCHANNELS and SHARDNUMSUB";
+                return Err(unknown_subcommand("PUBSUB", &args[0], supported));
+            }
+        };
+        limits::check("the reply's size in bytes", reply.size(), limits::REPLY_BYTES)?;
+        Ok(reply)
+    }
+}

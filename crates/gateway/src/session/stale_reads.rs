@@ -1,0 +1,137 @@
+//! `READONLY ms`, which lets a connection's reads be answered in this region.
+//!
+//! Such a read is outside the connection's stream, yet must keep its order with the commands on its
+//! tags. So it is not tried while one of those is unanswered. And if one follows while the read is
+//! unanswered, the read is first sent again in the stream, so that it cannot see a later write.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Reply, parse_integer, transaction};
+use onetrip_driver::{Completion, Path, Recipient};
+use parking_lot::Mutex;
+
+use super::state::Session;
+use super::verbs::wrong_arity;
+
+const MAX_AGE_MS: i64 = 86_400_000;
+
+pub(super) struct StaleMode {
+    /// Zero once the connection has ended the mode. Its reads may still be under way then.
+    max_age: Duration,
+    /// By the hash of a tag. Tags whose commands are all answered are removed now and then.
+    tags: HashMap<u64, Tag>,
+    prune_at_len: usize,
+}
+
+#[derive(Default)]
+struct Tag {
+    /// One more than the ticket of the last command in the stream.
+    stream_end: u64,
+    /// The stale reads since then, each with its ticket.
+    reads: Vec<(u64, Arc<Unanswered>)>,
+}
+
+/// Whoever takes the contents answers the read.
+type Unanswered = Mutex<Option<(Command, Arc<dyn Recipient>, u64)>>;
+
+impl StaleMode {
+    fn tags_of(&self, command: &Command) -> Vec<u64> {
+        command.keys.iter().map(|key| self.tags.hasher().hash_one(key.tag())).collect()
+    }
+
+    fn prune(&mut self, first_unanswered: u64) {
+        if self.tags.len() >= self.prune_at_len {
+            self.tags.retain(|_, tag| {
+                tag.stream_end > first_unanswered
+                    || tag.reads.last().is_some_and(|&(ticket, _)| ticket >= first_unanswered)
+            });
+            self.prune_at_len = 2 * self.tags.len() + 16;
+            self.tags.shrink_to(self.prune_at_len);
+        }
+    }
+}
+
+impl Session {
+    /// Without an age it asks a node to serve keys that are not its own, which every node does.
+    pub(super) fn read_only(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
+        let age_ms = match args {
+            [] => return Ok(Reply::OK),
+            [age_ms] => parse_integer(age_ms).filter(|ms| (0..=MAX_AGE_MS).contains(ms)),
+            _ => return Err(wrong_arity("readonly")),
+        };
+        let max_age = age_ms.map(|ms| Duration::from_millis(ms as u64)).ok_or_else(|| {
+            Reply::error(format!("ERR the age must be from 0 to {MAX_AGE_MS} whole milliseconds"))
+        })?;
+        if self.block.is_some() {
+            return Err(Reply::error("ERR 'readonly ms' is not allowed inside a transaction"));
+        }
+        if max_age.is_zero() {
+            return Ok(self.read_write());
+        }
+        self.shared.services.stale_reads.expect(max_age);
+        let new = || Box::new(StaleMode { max_age, tags: HashMap::new(), prune_at_len: 0 });
+        self.stale_mode.get_or_insert_with(new).max_age = max_age;
+        Ok(Reply::OK)
+    }
+
+    pub(super) fn read_write(&mut self) -> Reply {
+        self.stale_mode.iter_mut().for_each(|mode| mode.max_age = Duration::ZERO);
+        Reply::OK
+    }
+
+    /// Sends a command of a connection that has been in the mode.
+    pub(super) fn send_in_stale_mode(
+        &mut self,
+        command: Command,
+        sent: Instant,
+        (recipient, ticket): (Arc<dyn Recipient>, u64),
+    ) {
+        let mode = self.stale_mode.as_mut().expect("only called in the mode");
+        let (tags, first_unanswered) = (mode.tags_of(&command), self.replies.first_ticket());
+        mode.prune(first_unanswered);
+        let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
+        // An EXEC would not notice that what was read after its WATCH was older than that.
+        let may_be_stale = !mode.max_age.is_zero() && self.watches.keys.is_empty();
+        let is_plain_read = command.read_only && transaction::can_run(&command) && !tags.is_empty();
+        if may_be_stale && is_plain_read && tags.iter().all(is_free) {
+            let unanswered = Arc::new(Mutex::new(Some((command.clone(), recipient, ticket))));
+            for tag in tags {
+                let reads = &mut mode.tags.entry(tag).or_default().reads;
+                reads.drain(..reads.partition_point(|&(ticket, _)| ticket < first_unanswered));
+                reads.push((ticket, unanswered.clone()));
+            }
+            let max_age = mode.max_age;
+            return self.read_nearby(command, max_age, unanswered);
+        }
+        let mut earlier = Vec::new();
+        for tag in tags {
+            let tag = mode.tags.entry(tag).or_default();
+            tag.stream_end = tag.stream_end.max(ticket + 1);
+            earlier.append(&mut tag.reads);
+        }
+        for (_, unanswered) in earlier {
+            if let Some((read, recipient, ticket)) = unanswered.lock().take() {
+                self.send_in_stream(read, Instant::now(), (recipient, ticket));
+            }
+        }
+        self.send_in_stream(command, sent, (recipient, ticket));
+    }
+
+    fn read_nearby(&self, command: Command, max_age: Duration, unanswered: Arc<Unanswered>) {
+        let (reads, client) = (self.shared.services.stale_reads.clone(), self.client_of_user());
+        tokio::spawn(async move {
+            let outcome = match reads.read(command.clone(), max_age).await {
+                Some(reply) => Ok(Completion { reply, path: Path::Fast }),
+                None if unanswered.lock().is_none() => return,
+                None => client.submit(command).await,
+            };
+            if let Some((_, recipient, ticket)) = unanswered.lock().take() {
+                recipient.complete(ticket, outcome);
+            }
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! Pub/sub across nodes and regions.
+
+use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::harness::{TestCluster, eventually};
+use crate::transactions::say;
+
+fn subscriber(cluster: &TestCluster, node: &str, command: &str) -> Client {
+    eventually("the subscription is confirmed", || {
+        let mut client = cluster.client(node);
+        say(&mut client, &[command])[0].ends_with(", 1]").then_some(client)
+    })
+}
+
+/// On a busy machine a subscription may be confirmed before every node has heard of it.
+fn wait_for_subscribers(cluster: &TestCluster, node: &str, question: &str, expected: &str) {
+    let words = Vec::from_iter(["PUBSUB"].into_iter().chain(question.split(' ')));
+    eventually(&format!("{node} answers {question} with {expected}"), || {
+        (cluster.insist(node, &words).to_string() == expected).then_some(())
+    });
+}
+
+fn next_payload(client: &mut Client) -> String {
+    let Value::Array(parts) = client.receive().unwrap() else { panic!("it is no message") };
+    String::from_utf8(parts.last().unwrap().bytes().unwrap().into()).unwrap()
+}
+
+#[test]
+fn every_node_hears_each_publisher_once_and_in_order() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        ..options
+    });
+    let names = cluster.names();
+    let commands = ["SUBSCRIBE chat", "PSUBSCRIBE ch?t"].iter().cycle();
+    let mut subscribers =
+        Vec::from_iter(names.iter().zip(commands).map(|(node, it)| subscriber(&cluster, node, it)));
+    let mut sharded = subscriber(&cluster, &names[3], "SSUBSCRIBE chat");
+    for node in &names {
+        wait_for_subscribers(&cluster, node, "NUMSUB chat", r#"["chat", 3]"#);
+        wait_for_subscribers(&cluster, node, "SHARDNUMSUB chat", r#"["chat", 1]"#);
+    }
+    for node in [&names[0], &names[5]] {
+        let lines = Vec::from_iter((0..500).map(|number| format!("PUBLISH chat {number}")));
+        let publisher = &mut cluster.client(node);
+        assert_eq!(say(publisher, &Vec::from_iter(lines.iter().map(String::as_str))), ["6"; 500]);
+        assert_eq!(say(publisher, &["SPUBLISH chat apart", "PUBLISH other x"]), ["1", "0"]);
+        for subscriber in &mut subscribers {
+            (0..500).for_each(|number| assert_eq!(next_payload(subscriber), number.to_string()));
+        }
+        assert_eq!(next_payload(&mut sharded), "apart");
+    }
+    drop(subscribers);
+    wait_for_subscribers(&cluster, &names[0], "CHANNELS", "[]");
+    wait_for_subscribers(&cluster, &names[0], "NUMPAT", "0");
+}
+
+#[test]
+fn a_script_publishes_once_and_only_if_its_write_stands() {
+    let cluster = TestCluster::with(|options| options.set("leader_regions", "us-east"));
+    let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE sales");
+    wait_for_subscribers(&cluster, "us-west-1", "NUMSUB sales", r#"["sales", 1]"#);
+    let sell = "redis.call('PUBLISH','sales',redis.call('INCR',KEYS[1]))";
+    let failing = format!("{sell} error('no stock')");
+    assert!(cluster.insist("us-west-1", &["EVAL", &failing, "1", "sold"]).is_error("ERR"));
+
+    // The write may then be in no log but the leader's, and must be replayed.
+    cluster.apply(Fault::StallLog);
+    let sale = ["ONCE", "order", "EVAL", sell, "1", "sold"];
+    let is_answered = cluster.client("us-west-1").call(&sale).unwrap() == Value::Nil;
+    cluster.apply(Fault::Kill { nodes: vec!["us-east-1".into()] });
+    cluster.apply(Fault::Heal);
+    cluster.insist("us-west-1", &sale);
+    cluster.insist("us-west-1", &["PUBLISH", "sales", "closed"]);
+    let heard = std::iter::repeat_with(|| next_payload(&mut listener));
+    let heard = Vec::from_iter(heard.take_while(|payload| payload != "closed"));
+    assert!(heard == ["1"] || heard.is_empty() && !is_answered, "{heard:?}");
+
+    // A node that starts again is told of the subscriptions.
+    cluster.apply(Fault::Start { nodes: vec!["us-east-1".into()], env: Vec::new() });
+    wait_for_subscribers(&cluster, "us-east-1", "NUMSUB sales", r#"["sales", 1]"#);
+    cluster.insist("us-east-1", &["PUBLISH", "sales", "open"]);
+    assert_eq!(next_payload(&mut listener), "open");
+}
+
+#[test]
+fn a_subscriber_that_does_not_read_is_dropped_and_the_others_go_on() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let _slow = subscriber(&cluster, node, "SUBSCRIBE video");
+    let (mut quick, mut publisher) =
+        (subscriber(&cluster, node, "SUBSCRIBE video"), cluster.client(node));
+    let frame = "x".repeat(1 << 20);
+    for _ in 0..100 {
+        publisher.call(&["PUBLISH", "video", &frame]).unwrap();
+        assert!(next_payload(&mut quick) == frame);
+    }
+    wait_for_subscribers(&cluster, node, "NUMSUB video", r#"["video", 1]"#);
+}

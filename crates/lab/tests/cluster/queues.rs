@@ -1,0 +1,162 @@
+//! Blocking pops.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use onetrip_lab::Fault;
+use onetrip_lab::resp::{Client, Value};
+
+use crate::harness::{TestCluster, eventually, info_number, is_unsettled};
+use crate::transactions::say;
+
+/// No command shows that a waiter has reached its leader. So this lets some round trips pass.
+fn let_news_spread(cluster: &TestCluster, node: &str, key: &str) {
+    for _ in 0..10 {
+        cluster.insist(node, &["EXISTS", key]);
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn wait_for_blocked(cluster: &TestCluster, node: &str, count: u64) {
+    eventually(&format!("{count} clients are blocked at {node}"), || {
+        (info_number(&mut cluster.client(node), "clients", "blocked_clients") == count)
+            .then_some(())
+    });
+}
+
+/// `key` is one that the command waits for.
+fn block(cluster: &TestCluster, node: &str, key: &str, command: &str) -> Client {
+    let mut client = cluster.client(node);
+    let before = info_number(&mut client, "clients", "blocked_clients");
+    client.send(&Vec::from_iter(command.split(' ')));
+    client.flush().unwrap();
+    wait_for_blocked(cluster, node, before + 1);
+    let_news_spread(cluster, node, key);
+    client
+}
+
+fn answer(client: &mut Client) -> String {
+    client.receive().unwrap().to_string()
+}
+
+#[test]
+fn waiters_in_all_regions_are_served_in_turn() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    let mut waiters = [2, 0, 1, 2].map(|node| block(&cluster, &names[node], "q", "BLPOP q 0"));
+    cluster.insist(&names[1], &["ONCE", "jobs", "RPUSH", "q", "a", "b", "c", "d", "e"]);
+    let expected = ["a", "b", "c", "d"].map(|job| format!(r#"["q", "{job}"]"#));
+    assert_eq!(waiters.each_mut().map(answer), expected);
+    assert_eq!(cluster.insist(&names[0], &["LRANGE", "q", "0", "-1"]).to_string(), r#"["e"]"#);
+}
+
+// With the harness's four shards, a, b, c and d are each in another.
+#[test]
+fn every_kind_of_pop_waits_across_shards() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let other = &mut cluster.client(node);
+    for (pop, push, expected) in [
+        ("BRPOP a b c 0", "RPUSH b x y", r#"["b", "y"]"#),
+        ("BLMPOP 0 2 a b LEFT COUNT 5", "RPUSH b x y", r#"["b", ["x", "y"]]"#),
+        ("BZPOPMAX a b 0", "ZADD b 1 x 2 y", r#"["b", "y", "2"]"#),
+        ("BZMPOP 0 2 a b MIN", "ZADD b 1 x 2 y", r#"["b", [["x", "1"]]]"#),
+        ("BLMOVE b d LEFT LEFT 0", "LMOVE full b LEFT LEFT", r#""f""#),
+        ("BRPOPLPUSH b d 0", "RENAME full b", r#""f""#),
+        ("BLPOP b 0", "EVAL redis.call('RPUSH',KEYS[1],'s') 1 b", r#"["b", "s"]"#),
+    ] {
+        say(other, &["DEL a b c d full", "RPUSH full f"]);
+        let mut waiter = block(&cluster, node, "b", pop);
+        // Neither another type nor an element that is gone again ends the wait.
+        say(other, &["SET b text", "DEL b", "MULTI", "RPUSH b gone", "DEL b", "EXEC"]);
+        say(other, &[push]);
+        assert_eq!(answer(&mut waiter), expected, "{pop}");
+        wait_for_blocked(&cluster, node, 0);
+    }
+}
+
+#[test]
+fn a_wait_that_has_ended_takes_nothing() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    let (here, there) = (&names[2], &names[0]);
+    assert_eq!(cluster.insist(here, &["ONCE", "brief", "BLPOP", "q", "0.5"]), Value::Nil);
+    wait_for_blocked(&cluster, here, 0);
+    let gone = block(&cluster, here, "q", "BLPOP q 0");
+    let mut stopped = block(&cluster, &names[1], "q", "BLPOP q 0");
+    cluster.apply(Fault::Term { nodes: vec![names[1].clone()] });
+    assert!(is_unsettled(&stopped.receive().unwrap()));
+    // The push is on its way before the leader can hear that the caller has gone.
+    let mut pusher = cluster.client(there);
+    drop(gone);
+    let push = ["ONCE", "jobs", "RPUSH", "q", "a", "b"];
+    pusher.call(&push).unwrap();
+    cluster.insist(there, &push);
+    wait_for_blocked(&cluster, here, 0);
+    assert_eq!(cluster.insist(there, &["ONCE", "brief", "BLPOP", "q", "0.5"]), Value::Nil);
+    assert_eq!(cluster.insist(there, &["LRANGE", "q", "0", "-1"]).to_string(), r#"["a", "b"]"#);
+}
+
+#[test]
+fn each_element_goes_to_one_caller_while_leaders_die() {
+    const JOBS: i64 = 60;
+    let cluster = &TestCluster::on("three-regions");
+    let (names, is_done) = (&cluster.names(), &AtomicBool::new(false));
+    let anywhere = |first: usize, command: &[&str]| {
+        let mut nodes = names.iter().cycle().skip(first);
+        eventually("some node answers", || {
+            let reply = cluster.connect(nodes.next()?).ok()?.call(command).ok();
+            reply.filter(|reply| !is_unsettled(reply))
+        })
+    };
+    let work = |worker: usize| {
+        let mut jobs = Vec::new();
+        for turn in (0..).take_while(|_| !is_done.load(Relaxed)) {
+            let token = format!("{worker}-{turn}");
+            let keys: &[&str] = if worker == 0 { &["b", "a"] } else { &["a"] };
+            let pop = [&["ONCE", &token, "BLPOP"], keys, &["4"]].concat();
+            if let Value::Array(popped) = anywhere(worker, &pop) {
+                assert_eq!(anywhere(worker + 1, &pop), Value::Array(popped.clone()));
+                jobs.push(popped[1].int().unwrap());
+            }
+        }
+        jobs
+    };
+    let mut jobs: Vec<i64> = thread::scope(|scope| {
+        let workers = Vec::from_iter((0..6).map(|worker| scope.spawn(move || work(worker))));
+        let pusher = scope.spawn(|| {
+            for job in 0..JOBS {
+                let job_text = job.to_string();
+                anywhere(0, &["ONCE", &job_text, "RPUSH", "a", &job_text]);
+                if job % 25 == 10 {
+                    cluster.wait_until("all are back", |status| status.is_whole());
+                    let nodes = vec![cluster.leaders().remove(0)];
+                    cluster.apply(Fault::Kill { nodes: nodes.clone() });
+                    cluster.apply(Fault::Start { nodes, env: Vec::new() });
+                }
+            }
+            eventually("the queue is empty", || {
+                anywhere(0, &["LLEN", "a"]).int().filter(|&n| n == 0)
+            });
+        });
+        let pushed = pusher.join();
+        is_done.store(true, Relaxed);
+        pushed.unwrap();
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+    jobs.sort();
+    assert_eq!(jobs, Vec::from_iter(0..JOBS));
+}
+
+#[test]
+fn a_waiter_outlives_its_leader() {
+    let cluster = TestCluster::with(|options| options.set("leader_regions", "us-east"));
+    cluster.wait_until("us-east leads all", |status| {
+        status.is_whole() && status.leaders().iter().all(|node| node.name == "us-east-1")
+    });
+    let mut waiter = block(&cluster, "eu-1", "q", "BLPOP q 0");
+    cluster.apply(Fault::Kill { nodes: vec!["us-east-1".into()] });
+    cluster.insist("asia-1", &["ONCE", "job", "RPUSH", "q", "a"]);
+    assert_eq!(answer(&mut waiter), r#"["q", "a"]"#);
+}

@@ -1,0 +1,26 @@
+//! What nodes do for each other's connections outside the log. `docs/protocol/services.md` explains
+//! it.
+//!
+//! - `pubsub` carries published messages to their subscribers.
+//! - `queues` has blocking pops wait their turn.
+//! - `stale` answers reads in their own region, after `READONLY ms`.
+//!
+//! None of this state is on disk. What a node keeps for another lasts as long as the `line` on
+//! which it was asked to, and the other asks again on its next line.
+
+#![warn(missing_docs)]
+
+mod line;
+mod message;
+mod node;
+mod pubsub;
+mod queues;
+mod services;
+mod stale;
+
+pub use message::{Topic, TopicKind};
+pub use node::{Checkpoint, Host, ReadJob};
+pub use pubsub::{Delivery, Mailbox, PubSub};
+pub use queues::Waiters;
+pub use services::Services;
+pub use stale::StaleReads;

@@ -1,0 +1,189 @@
+//! One connection between two nodes, which carries messages both ways, in order, until it closes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::NodeId;
+use onetrip_transport::{Error, Stream};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+
+use crate::message::{Answer, Message};
+
+const PING_EVERY: Duration = Duration::from_millis(250);
+/// A node that has answered no ping for this long is given no work that another could do.
+const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
+const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
+/// Publishers wait while a line has this much unsent,
+const CONGESTED_BYTES: usize = 1 << 20;
+/// and the line closes at this much.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+pub type Receiver = Arc<dyn Fn(&Arc<Line>, Message) + Send + Sync>;
+
+pub struct Line {
+    /// A later line has a higher one.
+    pub id: u64,
+    pub peer: NodeId,
+    made: Instant,
+    /// When the last ping that was answered had been sent.
+    confirmed_us: AtomicU64,
+    state: Mutex<State>,
+    has_unsent: Notify,
+    closing: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    unsent: Vec<u8>,
+    is_closed: bool,
+    last_request: u64,
+    requests: HashMap<u64, oneshot::Sender<Answer>>,
+}
+
+impl Line {
+    /// Messages can be sent at once. They wait until the line runs.
+    pub fn new(peer: NodeId) -> Arc<Line> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Instant::now());
+        let (confirmed_us, state, has_unsent, closing) = Default::default();
+        Arc::new(Line { id, peer, made, confirmed_us, state, has_unsent, closing })
+    }
+
+    pub fn send(&self, message: &Message) {
+        let mut state = self.state.lock();
+        if state.unsent.len() > MAX_UNSENT_BYTES {
+            drop(state);
+            self.close();
+        } else if !state.is_closed {
+            codec::encode_into(message, &mut state.unsent);
+            self.has_unsent.notify_one();
+        }
+    }
+
+    /// Sends the request with a fresh number. `None` if the line closes before it is answered.
+    /// Dropping the future withdraws the request.
+    pub async fn ask(&self, request: impl FnOnce(u64) -> Message) -> Option<Answer> {
+        let (sender, answer) = oneshot::channel();
+        let asked = {
+            let mut state = self.state.lock();
+            let number = (!state.is_closed).then_some(state.last_request + 1)?;
+            state.last_request = number;
+            state.requests.insert(number, sender);
+            Asked { line: self, number }
+        };
+        self.send(&request(asked.number));
+        answer.await.ok()
+    }
+
+    pub fn close(&self) {
+        *self.state.lock() = State { is_closed: true, ..State::default() };
+        self.closing.notify_waiters();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().unsent.len() > CONGESTED_BYTES
+    }
+
+    /// All that the peer sent before this time has been received.
+    pub fn heard_until(&self) -> Instant {
+        self.instant(self.confirmed_us.load(Relaxed))
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.heard_until().elapsed() < SUSPECT_AFTER
+    }
+
+    /// The time, for a message whose answer brings it back.
+    pub fn now_us(&self) -> u64 {
+        self.made.elapsed().as_micros() as u64
+    }
+
+    pub fn instant(&self, time_us: u64) -> Instant {
+        self.made + Duration::from_micros(time_us)
+    }
+
+    /// Carries messages until the line closes. With no `stream`, a node talks to itself.
+    pub async fn run(self: &Arc<Self>, stream: Option<Stream>, receiver: &Receiver) {
+        let carry = async {
+            match stream {
+                Some(stream) => self.exchange(stream, receiver).await,
+                None => loop {
+                    self.receive(&self.take_unsent().await, receiver)?;
+                },
+            }
+        };
+        let ping = async {
+            while !self.is_closed() {
+                self.send(&Message::Ping(self.now_us()));
+                _ = timeout(PING_EVERY, self.closing.notified()).await;
+            }
+        };
+        tokio::select! {
+            Err(error) = carry => tracing::debug!(peer = self.peer, %error, "lost a line"),
+            () = ping => {}
+        }
+        self.close();
+    }
+
+    async fn exchange(self: &Arc<Self>, stream: Stream, receiver: &Receiver) -> Result<(), Error> {
+        let (mut input, mut output) = stream.split();
+        let read = async {
+            loop {
+                self.receive(&input.recv_within(CLOSE_AFTER_SILENCE).await?, receiver)?;
+            }
+        };
+        let write = async {
+            loop {
+                output.send(&self.take_unsent().await).await?;
+            }
+        };
+        tokio::select! { ended = read => ended, ended = write => ended }
+    }
+
+    async fn take_unsent(&self) -> Bytes {
+        self.has_unsent.notified().await;
+        std::mem::take(&mut self.state.lock().unsent).into()
+    }
+
+    fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
+        while !chunk.is_empty() {
+            let (message, rest) = codec::decode_prefix(chunk)?;
+            chunk = rest;
+            match message {
+                Message::Ping(time_us) => self.send(&Message::Pong(time_us)),
+                Message::Pong(time_us) => self.confirmed_us.store(time_us, Relaxed),
+                Message::Answer(number, answer) => {
+                    if let Some(asker) = self.state.lock().requests.remove(&number) {
+                        _ = asker.send(answer);
+                    }
+                }
+                message => receiver(self, message),
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Asked<'a> {
+    line: &'a Line,
+    number: u64,
+}
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        let is_unanswered = self.line.state.lock().requests.remove(&self.number).is_some();
+        if is_unanswered {
+            self.line.send(&Message::Withdraw(self.number));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What nodes say to each other on a [line](crate::line).
+
+use bytes::Bytes;
+use onetrip_commands::Command;
+use onetrip_commands::blocking::Source;
+use onetrip_commands::published::Publication;
+use onetrip_protocol::ids::{Index, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    /// The sender's time, in microseconds since it made the line.
+    Ping(u64),
+    Pong(u64),
+
+    /// The sender has this many subscribers of the topic.
+    Interest(Topic, u32),
+    /// Asks for a `Synced`, which shows that all earlier messages have been heard.
+    Sync(u64),
+    Synced(u64),
+    Publish(Envelope),
+
+    /// Answered by `Served` or `Elsewhere`, unless it is withdrawn.
+    Wait(u64, Wait),
+    Withdraw(u64),
+
+    /// Asks for a `Fresh` for each of the receiver's shards. The time is as in a `Ping`.
+    Refresh(u64),
+    /// The sender can read the shard as of this index, which is behind every write that was
+    /// complete when that `Refresh` was sent.
+    Fresh {
+        asked_us: u64,
+        shard: ShardId,
+        index: Index,
+    },
+    /// Answered by `Served` or `Elsewhere`.
+    Read(u64, StaleRead),
+
+    /// Answers the request of this number.
+    Answer(u64, Answer),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// An encoded reply.
+    Served(Bytes),
+    /// Nothing was done. The shard's leader is named if it is known.
+    Elsewhere(Option<NodeId>),
+}
+
+/// What a connection can subscribe to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Topic {
+    /// Each kind has its own names.
+    pub kind: TopicKind,
+    /// A channel's name, or a pattern.
+    pub name: Bytes,
+}
+
+/// The kinds of [`Topic`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TopicKind {
+    /// Of SUBSCRIBE.
+    Channel,
+    /// Of PSUBSCRIBE.
+    Pattern,
+    /// Of SSUBSCRIBE.
+    ShardChannel,
+}
+
+impl TopicKind {
+    /// In the order of their numbers.
+    pub const ALL: [TopicKind; 3] =
+        [TopicKind::Channel, TopicKind::Pattern, TopicKind::ShardChannel];
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The publisher's node, and that node's boot id.
+    pub origin: (NodeId, u64),
+    /// Rises with each of the origin's publications.
+    pub number: u64,
+    /// Nodes of the receiver's region. It passes the envelope on to those that it is not.
+    pub to: Vec<NodeId>,
+    pub publication: Publication,
+}
+
+/// Puts a caller in line for the elements of one key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Wait {
+    pub source: Source,
+    /// When the caller began to wait, by the cluster's time, and a number that breaks ties.
+    pub since: (u64, u64),
+    /// The caller's pop. It has a token, so it takes an element once however often it is run.
+    pub attempt: Command,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StaleRead {
+    pub shard: ShardId,
+    /// It must see the log through this index.
+    pub through: Index,
+    /// It must see no change of its keys that comes after this index.
+    pub unchanged_after: Option<Index>,
+    pub command: Command,
+}
+
+#[test]
+fn pins_services() {
+    let mut pins = onetrip_pins::Pins::new("services", &[onetrip_pins::WIRE]);
+    pins.sent::<Message>("Message");
+    pins.check();
+}

@@ -1,0 +1,71 @@
+//! What the services need of their node: its replicas, its client, and lines to other nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onetrip_commands::{Cells, Executor};
+use onetrip_driver::Client;
+use onetrip_protocol::ids::{Index, NodeId, ShardId, Term};
+use onetrip_transport::{BoxFuture, NodeIdentity};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::line::Line;
+
+/// Work that may wait for the disk.
+pub type ReadJob = Box<dyn FnOnce(&mut Executor) + Send>;
+
+/// The server around the services. No call may block.
+pub trait Host: Send + Sync + 'static {
+    /// The nodes that are heard from, this one included.
+    fn nodes_up(&self) -> Vec<NodeId>;
+
+    /// The leader of each shard that has a replica here, as far as that replica knows.
+    fn leaders(&self) -> BTreeMap<ShardId, NodeId>;
+
+    /// Stores all that the shard's replica has committed, and freezes its cells. `None` if there is
+    /// no replica, or it has committed nothing after the index.
+    fn checkpoint(&self, shard: ShardId, after: Index) -> BoxFuture<Option<Checkpoint>>;
+
+    /// Runs the job on a thread that no write waits for, or drops it if too many are waiting.
+    fn read(&self, job: ReadJob);
+}
+
+/// A shard as of one committed entry.
+pub struct Checkpoint {
+    /// That entry's term and index.
+    pub entry: (Term, Index),
+    /// The cells, which later entries do not change.
+    pub cells: Arc<dyn Cells + Send + Sync>,
+    /// The data of the entries since the last checkpoint, unless some have left memory.
+    pub entries: Option<Vec<Bytes>>,
+}
+
+pub(crate) struct Node {
+    pub identity: NodeIdentity,
+    pub client: Client,
+    pub host: Box<dyn Host>,
+    pub dialed: Mutex<BTreeMap<NodeId, Arc<Line>>>,
+    /// Takes new lines, to be connected and run.
+    pub dialer: mpsc::UnboundedSender<Arc<Line>>,
+}
+
+impl Node {
+    /// The line on which this node asks things of `peer`. It is dialed when first needed.
+    pub fn line_to(&self, peer: NodeId) -> Arc<Line> {
+        let mut dialed = self.dialed.lock();
+        if let Some(line) = dialed.get(&peer).filter(|line| !line.is_closed()) {
+            return line.clone();
+        }
+        let line = Line::new(peer);
+        dialed.insert(peer, line.clone());
+        _ = self.dialer.send(line.clone());
+        line
+    }
+
+    /// The node that holds this region's replica of the shard.
+    pub fn owner(&self, shard: ShardId) -> NodeId {
+        self.client.map().owners(shard)[usize::from(self.identity.region)]
+    }
+}

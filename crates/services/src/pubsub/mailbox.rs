@@ -1,0 +1,77 @@
+//! Where messages wait for a subscriber's connection to take them.
+
+use std::collections::VecDeque;
+use std::task::{Context, Waker};
+
+use bytes::Bytes;
+use onetrip_commands::published::Publication;
+use onetrip_transport::IoThread;
+use parking_lot::Mutex;
+
+use crate::Topic;
+
+/// A message, and the subscription by which it came.
+pub struct Delivery {
+    /// The subscription.
+    pub topic: Topic,
+    /// The channel that it was published on.
+    pub channel: Bytes,
+    /// What was published.
+    pub payload: Bytes,
+}
+
+impl Delivery {
+    fn bytes(&self) -> usize {
+        size_of::<Delivery>() + self.channel.len() + self.payload.len()
+    }
+}
+
+/// One connection's. It is filled from any thread.
+pub struct Mailbox {
+    pub(crate) connection: u64,
+    thread: IoThread,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    deliveries: VecDeque<Delivery>,
+    bytes: usize,
+    waker: Option<Waker>,
+}
+
+impl Mailbox {
+    /// For the connection of that id, which runs on `thread`.
+    pub fn new(connection: u64, thread: IoThread) -> Mailbox {
+        Mailbox { connection, thread, state: Mutex::default() }
+    }
+
+    pub(crate) fn push(&self, topic: Topic, publication: &Publication) {
+        let Publication { channel, payload, .. } = publication.clone();
+        let (delivery, mut state) = (Delivery { topic, channel, payload }, self.state.lock());
+        state.bytes += delivery.bytes();
+        state.deliveries.push_back(delivery);
+        if let Some(waker) = state.waker.take() {
+            self.thread.wake(waker);
+        }
+    }
+
+    /// The oldest message. If there is none, the next one wakes the task.
+    pub fn pop(&self, cx: &Context) -> Option<Delivery> {
+        let mut state = self.state.lock();
+        let delivery = state.deliveries.pop_front();
+        match &delivery {
+            Some(delivery) => state.bytes -= delivery.bytes(),
+            None => {
+                state.deliveries.shrink_to(4);
+                state.waker.get_or_insert_with(|| cx.waker().clone());
+            }
+        }
+        delivery
+    }
+
+    /// The memory of the messages that wait.
+    pub fn held_bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+}

@@ -1,0 +1,270 @@
+//! Carries each published message to its subscribers, at most once.
+//!
+//! A node tells every other how many subscribers it has of each topic. So the publisher's node can
+//! answer at once, and sends the message only to regions that want it. It sends one copy to each,
+//! to a *relay* there, which passes it on within the region.
+//!
+//! All of a node's messages to a region take the same relay, and so stay in order. When the relay
+//! changes, one may be overtaken. It is then dropped.
+
+mod audiences;
+mod mailbox;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use onetrip_commands::published::Publication;
+use onetrip_protocol::ids::{NodeId, Region};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use self::audiences::Audiences;
+pub use self::mailbox::{Delivery, Mailbox};
+use crate::line::Line;
+use crate::message::{Envelope, Message};
+use crate::node::Node;
+use crate::{Topic, TopicKind};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A subscription is confirmed after this long, even if a node that seems up has not heard of it.
+const LONGEST_SYNC: Duration = Duration::from_secs(3);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(2);
+
+/// A node's subscriptions and publications.
+pub struct PubSub {
+    node: Arc<Node>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    audiences: Audiences,
+    /// The lines on which other nodes have told us their interests, each with that node's region.
+    listeners: BTreeMap<NodeId, (Region, Arc<Line>)>,
+    relays: BTreeMap<Region, Arc<Line>>,
+    /// The lines on which we have told ours, each with the last `Sync` that it has answered.
+    informed: BTreeMap<NodeId, (Arc<Line>, u64)>,
+    /// Zero until this node first has a subscriber.
+    last_sync: u64,
+    syncs: VecDeque<Sync>,
+    last_published: u64,
+    /// By origin, its boot id and the number of its last envelope that was delivered here.
+    last_delivered: BTreeMap<NodeId, (u64, u64)>,
+}
+
+/// A subscription that not every node is known to have heard of.
+struct Sync {
+    number: u64,
+    since: Instant,
+    then: Box<dyn FnOnce() + Send>,
+}
+
+impl PubSub {
+    pub(crate) fn new(node: Arc<Node>) -> PubSub {
+        PubSub { node, state: Mutex::default() }
+    }
+
+    /// Calls `then` once all nodes that are up know of the subscriptions. It must not block.
+    pub fn subscribe(
+        &self,
+        mailbox: &Arc<Mailbox>,
+        topics: &[Topic],
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let state = &mut *self.state.lock();
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, true));
+        state.last_sync += 1;
+        let number = state.last_sync;
+        state.syncs.push_back(Sync { number, since: Instant::now(), then: Box::new(then) });
+        state.tell_all(&Message::Sync(number));
+        self.inform_peers(state);
+        self.confirm(state);
+    }
+
+    /// Messages that are in the mailbox already stay there.
+    pub fn unsubscribe(&self, mailbox: &Arc<Mailbox>, topics: &[Topic]) {
+        let mut state = self.state.lock();
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, false));
+    }
+
+    /// Returns the number of subscriptions in the cluster that the message was sent to.
+    pub fn publish(&self, publication: Publication) -> usize {
+        let state = &mut *self.state.lock();
+        let (mut receivers, mut by_region) = (0, BTreeMap::<Region, Vec<NodeId>>::new());
+        for (topic, audience) in state.audiences.of(&publication) {
+            receivers += audience.size();
+            audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), &publication));
+            for (node, _) in &audience.elsewhere {
+                let nodes = by_region.entry(state.listeners[node].0).or_default();
+                nodes.extend((!nodes.contains(node)).then_some(node));
+            }
+        }
+        state.last_published += 1;
+        let (own, number) = (self.node.identity, state.last_published);
+        for (region, to) in by_region {
+            let publication = publication.clone();
+            let envelope = Envelope { origin: (own.node, own.boot), number, to, publication };
+            if region == own.region {
+                state.pass_on(envelope);
+            } else {
+                state.relay_to(region).send(&Message::Publish(envelope));
+            }
+        }
+        receivers
+    }
+
+    /// Whether publishers are ahead of the network, and should [wait](PubSub::wait_for_room).
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().listeners.values().any(|(_, line)| line.is_congested())
+    }
+
+    /// A line that makes no progress closes, so this ends.
+    pub async fn wait_for_room(&self) {
+        while self.is_congested() {
+            sleep(LOOK_FOR_ROOM_EVERY).await;
+        }
+    }
+
+    /// How many connections in the cluster subscribe to the topic.
+    pub fn subscribers(&self, topic: &Topic) -> usize {
+        let state = self.state.lock();
+        state.audiences.of_kind(topic.kind).get(&topic.name).map_or(0, |audience| audience.size())
+    }
+
+    /// How many topics of that kind have subscribers in the cluster.
+    pub fn count(&self, kind: TopicKind) -> usize {
+        self.state.lock().audiences.of_kind(kind).len()
+    }
+
+    /// The names of those topics.
+    pub fn names(&self, kind: TopicKind) -> Vec<Bytes> {
+        self.state.lock().audiences.of_kind(kind).keys().cloned().collect()
+    }
+
+    pub(crate) async fn keep_peers_informed(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            let state = &mut *self.state.lock();
+            if state.last_sync > 0 {
+                self.inform_peers(state);
+                self.confirm(state);
+            }
+        }
+    }
+
+    /// Tells all our interests to each node that has no open line with them.
+    fn inform_peers(&self, state: &mut State) {
+        state.informed.retain(|_, (line, _)| !line.is_closed());
+        let map = self.node.client.map();
+        for peer in map.present().map(|member| member.id) {
+            if peer == self.node.identity.node || state.informed.contains_key(&peer) {
+                continue;
+            }
+            let line = self.node.line_to(peer);
+            for (topic, count) in state.audiences.own() {
+                line.send(&Message::Interest(topic, count));
+            }
+            line.send(&Message::Sync(state.last_sync));
+            state.informed.insert(peer, (line, 0));
+        }
+    }
+
+    fn confirm(&self, state: &mut State) {
+        let up = self.node.host.nodes_up();
+        let synced = up.iter().filter_map(|node| Some(state.informed.get(node)?.1)).min();
+        let is_due = |sync: &mut Sync| {
+            synced.is_none_or(|synced| sync.number <= synced) || sync.since.elapsed() > LONGEST_SYNC
+        };
+        while let Some(sync) = state.syncs.pop_front_if(is_due) {
+            (sync.then)();
+        }
+    }
+
+    pub(crate) fn handle_synced(&self, line: &Line, number: u64) {
+        let state = &mut *self.state.lock();
+        if let Some((_, synced)) =
+            state.informed.get_mut(&line.peer).filter(|it| it.0.id == line.id)
+        {
+            *synced = number;
+            self.confirm(state);
+        }
+    }
+
+    pub(crate) fn handle_interest(&self, line: &Arc<Line>, topic: Topic, count: u32) {
+        let mut state = self.state.lock();
+        match state.listeners.get(&line.peer).map(|(_, current)| current.id) {
+            Some(current) if current > line.id => return,
+            Some(current) if current == line.id => {}
+            _ => {
+                // If our map lacks the node yet, it will tell us again.
+                let map = self.node.client.map();
+                let Some(member) = map.node(line.peer) else { return line.close() };
+                state.forget(line.peer);
+                state.listeners.insert(line.peer, (member.region, line.clone()));
+            }
+        }
+        state.audiences.set_count(&topic, line.peer, count);
+    }
+
+    pub(crate) fn handle_closed(&self, line: &Line) {
+        let mut state = self.state.lock();
+        if state.listeners.get(&line.peer).is_some_and(|(_, current)| current.id == line.id) {
+            state.forget(line.peer);
+        }
+    }
+
+    pub(crate) fn handle_envelope(&self, envelope: Envelope) {
+        let state = &mut *self.state.lock();
+        let Envelope { origin: (origin, boot), number, ref to, ref publication } = envelope;
+        let last = state.last_delivered.entry(origin).or_default();
+        if to.contains(&self.node.identity.node) && (last.0 != boot || last.1 < number) {
+            *last = (boot, number);
+            for (topic, audience) in state.audiences.of(publication) {
+                audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), publication));
+            }
+        }
+        state.pass_on(envelope);
+    }
+}
+
+impl State {
+    fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, is_member: bool) {
+        let count = self.audiences.set_member(topic, mailbox, is_member);
+        self.tell_all(&Message::Interest(topic.clone(), count));
+    }
+
+    fn tell_all(&self, message: &Message) {
+        self.informed.values().for_each(|(line, _)| line.send(message));
+    }
+
+    fn forget(&mut self, node: NodeId) {
+        if self.listeners.remove(&node).is_some() {
+            self.relays.retain(|_, relay| relay.peer != node);
+            self.audiences.forget(node);
+        }
+    }
+
+    /// Sends the envelope to each of the other nodes that it names.
+    fn pass_on(&self, mut envelope: Envelope) {
+        for node in std::mem::take(&mut envelope.to) {
+            if let Some((_, line)) = self.listeners.get(&node) {
+                line.send(&Message::Publish(Envelope { to: vec![node], ..envelope.clone() }));
+            }
+        }
+    }
+
+    /// The region must have a listener. A relay is kept for as long as no better one is there.
+    fn relay_to(&mut self, region: Region) -> &Line {
+        let mut lines = self.listeners.values().filter(|it| it.0 == region).map(|(_, line)| line);
+        let first = || lines.clone().next().expect("a node there has subscribers").clone();
+        let relay = self.relays.entry(region).or_insert_with(first);
+        if !relay.is_responsive()
+            && let Some(better) = lines.find(|line| line.is_responsive())
+        {
+            *relay = better.clone();
+        }
+        relay
+    }
+}

@@ -1,0 +1,124 @@
+//! The callers that wait for one key, and how many of them it is worth running a pop for.
+
+use std::collections::BTreeSet;
+
+/// `P` is a waiter's place in line.
+pub struct Queue<P> {
+    idle: BTreeSet<P>,
+    /// How many waiters' pops are under way.
+    popping: usize,
+    /// The key's elements, as last seen in the log or read.
+    length: usize,
+    /// How many of those no pop has been begun for.
+    new_elements: usize,
+    /// Counts the changes of the key that were seen in the log.
+    changes: u64,
+}
+
+impl<P: Copy + Ord> Queue<P> {
+    pub fn new() -> Queue<P> {
+        Queue { idle: BTreeSet::new(), popping: 0, length: 0, new_elements: 0, changes: 0 }
+    }
+
+    pub fn join(&mut self, place: P) {
+        self.idle.insert(place);
+    }
+
+    /// False if its pop is under way.
+    pub fn leave(&mut self, place: &P) -> bool {
+        self.idle.remove(place)
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.idle.is_empty() && self.popping == 0
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub fn note_change(&mut self, length: usize) {
+        self.new_elements = length.min(self.new_elements + length.saturating_sub(self.length));
+        (self.length, self.changes) = (length, self.changes + 1);
+    }
+
+    /// A command that was begun after so many `changes` has found this length. Later changes know
+    /// better.
+    pub fn note_found(&mut self, length: usize, changes: u64) {
+        if changes == self.changes {
+            (self.length, self.new_elements) = (length, 0);
+        }
+    }
+
+    /// A pop that is under way may have taken its element already, so a new element needs another.
+    /// And one that has ended may have taken none of this key's, so the rest need theirs still.
+    pub fn wants_pop(&self) -> bool {
+        !self.idle.is_empty() && (self.new_elements > 0 || self.popping < self.length)
+    }
+
+    /// Takes the first waiter that `is_fit`, if a pop is wanted.
+    pub fn begin_pop(&mut self, is_fit: impl Fn(&P) -> bool) -> Option<P> {
+        let place = self.wants_pop().then(|| self.idle.iter().copied().find(is_fit))??;
+        self.idle.remove(&place);
+        self.popping += 1;
+        self.new_elements = self.new_elements.saturating_sub(1);
+        Some(place)
+    }
+
+    pub fn end_pop(&mut self) {
+        self.popping -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn queue_of(places: &[u8]) -> Queue<u8> {
+        let mut queue = Queue::new();
+        places.iter().for_each(|&place| queue.join(place));
+        queue
+    }
+
+    fn pops(queue: &mut Queue<u8>) -> Vec<u8> {
+        std::iter::from_fn(|| queue.begin_pop(|_| true)).collect()
+    }
+
+    #[test]
+    fn each_new_element_begins_one_pop_in_turn() {
+        let mut queue = queue_of(&[3, 1, 4, 2]);
+        assert!(pops(&mut queue).is_empty());
+        queue.note_change(2);
+        assert_eq!(pops(&mut queue), [1, 2]);
+        // A transaction's lock rewrites the header too.
+        queue.note_change(2);
+        queue.note_change(0);
+        assert!(pops(&mut queue).is_empty());
+        queue.note_change(1);
+        assert_eq!(pops(&mut queue), [3]);
+    }
+
+    #[test]
+    fn an_element_that_a_pop_has_left_goes_to_the_next() {
+        let mut queue = queue_of(&[1, 2, 3]);
+        queue.note_change(1);
+        assert_eq!(pops(&mut queue), [1]);
+        queue.end_pop();
+        assert_eq!(pops(&mut queue), [2]);
+        queue.end_pop();
+        queue.note_found(0, queue.changes());
+        assert!(pops(&mut queue).is_empty());
+    }
+
+    #[test]
+    fn an_empty_pop_does_not_hide_a_later_push() {
+        let mut queue = queue_of(&[1]);
+        queue.note_found(1, 0);
+        assert_eq!(pops(&mut queue), [1]);
+        queue.note_change(1);
+        queue.end_pop();
+        queue.note_found(0, 0);
+        queue.join(1);
+        assert_eq!(pops(&mut queue), [1]);
+    }
+}

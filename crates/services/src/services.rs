@@ -1,0 +1,115 @@
+//! Puts the services together: runs their lines, and hands each message to the one that it is for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_driver::Client;
+use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_transport::{Endpoint, Stream};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::line::{Line, Receiver};
+use crate::message::Message;
+use crate::node::{Host, Node};
+use crate::queues::Queues;
+use crate::stale::Checkpoints;
+use crate::{PubSub, StaleReads, Waiters};
+
+/// A line that could not be connected stays open for this long, which spaces out the tries.
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+/// One node's part in all the services.
+pub struct Services {
+    /// The node's client.
+    pub client: Client,
+    /// Subscriptions and publications.
+    pub pubsub: Arc<PubSub>,
+    /// Blocking pops.
+    pub waiters: Arc<Waiters>,
+    /// Reads in this region.
+    pub stale_reads: Arc<StaleReads>,
+    queues: Arc<Queues>,
+    checkpoints: Arc<Checkpoints>,
+}
+
+impl Services {
+    /// Nothing is connected or sent until a connection uses a service.
+    pub fn start(endpoint: &Endpoint, client: Client, host: impl Host) -> Arc<Services> {
+        let (dialer, mut new_lines) = mpsc::unbounded_channel();
+        let (identity, host) = (endpoint.identity(), Box::new(host));
+        let node = Arc::new(Node { identity, client, host, dialed: Default::default(), dialer });
+        let checkpoints = Arc::new(Checkpoints::new(node.clone()));
+        let services = Arc::new(Services {
+            client: node.client.clone(),
+            pubsub: Arc::new(PubSub::new(node.clone())),
+            waiters: Arc::new(Waiters::new(node.clone())),
+            stale_reads: Arc::new(StaleReads::new(node.clone(), checkpoints.clone())),
+            queues: Arc::new(Queues::new(node)),
+            checkpoints,
+        });
+        let pool = endpoint.pool();
+        pool.spawn(services.pubsub.clone().keep_peers_informed());
+        pool.spawn(services.queues.clone().keep_serving());
+        pool.spawn(services.stale_reads.clone().keep_refreshing());
+        pool.spawn(services.checkpoints.clone().keep_current());
+        let (dialing, endpoint) = (services.clone(), endpoint.clone());
+        pool.spawn(async move {
+            while let Some(line) = new_lines.recv().await {
+                endpoint.pool().spawn(dialing.clone().dial(endpoint.clone(), line));
+            }
+        });
+        services
+    }
+
+    /// Serves a connection that another node has dialed, until it ends.
+    pub async fn accept(self: Arc<Self>, from: NodeId, stream: Stream) {
+        self.run(Line::new(from), Some(stream)).await
+    }
+
+    /// Must be given the data of each entry that a replica of this node adds to its log.
+    pub fn note_entries<'a>(&self, shard: ShardId, entries: impl Iterator<Item = &'a [u8]>) {
+        self.queues.note_entries(shard, entries);
+    }
+
+    async fn dial(self: Arc<Self>, endpoint: Endpoint, line: Arc<Line>) {
+        if line.peer == endpoint.identity().node {
+            return self.run(line, None).await;
+        }
+        match endpoint.open_services(line.peer).await {
+            Ok(stream) => self.run(line, Some(stream)).await,
+            Err(error) => {
+                tracing::debug!(peer = line.peer, %error, "could not dial a line");
+                sleep(REDIAL_AFTER).await;
+                line.close();
+            }
+        }
+    }
+
+    async fn run(self: Arc<Self>, line: Arc<Line>, stream: Option<Stream>) {
+        let services = self.clone();
+        let receiver: Receiver = Arc::new(move |line, message| services.handle(line, message));
+        line.run(stream, &receiver).await;
+        self.pubsub.handle_closed(&line);
+        self.queues.handle_closed(&line);
+    }
+
+    fn handle(&self, line: &Arc<Line>, message: Message) {
+        match message {
+            Message::Interest(topic, count) => self.pubsub.handle_interest(line, topic, count),
+            Message::Sync(number) => line.send(&Message::Synced(number)),
+            Message::Synced(number) => self.pubsub.handle_synced(line, number),
+            Message::Publish(envelope) => self.pubsub.handle_envelope(envelope),
+            Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait),
+            Message::Withdraw(number) => self.queues.handle_withdraw(line, number),
+            Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
+            Message::Fresh { asked_us, shard, index } => {
+                self.stale_reads.handle_fresh(shard, line.instant(asked_us), index)
+            }
+            Message::Read(number, read) => self.checkpoints.handle_read(line, number, read),
+            Message::Ping(_) | Message::Pong(_) | Message::Answer(..) => {
+                unreachable!("a line handles these itself")
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Answers a connection's read from this region's checkpoints, if they are fresh enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use onetrip_commands::transaction::{LastPeek, Seen, Step, StepReply, Wanted, keys_by_shard};
+use onetrip_commands::{Command, Key, Placement, limits};
+use onetrip_protocol::ids::{Index, ShardId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::checkpoints::{Checkpoints, LEAST_GAP};
+use super::freshness::{Freshness, Mark};
+use super::view;
+use crate::message::{Answer, Message, StaleRead};
+use crate::node::Node;
+
+/// Checkpoints are kept fresh for this long after they were last wanted.
+const LINGER: Duration = Duration::from_secs(300);
+/// Longer gaps would save little, and fewer reads of several shards would find their keys
+/// unchanged.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+const GAPS_IN_AN_AGE: u32 = 10;
+/// The leader is asked instead if this region takes longer.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// How often a read of several shards may find that it needs further fields.
+const MAX_ROUNDS: usize = 4;
+/// Each shard is sent a copy of what such a read wants. All the copies may take this much.
+const MAX_PEEKS_BYTES: usize = 1 << 20;
+
+/// Reads for connections that have sent `READONLY ms`.
+pub struct StaleReads {
+    node: Arc<Node>,
+    checkpoints: Arc<Checkpoints>,
+    shards: Vec<Mutex<Freshness>>,
+    /// The least age that was wanted since the last refresh, or `u64::MAX`.
+    wanted_ms: AtomicU64,
+    is_wanted: Notify,
+    /// Reads that were answered in this region, and those that were not.
+    counts: [AtomicU64; 2],
+}
+
+impl StaleReads {
+    pub(crate) fn new(node: Arc<Node>, checkpoints: Arc<Checkpoints>) -> StaleReads {
+        let shards = (0..node.client.map().shards()).map(|_| Mutex::default()).collect();
+        let (wanted_ms, (is_wanted, counts)) = (u64::MAX.into(), Default::default());
+        StaleReads { node, checkpoints, shards, wanted_ms, is_wanted, counts }
+    }
+
+    /// Has checkpoints of that age kept ready for a while.
+    pub fn expect(&self, max_age: Duration) {
+        let age_ms = max_age.min(LONGEST_GAP * GAPS_IN_AN_AGE).as_millis() as u64;
+        if age_ms < self.wanted_ms.load(Relaxed) {
+            self.wanted_ms.fetch_min(age_ms, Relaxed);
+            self.is_wanted.notify_one();
+        }
+    }
+
+    /// Runs a user's command that only reads, on committed data that has every write which was
+    /// complete `max_age` ago. Gives its encoded reply, or `None` if the leader must be asked.
+    pub async fn read(self: Arc<Self>, command: Command, max_age: Duration) -> Option<Bytes> {
+        self.expect(max_age);
+        let command = command.dated(self.node.client.date_ms());
+        let read = async {
+            let Placement::Shard(shard) = command.placement(self.shards.len() as u16) else {
+                return Box::pin(self.read_several(command, max_age)).await;
+            };
+            let through = self.mark(shard, max_age)?.index;
+            self.ask(StaleRead { shard, through, unchanged_after: None, command }).await
+        };
+        let reply = timeout(PATIENCE, read).await.ok().flatten();
+        self.counts[usize::from(reply.is_none())].fetch_add(1, Relaxed);
+        reply
+    }
+
+    /// How many reads were answered in this region, and how many were left to leaders.
+    pub fn counts(&self) -> [u64; 2] {
+        self.counts.each_ref().map(|count| count.load(Relaxed))
+    }
+
+    fn mark(&self, shard: ShardId, max_age: Duration) -> Option<Mark> {
+        self.shards[usize::from(shard)].lock().latest().filter(|it| it.asked.elapsed() <= max_age)
+    }
+
+    async fn ask(&self, read: StaleRead) -> Option<Bytes> {
+        let owner = self.node.owner(read.shard);
+        if owner == self.node.identity.node {
+            return self.checkpoints.read(read).await;
+        }
+        let line = Some(self.node.line_to(owner));
+        let line = line.filter(|line| line.is_responsive() && !line.is_congested())?;
+        match line.ask(|number| Message::Read(number, read)).await? {
+            Answer::Served(reply) => Some(reply),
+            Answer::Elsewhere(_) => None,
+        }
+    }
+
+    /// Peeks at each shard, and runs the command on what was seen, as a leader would.
+    async fn read_several(self: &Arc<Self>, command: Command, max_age: Duration) -> Option<Bytes> {
+        let (mut wanted, date_ms) = (Wanted::guess_freely(&command), command.clock_ms());
+        let requests = vec![command];
+        let keys = keys_by_shard(&requests, self.shards.len() as u16)?;
+        for _ in 0..MAX_ROUNDS {
+            let seen = self.peek(&keys, &wanted, date_ms, max_age).await?;
+            let step = Step::Evaluate { requests: requests.clone(), seen, at: LastPeek::default() };
+            let evaluate = move |executor: &mut _| {
+                view::execute(&step.on(Vec::new(), date_ms), &BTreeMap::new(), date_ms, executor)
+            };
+            match StepReply::decode(&self.checkpoints.on_reader(evaluate).await??)? {
+                StepReply::Evaluated { missing: None, mut replies, .. } => return replies.pop(),
+                StepReply::Evaluated { missing: Some(more), .. } if wanted.add(&more) => {}
+                _ => break,
+            }
+        }
+        None
+    }
+
+    /// The keys as of one instant, by the rule in [`super::freshness`].
+    async fn peek(
+        self: &Arc<Self>,
+        keys: &BTreeMap<ShardId, Vec<Key>>,
+        wanted: &Wanted,
+        date_ms: u64,
+        max_age: Duration,
+    ) -> Option<Vec<Seen>> {
+        let marks: Vec<_> = keys.keys().map(|&it| self.mark(it, max_age)).collect::<Option<_>>()?;
+        let instant = marks.iter().map(|mark| mark.asked).min().filter(|_| !wanted.has_times())?;
+        let (mut peeks, mut room_bytes) = (JoinSet::new(), MAX_PEEKS_BYTES);
+        for ((&shard, keys), Mark { index: through, .. }) in keys.iter().zip(marks) {
+            let committed = self.shards[usize::from(shard)].lock().committed_before(instant)?;
+            let command = Step::Peek { wanted: wanted.of_keys(keys) }.on(keys.clone(), date_ms);
+            room_bytes = room_bytes.checked_sub(command.program.len())?;
+            let read = StaleRead { shard, through, unchanged_after: Some(committed), command };
+            let reads = self.clone();
+            peeks.spawn(async move { reads.ask(read).await });
+        }
+        let (mut all, mut room_bytes) = (Vec::new(), limits::TRANSACTION_BYTES);
+        while let Some(reply) = peeks.join_next().await {
+            let StepReply::Seen(seen) = StepReply::decode(&reply.ok()??)? else { return None };
+            room_bytes = room_bytes.checked_sub(seen.size())?;
+            // Only the leaders can tell whether the holder of a lock has committed.
+            if seen.records_needed().next().is_some() {
+                return None;
+            }
+            all.push(seen);
+        }
+        Some(all)
+    }
+
+    pub(crate) fn handle_fresh(&self, shard: ShardId, asked: Instant, index: Index) {
+        let mut freshness = self.shards[usize::from(shard)].lock();
+        freshness.note(Mark { asked, index, answered: Instant::now() });
+    }
+
+    pub(crate) async fn keep_refreshing(self: Arc<Self>) {
+        // By each age, when it was last wanted.
+        let mut ages = BTreeMap::<u64, Instant>::new();
+        loop {
+            let wanted_ms = Some(self.wanted_ms.swap(u64::MAX, Relaxed));
+            ages.extend(wanted_ms.filter(|&ms| ms < u64::MAX).map(|ms| (ms, Instant::now())));
+            ages.retain(|_, wanted| wanted.elapsed() < LINGER);
+            let Some((&age_ms, _)) = ages.first_key_value() else {
+                self.is_wanted.notified().await;
+                continue;
+            };
+            let shards = 0..self.shards.len() as ShardId;
+            for owner in BTreeSet::from_iter(shards.map(|shard| self.node.owner(shard))) {
+                let line = self.node.line_to(owner);
+                line.send(&Message::Refresh(line.now_us()));
+            }
+            let gap = Duration::from_millis(age_ms) / GAPS_IN_AN_AGE;
+            sleep(gap.clamp(LEAST_GAP, LONGEST_GAP)).await;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+# Stale reads, blocking pops and pub/sub
+
+[The protocol's page](../docs/protocol/services.md) says how they work. This entry has what else was
+weighed. None of the rejected designs was built, so their costs are estimates.
+
+## The problem
+
+A studio that moved its wallets had to keep Redis for chat and job queues, and its players waited 90
+to 175 ms for each read of a friend's profile. None of the three may slow a player's write, and the
+protocol has too many rules already. So all three were built outside it. The protocol gained one
+read, which answers with the end of the leader's log.
+
+## Stale reads
+
+| Option | Why not |
+|---|---|
+| Date a follower by the leader's heartbeats or cutoffs | A deposed leader sends those too, and a write is complete up to 50 ms before its entry is even sent. It would also compare two machines' clocks. |
+| The feed's fences | Each is a log entry. With 256 shards, four regions and ten a second, that is 10,000 entries a second, or about one core. |
+| Read the follower's newest store, with no snapshot | A script reads several cells, and an apply batch can land between two of them. |
+| Send every read of several shards to the leaders | An `MGET` of friends' profiles is the main use. |
+| For several shards, compare each key in an old and a new checkpoint | A coin that is traded away and back looks unchanged on one side. Hence the hashes of changed keys. |
+| Have each shard's node say how old its checkpoint is | A machine that was frozen with its clock would understate that, and a trade could show by half. Now only the reader's clock is read. |
+| Ignore plain writes when checking for changes | More reads of active players would stay in the region, but the values would be of no one instant. Entries also do not say which write made an effect. |
+
+A read after `WATCH` goes to the leader. Otherwise the usual loop of `WATCH`, `GET` and `EXEC` would
+write back an old value and succeed.
+
+## Blocking pops
+
+| Option | Why not |
+|---|---|
+| Waiters stored in the key, and served by the push itself | It is the quickest, but a push would then write other keys' tokens, which witnesses know nothing of. A caller that has gone would also go on taking elements until a write said so. |
+| The leader only wakes waiters, and their gateways pop | It was the first design. Three waiters that are woken together get the elements in the order of their distance. Waking one at a time serves about five a second. |
+| The leader pops with no token | Its death between the pop and the reply would lose the element. |
+| The leader tries each new waiter's pop once | A pop on four keys, as Celery sends every second, would be four more transactions. One `LLEN` for each new queue does the same. |
+
+## Pub/sub
+
+| Option | Why not |
+|---|---|
+| Through the log | Five disks would store what nobody may read later. |
+| Send every message to every node, as Redis Cluster does | Chat is mostly regional, and traffic between regions is most of the bill. `PUBSUB NUMSUB` would also be wrong, and Socket.IO counts its servers with it. |
+| The same, and gather the counts | `PUBLISH` would take a round trip to the furthest region. |
+
+The chosen design makes `SUBSCRIBE` take that round trip instead, and has every node keep every
+subscribed channel's name.
