@@ -41,6 +41,8 @@ pub struct Bounds {
     /// A pack of ONCE tokens is sealed at this size. A repeat reads one pack, and an apply batch
     /// rewrites the open one.
     pub pack_bytes: usize,
+    /// An entry refers to a witness's record for a value of this size or more.
+    pub referred_bytes: usize,
     /// A reply above this size counts against the shard's rate of long reads.
     pub long_read_bytes: usize,
     /// That rate.
@@ -72,6 +74,7 @@ impl Default for Bounds {
             resumed_per_flush: 256,
             swept_per_step: 64,
             pack_bytes: 16 << 10,
+            referred_bytes: 32,
             long_read_bytes: 16 << 10,
             read_bytes_per_ms: 256_000,
             readers_sessions: MAX_SESSIONS / 2,

@@ -29,12 +29,13 @@ enum Form<Body, Entries> {
     Other(Recipient, Body),
 }
 
-/// Encodes each one's term and data. Their indexes follow the message's.
+/// Encodes each one's term, data and context. Their indexes follow the message's.
 struct UsualEntries<'a>(&'a [Entry]);
+type DecodedEntries = Vec<(Term, Bytes, Bytes)>;
 
 impl Serialize for UsualEntries<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|entry| (entry.term, &entry.data)))
+        serializer.collect_seq(self.0.iter().map(|entry| (entry.term, &entry.data, &entry.context)))
     }
 }
 
@@ -70,15 +71,12 @@ fn is_usual(message: &Message) -> bool {
             term: _,
             index: at,
             data: _,
-            context,
+            context: _,
             sync_log,
             unknown_fields: _,
             cached_size: _,
         } = entry;
-        *entry_type == EntryType::EntryNormal
-            && *at == index.wrapping_add(distance)
-            && context.is_empty()
-            && !sync_log
+        *entry_type == EntryType::EntryNormal && *at == index.wrapping_add(distance) && !sync_log
     };
     snapshot.is_none() && context.is_empty() && entries.iter().zip(1..).all(is_usual_entry)
 }
@@ -109,19 +107,21 @@ impl Serialize for PeerMessage {
 
 impl<'de> Deserialize<'de> for PeerMessage {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<PeerMessage, D::Error> {
-        let (from, form): (ReplicaId, Form<PeerBody, Vec<(Term, Bytes)>>) =
+        let (from, form): (ReplicaId, Form<PeerBody, DecodedEntries>) =
             Deserialize::deserialize(deserializer)?;
         match form {
             Form::Other(to, body) => Ok(PeerMessage { from, to, body }),
             Form::Usual { to, kind, term, log_term, index, commit, entries } => {
                 let msg_type = MessageType::from_i32(kind.into())
                     .ok_or_else(|| D::Error::custom("no such kind"))?;
-                let entries = entries.into_iter().zip(1..).map(|((term, data), distance)| Entry {
-                    term,
-                    index: index.wrapping_add(distance),
-                    data,
-                    ..Entry::default()
-                });
+                let entries =
+                    entries.into_iter().zip(1..).map(|((term, data, context), distance)| Entry {
+                        term,
+                        index: index.wrapping_add(distance),
+                        data,
+                        context,
+                        ..Entry::default()
+                    });
                 let entries = entries.collect();
                 let mut raft = Message {
                     msg_type,
@@ -149,6 +149,7 @@ mod tests {
         let changes: [fn(&mut Message); _] = [
             |_| {},
             |raft| raft.msg_type = MessageType::MsgHeartbeat,
+            |raft| raft.entries[1].context = "c".into(),
             |raft| raft.from += 2,
             |raft| raft.to += 2,
             |raft| raft.index += 1,
@@ -160,7 +161,6 @@ mod tests {
             |raft| raft.context = "context".into(),
             |raft| raft.priority = 1,
             |raft| raft.entries[1].entry_type = EntryType::EntryConfChangeV2,
-            |raft| raft.entries[1].context = "context".into(),
         ];
         let (from, to) = (ReplicaId::new(1, 0, 7), ReplicaId::new(2, 1, 8));
         for (number, change) in changes.into_iter().enumerate() {
@@ -175,7 +175,7 @@ mod tests {
                 PeerMessage { from, to: Recipient::Replica(to), body: PeerBody::Raft(raft) };
             let bytes = codec::encode(&message);
             assert_eq!(codec::decode::<PeerMessage>(&bytes).unwrap(), message);
-            assert_eq!(bytes.len() < 40, number < 2);
+            assert_eq!(bytes.len() < 40, number < 3);
         }
     }
 }

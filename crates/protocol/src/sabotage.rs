@@ -149,6 +149,8 @@ breaks! {
     ListBeforeNewTerm,
     /// A witness drops a record once the request is appended.
     DropOnAppend,
+    /// A follower takes an abridged entry unchecked, though it lacks a record that it refers to.
+    MissingRecordMadeUp,
     /// A witness drops its records when the term changes.
     DropOnNewTerm,
     /// A witness drops old records instead of offering them to the leader.

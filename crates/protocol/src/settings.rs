@@ -43,6 +43,9 @@ pub struct LiveSettings {
 /// The host calls `tick` on replicas and clients this often.
 pub const TICK_US: u64 = 50_000;
 
+/// A sign that somebody waits for entries has them closed promptly for this long.
+pub(crate) const HURRY_US: u64 = 1_000_000;
+
 /// How long a request may take, by default.
 const REQUEST_TIMEOUT_US: u64 = 10_000_000;
 
@@ -66,6 +69,8 @@ pub struct ReplicaSettings {
     pub election_timeout_us: u64,
     /// How long an entry stays open for more writes while none in it needs the ordered path.
     pub batch_delay_us: u64,
+    /// That time begins only once the last entry is about this old, unless a witness is in doubt.
+    pub entry_gap_us: u64,
     /// An entry is closed at this size, and messages of entries or records are cut to about it.
     pub batch_bytes: usize,
     /// Committed entries go to the store, as one apply batch, before they are this old.
@@ -138,6 +143,7 @@ impl ReplicaSettings {
             leader_regions: Regions::NONE,
             election_timeout_us: 500_000,
             batch_delay_us: 10_000,
+            entry_gap_us: 50_000,
             batch_bytes: FULL_MESSAGE_BYTES,
             apply_delay_us: 250_000,
             apply_batch_bytes: 1 << 20,

@@ -36,7 +36,7 @@ stats! {
     PreVoteCatchUps HandoffsAccepted Forwarded
     TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
-    BeforeBarrier ColdRequests
+    BeforeBarrier ColdRequests MissedRecords
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
     StoresCompared
 }
@@ -127,6 +127,7 @@ impl Coverage {
         self.add(Stat::LeaderConflicts, counters.slow_conflict);
         self.add(Stat::WitnessConflicts, counters.witness_conflicts);
         self.add(Stat::WitnessFull, counters.witness_full);
+        self.add(Stat::MissedRecords, counters.missed_records);
         self.add(Stat::LeaderFull, counters.refused_full);
         self.add(Stat::HeldForFollowers, counters.held_for_followers);
         self.add(Stat::QuorumChanging, counters.slow_quorum_changing);

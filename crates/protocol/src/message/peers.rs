@@ -159,6 +159,13 @@ pub enum PeerBody {
         /// The members that are being rebuilt, each with the entry after which it needs the log.
         rebuilds: Vec<(ReplicaId, Index)>,
     },
+    /// A follower lacks a record that an entry refers to, and asks for whole entries.
+    LacksRecord {
+        /// It needs those after this one.
+        after: Index,
+    },
+    /// The change feed reads from the sender, so the leader should close its entries promptly.
+    Hurry,
 }
 
 /// One of Raft's messages about votes, with what is known of its sender's disk.

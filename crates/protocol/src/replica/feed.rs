@@ -7,6 +7,8 @@ use super::{Context, Replica};
 use crate::entry;
 use crate::ids::{Index, Term};
 use crate::lineage::Lineage;
+use crate::message::PeerBody;
+use crate::settings::HURRY_US;
 
 impl Replica {
     /// The term and index of the last committed entry that is on this replica's disk. Zeros until
@@ -38,6 +40,14 @@ impl Replica {
             Some(entry.data.slice_ref(entry::data_of(entry)))
         });
         entries.collect()
+    }
+
+    /// Somebody is waiting here for new entries, so the leader should not keep them open for long.
+    pub fn note_feed_reader(&mut self, cx: &mut Context) {
+        if cx.now.mono_us >= self.hurry_at_us {
+            self.hurry_at_us = cx.now.mono_us + HURRY_US / 2;
+            self.tell_leader(cx, PeerBody::Hurry);
+        }
     }
 
     /// Logs an entry that is behind every write acknowledged so far, and says where. `None` unless

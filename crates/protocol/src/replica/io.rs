@@ -461,6 +461,8 @@ pub struct Counters {
     pub witness_conflicts: u64,
     /// Writes that its witness refused for want of memory.
     pub witness_full: u64,
+    /// How often it asked for whole entries, for want of a record that one referred to.
+    pub missed_records: u64,
     /// How often it replaced its cells with a snapshot.
     pub snapshots_installed: u64,
     /// Snapshots that it sent in vain, since it could not keep the log that had to follow them.

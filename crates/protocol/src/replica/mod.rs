@@ -23,6 +23,7 @@ mod members_note;
 mod peers;
 pub mod raft;
 mod rebuilds;
+mod references;
 mod resuming;
 mod retention;
 mod roll_call;
@@ -46,6 +47,7 @@ use self::leader::Leader;
 pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
 use self::raft::{Log, Raft, Role};
+use self::references::Held;
 use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
@@ -80,12 +82,15 @@ pub struct Replica {
     resuming: Option<Resuming>,
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
+    held: Held,
     saves: Saves,
     applier: Applier,
     retention: Retention,
     /// The highest commit index that a leader has told us. It may be beyond our log, and only tells
     /// how far behind we are.
     leader_commit: Index,
+    /// When the leader may next be told that the change feed reads from us.
+    hurry_at_us: u64,
 }
 
 /// The parts that a replica has in every role.
@@ -216,10 +221,12 @@ impl Replica {
             resuming: Some(Resuming::open(&core)),
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
+            held: Held::default(),
             saves: Saves::new(core.term()),
             applier: Applier::default(),
             retention: Retention::default(),
             leader_commit: 0,
+            hurry_at_us: 0,
             leader: None,
             core,
         })
@@ -355,7 +362,10 @@ impl Replica {
                 // A repeat waits too: its first copy may not be on disk yet.
                 self.saves.accept_when_synced(id, term);
             }
-            Err(witness::Refusal::Conflict) => core.counters.witness_conflicts += 1,
+            Err(witness::Refusal::Conflict) => {
+                core.counters.witness_conflicts += 1;
+                self.held.keep_refused(id, bytes);
+            }
             Err(witness::Refusal::Full) => core.counters.witness_full += 1,
         }
     }
@@ -395,10 +405,17 @@ impl Replica {
         if broken(Break::DropOnTimer) {
             return ids.into_iter().for_each(|id| core.witness.drop_request(id));
         }
+        if !ids.is_empty() {
+            self.tell_leader(cx, PeerBody::Orphans { ids });
+        }
+    }
+
+    /// The leader may be this replica. If none is known, nobody is told.
+    fn tell_leader(&mut self, cx: &mut Context, body: PeerBody) {
+        let core = &mut self.core;
         match (&mut self.leader, core.known_leader()) {
-            _ if ids.is_empty() => {}
-            (Some(leader), _) => leader.handle_peer(core, cx, core.id, PeerBody::Orphans { ids }),
-            (None, Some(leader)) => core.tell_peer(cx, leader, PeerBody::Orphans { ids }),
+            (Some(leader), _) => leader.handle_peer(core, cx, core.id, body),
+            (None, Some(leader)) => core.tell_peer(cx, leader, body),
             (None, None) => {}
         }
     }
@@ -418,6 +435,7 @@ impl Replica {
 
     /// Turns all that the steps since the last call have set in motion into messages and tasks.
     pub fn flush(&mut self, cx: &mut Context) {
+        self.release_appends(cx);
         // A deposed leader must log nothing and answer nobody.
         assert!(self.leader_epoch().is_none_or(|epoch| self.core.leads(epoch)));
         if let Some(leader) = &mut self.leader {
@@ -438,7 +456,7 @@ impl Replica {
 
     /// When `flush` has work to do even without further input.
     pub fn flush_due_us(&self) -> Option<u64> {
-        self.leader.as_ref().and_then(|leader| leader.flush_due_us(&self.core))
+        self.leader.as_ref().map_or(self.held.due_us(), |leader| leader.flush_due_us(&self.core))
     }
 
     /// The replica's condition now.

@@ -197,6 +197,11 @@ impl Reading {
             "Snapshots that were sent in vain, since the log after them could not be kept.",
             |c| c.late_snapshots,
         )?;
+        by_shard(
+            "missed_records",
+            "Times that the replica asked for whole entries, since its witness lacked a write.",
+            |c| c.missed_records,
+        )?;
 
         let help = "Times that this node, as leader or witness, kept a write off the fast path.";
         let mut family =

@@ -265,6 +265,7 @@ fn answer_feed(machine: &mut Machine, round: &mut Round, shard: ShardId, query: 
             let cells = round.with_id(shard, replica.id()).expect("it runs").cells.id();
             let (keeps_up, lineage) = (replica.keeps_up_with(after), replica.lineage().clone());
             _ = done.send(RecentEntries { data, committed, lineage, cells, keeps_up });
+            machine.step(round, shard, |replica, cx| replica.note_feed_reader(cx));
         }
         FeedQuery::Checkpoint { after, .. } if committed <= after => {}
         FeedQuery::Checkpoint { after, done } => {

@@ -94,7 +94,7 @@ kinds! {
     Connect Execute Record Read Probe AskView AskAge
     Executed ReadValue Recorded Matched Committed Probed View Full Age
     Forward Ended Check Working
-    PreVoted RealVote RealVoted
+    PreVoted RealVote RealVoted LacksRecord
 }
 
 impl Message {
@@ -141,7 +141,8 @@ impl Message {
                 PeerBody::Call { .. } => Kind::Call,
                 PeerBody::Welcome { .. } => Kind::Welcome,
                 PeerBody::Resume { .. } | PeerBody::Unchanged { .. } => Kind::Resume,
-                PeerBody::KeepLog { .. } => Kind::Heartbeat,
+                PeerBody::KeepLog { .. } | PeerBody::Hurry => Kind::Heartbeat,
+                PeerBody::LacksRecord { .. } => Kind::LacksRecord,
                 PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,
                 PeerBody::ListRecords { .. } => Kind::ListRecords,
                 PeerBody::RecordIds { .. } => Kind::RecordIds,

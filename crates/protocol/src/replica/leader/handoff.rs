@@ -28,7 +28,8 @@ impl OutgoingHandoff {
         assert_ne!(transferee, core.id);
         core.report(cx, Milestone::HandingOff { to: transferee.node() });
         tail.close(core, cx.now);
-        sender.flush(core, cx.now, Demand { is_idle: false, is_urgent: true });
+        let demand = Demand { is_idle: false, is_urgent: true };
+        sender.flush(core, cx.now, demand, &mut tail.references);
         // The transferee need not probe the followers that have been sent our whole log.
         let index = tail.open_index(core);
         let is_streaming = |id: ReplicaId| {

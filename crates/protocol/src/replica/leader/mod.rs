@@ -228,6 +228,11 @@ impl Leader {
             (PeerBody::FromShard(message) | PeerBody::ForwardedFromShard(message), _) => {
                 self.pipeline(core, cx).handle_shard_message(*message);
             }
+            (PeerBody::LacksRecord { after }, _) => {
+                self.sender.handle_missed_record(core, cx.now, from, after);
+                self.shard.tail.hurry(core, cx.now);
+            }
+            (PeerBody::Hurry, _) => self.shard.tail.hurry(core, cx.now),
             (PeerBody::JoinRequest, phase) if phase.is_serving(core) => {
                 let tail = &mut self.shard.tail;
                 self.membership.handle_join_request(core, cx, tail, &self.followers, from);
@@ -300,6 +305,9 @@ impl Leader {
     /// Runs every part's timers.
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
         self.followers.tick(core, cx.now);
+        if self.followers.is_a_witness_silent(core) {
+            self.shard.tail.hurry(core, cx.now);
+        }
         let slowest = self.sender.slowest_working_follower(core, cx.now);
         self.throttles.tick(core, cx.now, slowest, &mut self.shard.parked);
         self.rebalancer.tick(core, cx);
@@ -352,7 +360,7 @@ impl Leader {
                 || tail.is_lagging(core, cx.now)
                 || self.throttles.waits_for_follower(),
         };
-        self.sender.flush(core, cx.now, demand);
+        self.sender.flush(core, cx.now, demand, &mut tail.references);
         self.shard.views.announce_if_due(cx);
     }
 

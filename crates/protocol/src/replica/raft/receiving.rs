@@ -63,6 +63,11 @@ impl Raft {
         self.node.raft.raft_log.term(index).ok().filter(|&term| term != 0)
     }
 
+    /// Whether the log has this entry, or has committed one in its place.
+    pub fn has_entry(&self, term: Term, index: Index) -> bool {
+        index <= self.commit_index() || self.term_at(index) == Some(term)
+    }
+
     /// Acts on a peer's message that has passed [`Raft::screen`]. True if it asked for a pre-vote,
     /// and we granted it.
     pub fn step(&mut self, mut message: Message) -> bool {

@@ -105,6 +105,13 @@ impl Raft {
         true
     }
 
+    /// Has the entries after `index` sent again to a streaming follower, unless it has confirmed
+    /// them.
+    pub fn rewind(&mut self, to: ReplicaId, index: Index) {
+        let progress = self.streaming_mut(to);
+        progress.next_idx = (progress.next_idx - 1).min(index).max(progress.matched) + 1;
+    }
+
     /// Gives a streaming follower back to raft-rs, which sends it a snapshot if it needs entries
     /// that are gone. This forgets only what was in flight.
     pub fn probe(&mut self, to: ReplicaId) {

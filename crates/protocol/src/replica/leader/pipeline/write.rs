@@ -21,6 +21,7 @@ use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::{HomeSet, Output, Tags, Written};
 use crate::replica::leader::tail::logged_reads;
 use crate::replica::leader::transactions::FollowUp;
+use crate::replica::references::Recorded;
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
@@ -201,6 +202,7 @@ impl Pipeline<'_, '_> {
         // A write that changed nothing is logged too. Otherwise a successor would find it in the
         // witnesses and replay it, perhaps with another result.
         let (reply, output) = (executed.output.reply.clone(), executed.output);
+        let offset = self.shard.tail.effects_offset();
         if !(output.effects.is_empty() && broken(Break::SkipLoggingNoOps)) {
             let watermarks = self.phase.watermarks(request);
             self.shard.log_write(self.core, self.cx, request, watermarks, output);
@@ -221,6 +223,11 @@ impl Pipeline<'_, '_> {
         let completes_without_log = was_at_home
             && executed.follow_up.is_none()
             && matches!(commit_rule, CommitRule::Fast(quorum) if quorum.is_met_by(write.witnesses));
+        if completes_without_log {
+            let (id, witnesses, program) = (request.id, write.witnesses, &request.command.program);
+            let recorded = Recorded { index, id, witnesses, program };
+            self.shard.tail.note_recorded(self.core, recorded, offset);
+        }
         let delay_us = if completes_without_log { self.core.settings.batch_delay_us } else { 0 };
         self.shard.tail.notify(request.id.session.client);
         self.shard.tail.close_by(self.core, self.cx.now, delay_us);

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use crate::ids::{Index, Now, ReplicaId};
 use crate::replica::Core;
 use crate::replica::raft::{Flow, Progress};
+use crate::settings::TICK_US;
 
 /// What the leader has seen of its followers.
 pub struct Followers {
@@ -73,6 +74,13 @@ impl Followers {
     /// Whether `id` is this replica, or has been heard from lately.
     pub fn is_up(&self, core: &Core, id: ReplicaId) -> bool {
         id == core.id || self.silence_us(id) < core.settings.election_timeout_us
+    }
+
+    /// Whether a named witness has missed a heartbeat. Writes that need it wait for the log.
+    pub fn is_a_witness_silent(&self, core: &Core) -> bool {
+        let is_named = |region| core.committed.witnesses.iter().any(|it| it.contains(region));
+        let is_silent = |&&id: &&ReplicaId| id != core.id && self.silence_us(id) > 3 * TICK_US;
+        self.heard_us.keys().filter(is_silent).any(|id| is_named(id.region()))
     }
 
     /// Whether we have led for so long that all who count as up have really answered us.

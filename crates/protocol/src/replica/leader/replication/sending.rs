@@ -7,14 +7,19 @@
 //! snapshots.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use super::catching_up::CatchUpRate;
 use crate::ids::{Index, Now, ReplicaId};
 use crate::replica::Core;
 use crate::replica::raft::{Entry, Flow, Progress, Raft, Unread};
+use crate::replica::references::References;
 use crate::settings::FULL_MESSAGE_BYTES;
 
 const MESSAGE_OVERHEAD: usize = 64;
+/// A follower that has missed a record is sent whole entries for the first of these times. Each
+/// miss costs it a round trip, so the time doubles while misses go on, up to the second.
+const WHOLE_FOR_US: (u64, u64) = (1_000_000, 16_000_000);
 
 /// The window of each follower that is being streamed to.
 #[derive(Default)]
@@ -50,11 +55,20 @@ struct Window {
     sent_commit: Index,
     confirmed_at_us: Option<u64>,
     catch_up: CatchUpRate,
+    /// The latest time in which no entry is abridged.
+    whole_us: Range<u64>,
 }
 
 impl Sender {
-    /// Sends each follower as much as its window allows.
-    pub fn flush(&mut self, core: &mut Core, now: Now, demand: Demand) {
+    /// Sends each follower as much as its window allows. Only the entries that were closed since
+    /// the last call are abridged.
+    pub fn flush(
+        &mut self,
+        core: &mut Core,
+        now: Now,
+        demand: Demand,
+        references: &mut References,
+    ) {
         let streaming = core
             .raft
             .all_progress()
@@ -65,7 +79,29 @@ impl Sender {
             self.windows
                 .entry(id)
                 .or_insert_with(|| Window::new(core, now))
-                .send(core, id, now, demand);
+                .send(core, id, now, demand, references);
+        }
+        references.forget_through(core.raft.last_index());
+    }
+
+    /// A follower cannot restore an entry that comes after this index.
+    pub fn handle_missed_record(
+        &mut self,
+        core: &mut Core,
+        now: Now,
+        from: ReplicaId,
+        after: Index,
+    ) {
+        // Within that time, all that was abridged has been sent again already.
+        if let Some(Window { whole_us, .. }) = self.windows.get_mut(&from)
+            && now.mono_us >= whole_us.end
+            && core.raft.progress(from).is_some_and(|it| it.flow == Flow::Streaming)
+        {
+            let (least_us, most_us) = WHOLE_FOR_US;
+            let goes_on = now.mono_us < whole_us.end + core.settings.election_timeout_us;
+            let doubled_us = if goes_on { 2 * (whole_us.end - whole_us.start) } else { 0 };
+            *whole_us = now.mono_us..now.mono_us + doubled_us.clamp(least_us, most_us);
+            core.raft.rewind(from, after);
         }
     }
 
@@ -90,10 +126,18 @@ impl Window {
             sent_commit: 0,
             confirmed_at_us: None,
             catch_up: CatchUpRate::new(now, core.raft.log().appended_bytes()),
+            whole_us: 0..0,
         }
     }
 
-    fn send(&mut self, core: &mut Core, to: ReplicaId, now: Now, demand: Demand) {
+    fn send(
+        &mut self,
+        core: &mut Core,
+        to: ReplicaId,
+        now: Now,
+        demand: Demand,
+        references: &References,
+    ) {
         let (settings, raft) = (&core.settings, &mut core.raft);
         let Progress { matched, mut next, .. } = raft.take_over_stream(to);
         // A rejection has moved `next` back, and what lies beyond it will be sent again.
@@ -129,9 +173,12 @@ impl Window {
             }
             let page = raft.entries(next, message_bytes);
             is_compacted = matches!(page, Err(Unread::Compacted));
-            let Ok(entries) = page else { break };
+            let Ok(mut entries) = page else { break };
             let last = next + entries.len() as Index - 1;
             let bytes = entries.iter().map(|entry| entry.data.len() + MESSAGE_OVERHEAD).sum();
+            if now.mono_us >= self.whole_us.end {
+                entries.iter_mut().for_each(|entry| references.abridge(entry, to.region()));
+            }
             if !self.append(raft, to, entries, now) {
                 is_compacted = true;
                 break;

@@ -6,12 +6,13 @@
 //! which it applies each op as it logs it.
 //!
 //! Many writes share one Raft entry. They are added to the *open* entry, which is *closed*, and so
-//! proposed to Raft, when it is full or when the earliest deadline of those writes has come.
+//! proposed to Raft, when it is full or [its time](closing) has come.
 //!
 //! [`replies`] and [`tokens`] choose the form in which those two kinds of data are logged.
 
 mod age;
 mod cache;
+mod closing;
 pub mod cutoff;
 pub mod logged_reads;
 mod overlay;
@@ -31,11 +32,13 @@ use onetrip_commands::{Command, Effects, start_timers};
 
 use self::age::Age;
 use self::cache::Cache;
+use self::closing::Closing;
 pub use self::overlay::Overlay;
 use self::unstored::Unstored;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
 use crate::replica::raft::EntryType;
+use crate::replica::references::{Recorded, References};
 use crate::replica::{Core, Store};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
@@ -68,7 +71,9 @@ pub struct Tail {
     open_writes: usize,
     /// Present until the first entry is closed, which begins with it.
     nonce: Option<Op>,
-    close_at_us: Option<u64>,
+    closing: Closing,
+    /// What followers' witnesses have of the entries that are yet to be sent.
+    pub references: References,
     /// Somebody waits for the open entry to commit, whether or not it has anything in it.
     is_awaited: bool,
     /// The last entry is a handoff entry. The transferee appends to the log after it, in our term.
@@ -100,7 +105,8 @@ impl Tail {
             open: Builder::default(),
             open_writes: 0,
             nonce: Some(Op::Nonce(core.standing.nonce())),
-            close_at_us: None,
+            closing: Closing::default(),
+            references: References::default(),
             is_awaited: false,
             has_ended: false,
             uncommitted: VecDeque::new(),
@@ -247,11 +253,25 @@ impl Tail {
         self.open.notify(client);
     }
 
+    /// Where the next effects will begin among those of the open entry.
+    pub fn effects_offset(&self) -> usize {
+        self.open.effects().len()
+    }
+
+    /// Notes that witnesses have the request behind the open entry's effects from `offset` on.
+    pub fn note_recorded(&mut self, core: &Core, write: Recorded, offset: usize) {
+        let least_bytes = core.settings.bounds.referred_bytes;
+        self.references.note(write, self.open.effects(), offset, least_bytes);
+    }
+
+    /// Somebody may be waiting for entries unseen, so for a while they are closed promptly.
+    pub fn hurry(&mut self, core: &Core, now: Now) {
+        self.closing.hurry(core, now);
+    }
+
     /// Sets a time by which the open entry must be closed, and closes it now if it is full.
     pub fn close_by(&mut self, core: &mut Core, now: Now, delay_us: u64) {
-        // All shards round to the same times, so that their entries share packets and fsyncs.
-        let at_us = now.mono_us.checked_next_multiple_of(delay_us).unwrap_or(now.mono_us);
-        self.close_at_us = Some(self.close_at_us.map_or(at_us, |earlier| earlier.min(at_us)));
+        self.closing.set(now, delay_us);
         if self.open.bytes() >= core.settings.batch_bytes {
             self.close(core, now);
         }
@@ -267,7 +287,7 @@ impl Tail {
 
     /// When the open entry must be closed.
     pub fn close_at_us(&self) -> Option<u64> {
-        self.close_at_us
+        self.closing.at_us()
     }
 
     /// Proposes the open entry to Raft, unless it is empty and nobody waits for it.
@@ -276,7 +296,7 @@ impl Tail {
     }
 
     fn close_entry(&mut self, core: &mut Core, now: Now, is_handoff: bool) {
-        self.close_at_us = None;
+        self.closing.note_closed(core, now);
         if std::mem::take(&mut self.is_awaited) || self.open.bytes() > 0 {
             assert!(!self.has_ended, "two leaders would fill one index of one term");
             let (index, writes) = (self.open_index(core), std::mem::take(&mut self.open_writes));
