@@ -18,6 +18,7 @@ use onetrip_protocol::node::Receipt;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
+use crate::compression::{Compressor, Decompressor};
 use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
 use crate::receipts;
@@ -40,6 +41,8 @@ pub(crate) async fn run(
     mut receive: impl FnMut(Frame) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut connection = Connection {
+        compressor: stream.compresses.then(Compressor::default),
+        decompressor: Decompressor::default(),
         stream,
         output: Frames::default(),
         written: 0,
@@ -103,6 +106,8 @@ fn next_keepalive() -> Instant {
 
 struct Connection {
     stream: Stream,
+    compressor: Option<Compressor>,
+    decompressor: Decompressor,
     output: Frames,
     written: usize,
     /// The last receipt that this connection has carried.
@@ -133,6 +138,7 @@ impl Connection {
             let mut had_large_frame = false;
             while let Some(payload) = frame::take_payload(input, *limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
+                let payload = self.decompressor.expand(payload)?;
                 if let Some(receipt) = receipts::parse(&payload)? {
                     peer.iter().for_each(|(node, receipts)| receipts.check(*node, receipt));
                 } else if !payload.is_empty() {
@@ -183,6 +189,7 @@ impl Connection {
             return Ok(false);
         }
         self.output.write_headers();
+        self.compressor.iter_mut().for_each(|it| it.compress(&mut self.output.bytes));
         self.put_receipt_first();
         self.write_output(cx)?;
         Ok(true)

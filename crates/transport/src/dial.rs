@@ -37,6 +37,7 @@ pub struct Dialer {
     hello: Hello,
     region: Option<Region>,
     tls: Option<ClientTls>,
+    never_compresses: bool,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) receipts: Arc<Receipts>,
     /// The most that waits on a log link. Other lanes get a part of it.
@@ -77,6 +78,7 @@ impl Dialer {
             hello: Hello::new(cluster, credentials),
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
+            never_compresses: security.never_compresses,
             traffic: Arc::default(),
             receipts: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
@@ -89,6 +91,11 @@ impl Dialer {
             Lane::Client => self.queue_bytes / 2,
             Lane::Log | Lane::Recovery | Lane::Snapshot => self.queue_bytes,
         }
+    }
+
+    /// Only bytes between regions cost more than compressing them does.
+    pub(crate) fn compresses_to(&self, region: Option<Region>) -> bool {
+        !self.never_compresses && region != self.region
     }
 
     /// From now on dials only nodes of `cluster`, and from `region`.
@@ -151,6 +158,7 @@ impl Dialer {
             stream.peer = Some((welcome.from.node, self.receipts.clone()));
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);
+            stream.compresses = self.compresses_to(stream.counter.region);
             Ok((stream, welcome))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?

@@ -21,6 +21,7 @@
 #![warn(missing_docs)]
 
 mod budget;
+mod compression;
 mod connection;
 mod dial;
 mod endpoint;

@@ -148,6 +148,7 @@ async fn handshake(
     let node = purpose.as_ref().ok().and_then(Purpose::node);
     let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));
     stream.peer = node.map(|node| (node, endpoint.receipts().clone()));
+    stream.compresses = endpoint.0.dialer.compresses_to(preamble.region);
     let answer: Answer = match &purpose {
         Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id(), receipt }),
         Err(refusal) => Err(refusal.clone()),

@@ -23,6 +23,8 @@ pub struct Stream<S = Socket> {
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
     pub(crate) counter: TrafficCounter,
+    /// Whether a link may compress what it sends on it.
+    pub(crate) compresses: bool,
     /// The node at the other end, if it has an id, and our receipts.
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
 }
@@ -30,7 +32,7 @@ pub struct Stream<S = Socket> {
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream { socket, input, limit, counter, peer: None }
+        Stream { socket, input, limit, counter, compresses: false, peer: None }
     }
 
     /// Parts it, so that it can receive while it sends.
@@ -38,8 +40,22 @@ impl Stream {
         let Stream { socket, input, limit, counter, .. } = self;
         let (reading, writing) = tokio::io::split(socket);
         (
-            Stream { socket: reading, input, limit, counter: counter.clone(), peer: None },
-            Stream { socket: writing, input: BytesMut::new(), limit, counter, peer: None },
+            Stream {
+                socket: reading,
+                input,
+                limit,
+                counter: counter.clone(),
+                compresses: false,
+                peer: None,
+            },
+            Stream {
+                socket: writing,
+                input: BytesMut::new(),
+                limit,
+                counter,
+                compresses: false,
+                peer: None,
+            },
         )
     }
 }

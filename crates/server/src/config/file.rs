@@ -37,6 +37,7 @@ pub struct Config {
     pub resp_tls: bool,
     pub cluster_secret: Option<Secret>,
     pub allow_no_password: bool,
+    pub compress_links: bool,
 
     pub(super) write_path: Option<WritePath>,
     pub(super) leader_regions: Option<String>,
@@ -109,6 +110,7 @@ impl Default for Config {
             resp_tls: true,
             cluster_secret: None,
             allow_no_password: false,
+            compress_links: true,
             write_path: None,
             leader_regions: None,
             election_timeout_ms: replica.election_timeout_us / 1000,

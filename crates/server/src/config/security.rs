@@ -44,7 +44,11 @@ impl Config {
             (Some(ca), Some(certificate), Some(key)) => Some(NodeTls::load(ca, certificate, key)?),
             _ => None,
         };
-        Ok(Security { tls, cluster_secret: self.cluster_secret.clone() })
+        Ok(Security {
+            tls,
+            cluster_secret: self.cluster_secret.clone(),
+            never_compresses: !self.compress_links,
+        })
     }
 }
 
